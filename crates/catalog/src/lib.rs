@@ -1,0 +1,1 @@
+//! Replicated catalog of generations with a linearizable read barrier.

@@ -1,0 +1,1 @@
+//! Digest-mode client and local proxy.

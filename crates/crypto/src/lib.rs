@@ -1,0 +1,1 @@
+//! HMAC and AES-CBC for batches of TLS records.

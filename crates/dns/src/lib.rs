@@ -1,0 +1,1 @@
+//! Authoritative DNS server that steers clients to healthy edges.

@@ -1,0 +1,1 @@
+//! Edge node: relay, record assembly, cache and peer fill.

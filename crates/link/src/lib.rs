@@ -1,0 +1,1 @@
+//! Frames, flow control and mutual TLS between nodes.

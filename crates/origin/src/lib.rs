@@ -1,0 +1,1 @@
+//! Origin node: handshakes, HTTP, tagging, admission and the admin API.

@@ -1,0 +1,3 @@
+//! CDN whose edges serve HTTPS without the power to alter a response.
+
+fn main() {}

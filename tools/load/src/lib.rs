@@ -1,0 +1,1 @@
+//! Load generator that checks every byte, and the benchmark against nginx.
