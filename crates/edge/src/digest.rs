@@ -1,0 +1,1 @@
+//! Blob service of digest mode.

@@ -1,0 +1,1 @@
+//! Data-path workers.

@@ -1,0 +1,1 @@
+//! Client connection state machine.

@@ -1,0 +1,1 @@
+//! Serves blobs to edges.
