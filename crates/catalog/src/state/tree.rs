@@ -1,0 +1,289 @@
+//! Persistent directory tree. Generations share everything that did not change between them.
+
+use std::{num::NonZeroU32, ops::ControlFlow, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use splitkey_store::BlobRef;
+
+use super::{
+    CatalogPath, Content, Entry,
+    path::{push_component, split_path},
+    sorted_map::SortedMap,
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub file_count: u64,
+    pub byte_count: u64,
+    /// Paths that have an expiry time.
+    pub expiring_count: u64,
+}
+
+impl Totals {
+    fn replace(&mut self, old: Self, new: Self) {
+        self.file_count = self.file_count + new.file_count - old.file_count;
+        self.expiring_count = self.expiring_count + new.expiring_count - old.expiring_count;
+        // Staged sizes are not verified yet, and applying a log entry must not panic.
+        self.byte_count = self.byte_count.wrapping_add(new.byte_count).wrapping_sub(old.byte_count);
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Directory {
+    pub children: SortedMap<Box<[u8]>, Node>,
+    /// Date of the last change at any depth.
+    pub modified: u64,
+    /// Symlinks among the direct children.
+    pub symlink_count: usize,
+    pub totals: Totals,
+}
+
+/// The expiry time is repeated in each variant, where it occupies the discriminant's padding.
+#[derive(Clone)]
+pub(super) enum Kind {
+    File(BlobRef, Option<NonZeroU32>),
+    Symlink(Box<[u8]>, Option<NonZeroU32>),
+    Directory(Arc<Directory>, Option<NonZeroU32>),
+}
+
+#[derive(Clone)]
+pub(super) struct Node {
+    pub kind: Kind,
+    /// Date since which the name has held this blob, this target or a directory.
+    pub created: u64,
+}
+
+impl Node {
+    pub fn new(entry: Entry, created: u64) -> Self {
+        let kind = match entry.content {
+            Content::File(blob) => Kind::File(blob, entry.expires_at),
+            Content::Symlink(target) => Kind::Symlink(target, entry.expires_at),
+            Content::Directory => {
+                let directory = Directory { modified: created, ..Directory::default() };
+                Kind::Directory(Arc::new(directory), entry.expires_at)
+            }
+        };
+        Self { kind, created }
+    }
+
+    pub fn to_entry(&self) -> Entry {
+        let content = match &self.kind {
+            Kind::File(blob, _) => Content::File(*blob),
+            Kind::Symlink(target, _) => Content::Symlink(target.clone()),
+            Kind::Directory(..) => Content::Directory,
+        };
+        Entry { content, expires_at: self.get_expiry() }
+    }
+
+    fn get_expiry(&self) -> Option<NonZeroU32> {
+        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) = self.kind;
+        expiry
+    }
+
+    pub fn with_expiry(mut self, expires_at: Option<NonZeroU32>) -> Self {
+        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) = &mut self.kind;
+        *expiry = expires_at;
+        self
+    }
+
+    pub fn as_directory(&self) -> Option<&Arc<Directory>> {
+        match &self.kind {
+            Kind::Directory(directory, _) => Some(directory),
+            _ => None,
+        }
+    }
+
+    pub fn get_modified(&self) -> u64 {
+        self.as_directory().map_or(self.created, |directory| directory.modified)
+    }
+
+    fn is_symlink(&self) -> bool {
+        matches!(self.kind, Kind::Symlink(..))
+    }
+
+    fn get_totals(&self) -> Totals {
+        let mut totals = match &self.kind {
+            Kind::File(blob, _) => Totals { file_count: 1, byte_count: blob.size, expiring_count: 0 },
+            Kind::Symlink(..) => Totals::default(),
+            Kind::Directory(directory, _) => directory.totals,
+        };
+        totals.expiring_count += u64::from(self.get_expiry().is_some());
+        totals
+    }
+}
+
+impl Directory {
+    /// Looks `path` up without following symlinks. The root has no node.
+    pub fn get_node(&self, path: &[u8]) -> Option<&Node> {
+        let mut names = split_path(path);
+        let first = self.children.get(names.next()?)?;
+        names.try_fold(first, |node, name| node.as_directory()?.children.get(name))
+    }
+
+    /// Replaces or removes the node at `path`, creates missing parents, and raises the parents'
+    /// dates to `date`. Returns `None`, and changes nothing, if a parent is not a directory.
+    pub fn set_node(&mut self, path: &[u8], node: Option<Node>, date: u64) -> Option<()> {
+        if let Some(separator) = path.iter().position(|byte| *byte == b'/') {
+            let name = &path[..separator];
+            let Some(child) = self.children.get_mut(name) else {
+                self.children.insert(name.into(), Node::new(Content::Directory.into(), date));
+                return self.set_node(path, node, date);
+            };
+            let Kind::Directory(child, _) = &mut child.kind else {
+                return None;
+            };
+            let old_totals = child.totals;
+            Arc::make_mut(child).set_node(&path[separator + 1..], node, date)?;
+            self.totals.replace(old_totals, child.totals);
+        } else {
+            if let Some(old) = self.children.get(path) {
+                self.totals.replace(old.get_totals(), Totals::default());
+                self.symlink_count -= usize::from(old.is_symlink());
+            }
+            if let Some(node) = node {
+                self.totals.replace(Totals::default(), node.get_totals());
+                self.symlink_count += usize::from(node.is_symlink());
+                self.children.insert(path.into(), node);
+            } else {
+                self.children.remove(path);
+            }
+        }
+        self.modified = self.modified.max(date);
+        Some(())
+    }
+
+    /// Visits, parents first, each path whose node or dates differ from those in `old`. A removed
+    /// directory is visited once, with `None`. Paths up to the components `after` are skipped.
+    pub fn visit_differences<B>(
+        &self,
+        old: &Self,
+        path: &mut Vec<u8>,
+        after: &[&[u8]],
+        visit: &mut impl FnMut(&[u8], Option<&Node>, Option<&Node>) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        if std::ptr::eq(self, old) {
+            return ControlFlow::Continue(());
+        }
+        let (parent_length, empty) = (path.len(), Self::default());
+        let describe = |node: &Node| (node.to_entry(), node.created, node.get_modified());
+        for (name, old_node, new_node) in old.children.zip_unshared(&self.children) {
+            let child_after = match after {
+                [first, ..] if name[..] < **first => continue,
+                [first, rest @ ..] if name[..] == **first => Some(rest),
+                _ => None,
+            };
+            push_component(path, name);
+            if child_after.is_none() && old_node.map(describe) != new_node.map(describe) {
+                visit(path, old_node, new_node)?;
+            }
+            if let Some(child) = new_node.and_then(Node::as_directory) {
+                let old_child = old_node.and_then(Node::as_directory).map_or(&empty, Arc::as_ref);
+                child.visit_differences(old_child, path, child_after.unwrap_or_default(), visit)?;
+            }
+            path.truncate(parent_length);
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Returns whether every child is due.
+    fn collect_expired(&self, path: &mut Vec<u8>, now: u64, expired: &mut ExpiredPaths) -> bool {
+        let (parent_length, mut is_all_due) = (path.len(), true);
+        for (name, node) in self.children.iter() {
+            if node.get_totals().expiring_count == 0 {
+                is_all_due = false;
+                continue;
+            }
+            push_component(path, name);
+            let expiry = node.get_expiry().map_or(u64::MAX, |time| time.get().into());
+            let is_emptied = node.as_directory().is_none_or(|child| child.collect_expired(path, now, expired));
+            if expiry > now {
+                expired.next_expiry = expired.next_expiry.min(expiry);
+            } else if is_emptied {
+                expired.paths.push(CatalogPath::from_tree(path));
+            }
+            is_all_due &= expiry <= now && is_emptied;
+            path.truncate(parent_length);
+        }
+        is_all_due
+    }
+}
+
+pub struct ExpiredPaths {
+    /// Children first. A directory is due only together with all that it holds.
+    pub paths: Vec<CatalogPath>,
+    /// Unix time of the next expiry, or `u64::MAX`.
+    pub next_expiry: u64,
+}
+
+/// One generation's paths as they were published, with no symlink followed. Cloning is O(1).
+#[derive(Clone, Default)]
+pub struct Tree(pub(super) Arc<Directory>);
+
+impl Tree {
+    pub fn get_totals(&self) -> Totals {
+        self.0.totals
+    }
+
+    pub fn get_entry(&self, path: &CatalogPath) -> Option<Entry> {
+        if path.is_root() {
+            return Some(Content::Directory.into());
+        }
+        self.0.get_node(path.as_bytes()).map(Node::to_entry)
+    }
+
+    fn get_directory(&self, path: &CatalogPath) -> Option<&Arc<Directory>> {
+        if path.is_root() {
+            return Some(&self.0);
+        }
+        self.0.get_node(path.as_bytes())?.as_directory()
+    }
+
+    /// Iterates over the children of directory `path` whose name sorts after `after`.
+    pub fn iter_children<'a>(
+        &'a self,
+        path: &CatalogPath,
+        after: &[u8],
+    ) -> Option<impl Iterator<Item = (&'a [u8], Entry)> + use<'a>> {
+        let children = self.get_directory(path)?.children.iter_after(after);
+        Some(children.map(|(name, node)| (&name[..], node.to_entry())))
+    }
+
+    /// Visits, parents first, the entries below directory `prefix` that differ from those in
+    /// `old`, resuming after path `after`. A removed directory is visited once, with `None`. The
+    /// cost follows the size of the difference.
+    pub fn visit_differences<B>(
+        &self,
+        old: &Self,
+        prefix: &CatalogPath,
+        after: &CatalogPath,
+        mut visit: impl FnMut(CatalogPath, Option<Entry>) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        let [old, new] = [old, self].map(|tree| tree.get_directory(prefix).cloned().unwrap_or_default());
+        let after = Vec::from_iter(split_path(prefix.strip_from(after.as_bytes()).unwrap_or_default()));
+        new.visit_differences(&old, &mut prefix.as_bytes().to_vec(), &after, &mut |path, old, new| {
+            let entry = new.map(Node::to_entry);
+            if old.map(Node::to_entry) == entry {
+                return ControlFlow::Continue(());
+            }
+            visit(CatalogPath::from_tree(path), entry)
+        })
+    }
+
+    /// Visits the blob of every file that is absent from `old` or differs there.
+    pub fn visit_added_blobs(&self, old: &Self, mut visit: impl FnMut(BlobRef)) {
+        let _ = self.0.visit_differences(&old.0, &mut Vec::new(), &[], &mut |_, _, node| {
+            if let Some(Node { kind: Kind::File(blob, _), .. }) = node {
+                visit(*blob);
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+
+    pub fn find_expired_paths(&self, now: u64) -> ExpiredPaths {
+        let mut expired = ExpiredPaths { paths: Vec::new(), next_expiry: u64::MAX };
+        if self.0.totals.expiring_count > 0 {
+            self.0.collect_expired(&mut Vec::new(), now, &mut expired);
+        }
+        expired
+    }
+}
