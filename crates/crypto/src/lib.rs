@@ -1,1 +1,11 @@
 //! HMAC and AES-CBC for batches of TLS records.
+//!
+//! Records are independent of each other, so every operation takes a batch.
+
+mod cbc;
+mod hmac;
+mod prf;
+
+pub use cbc::{AES_BLOCK_LENGTH, CbcJob, CbcKey, MAX_TAIL_LENGTH, encrypt_batch};
+pub use hmac::{HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm, Tag, sign_batch};
+pub use prf::MasterSecret;

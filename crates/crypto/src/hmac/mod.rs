@@ -1,0 +1,67 @@
+//! HMAC over TLS records: a 13-byte header followed by a borrowed body.
+
+use aws_lc_rs::hmac;
+
+/// Length of a record's MAC header: sequence number, type, version and plaintext length.
+pub const HEADER_LENGTH: usize = 13;
+
+/// An HMAC output. Only the first [`MacAlgorithm::tag_length`] bytes are meaningful.
+pub type Tag = [u8; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum MacAlgorithm {
+    Sha1,
+    Sha256,
+}
+
+impl MacAlgorithm {
+    /// Length of a tag, which in TLS is also the length of the key.
+    pub const fn tag_length(self) -> usize {
+        match self {
+            Self::Sha1 => 20,
+            Self::Sha256 => 32,
+        }
+    }
+}
+
+/// An HMAC key. It cannot be cloned, printed or serialized, and is zeroized on drop.
+pub struct HmacKey {
+    algorithm: MacAlgorithm,
+    library_key: hmac::Key,
+}
+
+impl HmacKey {
+    pub fn new(algorithm: MacAlgorithm, key: &[u8]) -> Self {
+        let library_algorithm = match algorithm {
+            MacAlgorithm::Sha1 => hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY,
+            MacAlgorithm::Sha256 => hmac::HMAC_SHA256,
+        };
+        Self {
+            algorithm,
+            library_key: hmac::Key::new(library_algorithm, key),
+        }
+    }
+
+    pub fn algorithm(&self) -> MacAlgorithm {
+        self.algorithm
+    }
+}
+
+/// The message `header ‖ body` and the key that signs it.
+#[derive(Clone, Copy)]
+pub struct HmacJob<'a> {
+    pub key: &'a HmacKey,
+    pub header: [u8; HEADER_LENGTH],
+    pub body: &'a [u8],
+}
+
+/// Writes the HMAC of `jobs[i]` to `tags[i]`. Keys, algorithms and lengths may differ between jobs.
+pub fn sign_batch(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
+    assert_eq!(jobs.len(), tags.len(), "jobs and tags differ in length");
+    for (job, tag) in jobs.iter().zip(tags) {
+        let mut context = hmac::Context::with_key(&job.key.library_key);
+        context.update(&job.header);
+        context.update(job.body);
+        tag[..job.key.algorithm.tag_length()].copy_from_slice(context.sign().as_ref());
+    }
+}

@@ -1,0 +1,125 @@
+//! Record authentication, with at most one tag per sequence number.
+//!
+//! A sequence number moves from the [`RecordTagger`], optionally through a [`Reservation`], into a
+//! [`SequenceSlot`], which [`TagBatch::push`] consumes. None of these types can be cloned or rewound.
+
+use std::{ops::Range, sync::Arc};
+
+use splitkey_crypto::{HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm, Tag, sign_batch};
+
+use crate::ContentType;
+
+/// The only owner of a connection's MAC key and server-direction sequence counter.
+///
+/// ```compile_fail
+/// fn clone_tagger(tagger: splitkey_record::RecordTagger) { let _ = tagger.clone(); }
+/// ```
+/// ```compile_fail
+/// fn print_tagger(tagger: splitkey_record::RecordTagger) { println!("{tagger:?}"); }
+/// ```
+pub struct RecordTagger {
+    key: Arc<HmacKey>,
+    next_sequence: u64,
+}
+
+impl RecordTagger {
+    pub(crate) fn new(key: HmacKey) -> Self {
+        Self {
+            key: Arc::new(key),
+            // The server's Finished message used sequence number 0.
+            next_sequence: 1,
+        }
+    }
+
+    pub fn algorithm(&self) -> MacAlgorithm {
+        self.key.algorithm()
+    }
+
+    /// Takes the next `record_count` sequence numbers, for use on any thread.
+    pub fn reserve(&mut self, record_count: u64) -> Reservation {
+        let start = self.next_sequence;
+        self.next_sequence = start
+            .checked_add(record_count)
+            .expect("a connection has fewer than 2^64 records");
+        Reservation {
+            key: Arc::clone(&self.key),
+            sequences: start..self.next_sequence,
+        }
+    }
+}
+
+/// The exclusive right to tag consecutive sequence numbers of one connection.
+pub struct Reservation {
+    key: Arc<HmacKey>,
+    sequences: Range<u64>,
+}
+
+impl Reservation {
+    pub fn algorithm(&self) -> MacAlgorithm {
+        self.key.algorithm()
+    }
+
+    /// Moves the first `record_count` sequence numbers into a new reservation.
+    pub fn split_to(&mut self, record_count: u64) -> Self {
+        let Range { start, end } = self.sequences;
+        assert!(
+            record_count <= end - start,
+            "record_count {record_count} exceeds the reserved range {start}..{end}"
+        );
+        self.sequences.start += record_count;
+        Self {
+            key: Arc::clone(&self.key),
+            sequences: start..self.sequences.start,
+        }
+    }
+
+    /// Takes the sequence numbers in order. Those that the iterator has not yielded stay reserved.
+    pub fn take_slots(&mut self) -> impl Iterator<Item = SequenceSlot<'_>> {
+        let key = &*self.key;
+        (&mut self.sequences).map(move |sequence| SequenceSlot { key, sequence })
+    }
+}
+
+/// The right to tag one record.
+pub struct SequenceSlot<'a> {
+    key: &'a HmacKey,
+    sequence: u64,
+}
+
+/// Records of any connections that are tagged together.
+#[derive(Default)]
+pub struct TagBatch<'a> {
+    jobs: Vec<HmacJob<'a>>,
+    tags: Vec<Tag>,
+}
+
+impl<'a> TagBatch<'a> {
+    pub fn with_capacity(record_count: usize) -> Self {
+        Self {
+            jobs: Vec::with_capacity(record_count),
+            tags: Vec::with_capacity(record_count),
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, slot: SequenceSlot<'a>, content_type: ContentType, plaintext: &'a [u8]) {
+        let mut header = [0; HEADER_LENGTH];
+        header[..8].copy_from_slice(&slot.sequence.to_be_bytes());
+        header[8..].copy_from_slice(&content_type.encode_header(plaintext.len()));
+        self.jobs.push(HmacJob {
+            key: slot.key,
+            header,
+            body: plaintext,
+        });
+    }
+
+    /// Returns the records' tags in the order of the `push` calls, and empties the batch.
+    pub fn sign(&mut self) -> impl Iterator<Item = &[u8]> + use<'a, '_> {
+        self.tags.resize(self.jobs.len(), Tag::default());
+        sign_batch(&self.jobs, &mut self.tags);
+        self.jobs
+            .drain(..)
+            .zip(&self.tags)
+            .map(|(job, tag)| &tag[..job.key.algorithm().tag_length()])
+    }
+}
