@@ -1,5 +1,18 @@
 //! Content-addressed blobs, segments and verified streams.
 
 mod blob;
+mod blob_file;
+mod blob_store;
+mod format_version;
+mod pin;
+mod proof;
+mod segment;
+pub mod stream;
 
 pub use blob::{BlobHash, BlobRef};
+pub use blob_file::{BlobWriter, StagedBlob};
+pub use blob_store::{BlobStore, ReadError};
+pub use format_version::check_format_version;
+pub use pin::BlobPin;
+pub use proof::{GROUP_SIZE, Proof, VerifyError, align_to_groups};
+pub use segment::{RendezvousSeed, SEGMENT_SIZE, Segment};

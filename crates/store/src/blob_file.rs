@@ -1,0 +1,238 @@
+//! One blob on an origin's disk: its content, the tree node of each group, and the tree node of
+//! each segment. A blob of one group has no nodes. Stored nodes are as untrusted as the content.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use blake3::hazmat::ChainingValue;
+use tempfile::{NamedTempFile, TempPath};
+
+use crate::{
+    BlobRef, GROUP_SIZE, Proof, ReadError, SEGMENT_SIZE, Segment,
+    proof::{NODE_SIZE, Node, compute_node, encode_proof, hash_group, matches_root, merge_nodes},
+};
+
+const GROUPS_PER_SEGMENT: u64 = SEGMENT_SIZE / GROUP_SIZE;
+const WRITE_SIZE: usize = 4 * GROUP_SIZE as usize;
+
+pub(crate) fn get_file_size(blob: BlobRef) -> u64 {
+    if blob.size <= GROUP_SIZE {
+        return blob.size;
+    }
+    let node_count = blob.size.div_ceil(GROUP_SIZE) + blob.size.div_ceil(SEGMENT_SIZE);
+    blob.size.saturating_add(node_count * NODE_SIZE as u64)
+}
+
+/// Receives the content of one blob. Dropping it deletes what was written.
+pub struct BlobWriter {
+    blob: BlobRef,
+    file: NamedTempFile,
+    buffer: Vec<u8>,
+    leaves: Vec<ChainingValue>,
+    has_failed: bool,
+}
+
+/// A verified blob that awaits [`BlobStore::commit`](crate::BlobStore::commit). It holds no file
+/// descriptor. Dropping it deletes its file.
+#[derive(Debug)]
+pub struct StagedBlob {
+    pub(crate) blob: BlobRef,
+    pub(crate) path: TempPath,
+}
+
+impl StagedBlob {
+    pub fn blob(&self) -> BlobRef {
+        self.blob
+    }
+}
+
+impl BlobWriter {
+    pub(crate) fn create(directory: &Path, blob: BlobRef) -> io::Result<Self> {
+        Ok(Self {
+            blob,
+            file: NamedTempFile::new_in(directory)?,
+            buffer: Vec::with_capacity(blob.size.min(WRITE_SIZE as u64) as usize),
+            leaves: Vec::new(),
+            has_failed: false,
+        })
+    }
+
+    /// Fails with [`io::ErrorKind::InvalidData`] unless the content has the blob's size and hash.
+    pub fn finish(mut self) -> io::Result<StagedBlob> {
+        let blob = self.blob;
+        if self.get_received_size() != blob.size {
+            return Err(self.describe_mismatch("size"));
+        }
+        if blob.size <= GROUP_SIZE {
+            if BlobRef::from_content(&self.buffer) != blob {
+                return Err(self.describe_mismatch("hash"));
+            }
+            self.file.write_all(&self.buffer)?;
+        } else {
+            self.write_buffer()?;
+            let find_leaf = |node: &Node| {
+                (node.end - node.start == 1).then(|| self.leaves[node.start as usize])
+            };
+            if !matches_root(blob, &find_leaf) {
+                return Err(self.describe_mismatch("hash"));
+            }
+            let segment_nodes: Vec<_> = Segment::list(blob)
+                .map(|segment| compute_node(&get_segment_node(segment), &find_leaf))
+                .collect();
+            self.leaves.extend(segment_nodes);
+            self.file.write_all(self.leaves.as_flattened())?;
+        }
+        Ok(StagedBlob {
+            blob,
+            path: self.file.into_temp_path(),
+        })
+    }
+
+    fn get_received_size(&self) -> u64 {
+        self.leaves.len() as u64 * GROUP_SIZE + self.buffer.len() as u64
+    }
+
+    fn write_buffer(&mut self) -> io::Result<()> {
+        // After a partial write, the file no longer matches the hashed bytes.
+        if std::mem::replace(&mut self.has_failed, true) {
+            return Err(io::Error::other("an earlier write of this blob failed"));
+        }
+        self.file.write_all(&self.buffer)?;
+        self.has_failed = false;
+        for group in self.buffer.chunks(GROUP_SIZE as usize) {
+            self.leaves
+                .push(hash_group(self.leaves.len() as u64 * GROUP_SIZE, group));
+        }
+        self.buffer.clear();
+        Ok(())
+    }
+
+    fn describe_mismatch(&self, property: &str) -> io::Error {
+        let BlobRef { hash, size } = self.blob;
+        let message = format!("content does not have the {property} of blob {hash} ({size} bytes)");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    }
+}
+
+impl Write for BlobWriter {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        if self.get_received_size() + data.len() as u64 > self.blob.size {
+            return Err(self.describe_mismatch("size"));
+        }
+        if self.buffer.len() == WRITE_SIZE {
+            self.write_buffer()?;
+        }
+        let length = data.len().min(WRITE_SIZE - self.buffer.len());
+        self.buffer.extend_from_slice(&data[..length]);
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// An open blob.
+pub(crate) struct BlobFile {
+    blob: BlobRef,
+    file: File,
+    /// The tree from the segment nodes upward, level by level. Not verified.
+    upper_levels: Vec<Vec<ChainingValue>>,
+}
+
+impl BlobFile {
+    pub fn open(path: &Path, blob: BlobRef) -> Result<Self, ReadError> {
+        let convert_error = |error| ReadError::from_io(blob, error);
+        let file = File::open(path).map_err(convert_error)?;
+        if file.metadata().map_err(convert_error)?.len() != get_file_size(blob) {
+            return Err(ReadError::Corrupt(blob));
+        }
+        let mut opened = Self {
+            blob,
+            file,
+            upper_levels: Vec::new(),
+        };
+        if blob.size > SEGMENT_SIZE {
+            let first_index = blob.size.div_ceil(GROUP_SIZE);
+            let mut level =
+                opened.read_nodes(first_index..first_index + blob.size.div_ceil(SEGMENT_SIZE))?;
+            while level.len() > 1 {
+                let parents = level
+                    .chunks(2)
+                    .map(|pair| {
+                        pair.get(1)
+                            .map_or(pair[0], |right| merge_nodes(&pair[0], right))
+                    })
+                    .collect();
+                opened
+                    .upper_levels
+                    .push(std::mem::replace(&mut level, parents));
+            }
+        }
+        Ok(opened)
+    }
+
+    /// Reads and verifies the proof of `part`, which must lie within one segment.
+    pub fn read_proof(&self, part: &Range<u64>) -> Result<Proof, ReadError> {
+        let segment_node = get_segment_node(Segment::from_offset(self.blob, part.start));
+        let leaves = if self.blob.size > GROUP_SIZE {
+            self.read_nodes(segment_node.clone())?
+        } else {
+            Vec::new()
+        };
+        let encoded = encode_proof(self.blob, part, &|node| {
+            let group_count = node.end - node.start;
+            if segment_node.contains(&node.start) {
+                return (group_count == 1)
+                    .then(|| leaves[(node.start - segment_node.start) as usize]);
+            }
+            let level = group_count
+                .div_ceil(GROUPS_PER_SEGMENT)
+                .next_power_of_two()
+                .ilog2();
+            Some(
+                self.upper_levels[level as usize]
+                    [((node.start / GROUPS_PER_SEGMENT) >> level) as usize],
+            )
+        });
+        Proof::decode(self.blob, part, &encoded).map_err(|_| ReadError::Corrupt(self.blob))
+    }
+
+    /// Reads whole groups at `offset` and verifies them against `proof`.
+    pub fn read_data(
+        &self,
+        proof: &Proof,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<(), ReadError> {
+        self.read_exact_at(buffer, offset)?;
+        proof
+            .verify_data(offset, buffer)
+            .map_err(|_| ReadError::Corrupt(self.blob))
+    }
+
+    fn read_nodes(&self, indexes: Range<u64>) -> Result<Vec<ChainingValue>, ReadError> {
+        let mut nodes = vec![[0; NODE_SIZE]; (indexes.end - indexes.start) as usize];
+        self.read_exact_at(
+            nodes.as_flattened_mut(),
+            self.blob.size + indexes.start * NODE_SIZE as u64,
+        )?;
+        Ok(nodes)
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> Result<(), ReadError> {
+        self.file
+            .read_exact_at(buffer, offset)
+            .map_err(|error| ReadError::from_io(self.blob, error))
+    }
+}
+
+fn get_segment_node(segment: Segment) -> Node {
+    let range = segment.range();
+    range.start / GROUP_SIZE..range.end.div_ceil(GROUP_SIZE)
+}

@@ -1,0 +1,368 @@
+//! An origin's durable set of blobs.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::Stream;
+use parking_lot::RwLock;
+use rustc_hash::FxHashSet;
+use rustix::io::Errno;
+use tokio::sync::broadcast;
+
+use crate::{
+    BlobPin, BlobRef, BlobWriter, GROUP_SIZE, Proof, StagedBlob, align_to_groups,
+    blob_file::{BlobFile, get_file_size},
+    check_format_version,
+    pin::PinTable,
+    stream::list_parts,
+};
+
+const MAX_OPEN_FILES: usize = 512;
+/// A larger batch syncs the whole file system once instead of each file.
+const MAX_INDIVIDUAL_SYNCS: usize = 256;
+/// Concurrent `fsync` calls share journal commits.
+const SYNC_THREAD_COUNT: usize = 16;
+const READ_SIZE: u64 = 4 * GROUP_SIZE;
+
+/// Failure of a verified read.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("blob {} is missing", .0.hash)]
+    Missing(BlobRef),
+    #[error("blob {} is corrupt", .0.hash)]
+    Corrupt(BlobRef),
+    /// A failure that says nothing about the blob, such as a lack of file descriptors.
+    #[error("cannot read blob: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl ReadError {
+    pub(crate) fn from_io(blob: BlobRef, error: io::Error) -> Self {
+        match (error.kind(), Errno::from_io_error(&error)) {
+            (io::ErrorKind::NotFound, _) => Self::Missing(blob),
+            (io::ErrorKind::UnexpectedEof, _) | (_, Some(Errno::IO)) => Self::Corrupt(blob),
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Blobs in one directory, one file each. Methods block unless they say otherwise.
+#[derive(Clone)]
+pub struct BlobStore(Arc<Shared>);
+
+struct Shared {
+    directory: PathBuf,
+    /// Holds the lock. `syncfs` on it reports write errors since it was opened.
+    directory_file: File,
+    pins: PinTable,
+    open_files: quick_cache::sync::Cache<BlobRef, Arc<BlobFile>>,
+    /// Blobs that have a file which is corrupt or not yet durable.
+    unreliable: RwLock<FxHashSet<BlobRef>>,
+    damage_sender: broadcast::Sender<BlobRef>,
+}
+
+impl BlobStore {
+    /// Opens or creates the store and deletes unfinished writes, without listing the blobs.
+    pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        check_format_version(&directory, "splitkey-blob-store", 1)?;
+        let directory_file = File::open(&directory)?;
+        directory_file.try_lock().map_err(|error| {
+            io::Error::other(format!(
+                "cannot lock {}, which another process may be using: {error}",
+                directory.display()
+            ))
+        })?;
+        let store = Self(Arc::new(Shared {
+            directory,
+            directory_file,
+            pins: PinTable::new(),
+            open_files: quick_cache::sync::Cache::new(MAX_OPEN_FILES),
+            unreliable: RwLock::default(),
+            damage_sender: broadcast::Sender::new(1024),
+        }));
+        let staging_directory = store.get_staging_directory();
+        ignore_not_found(fs::remove_dir_all(&staging_directory))?;
+        let mut directories: Vec<_> = (0..=u8::MAX)
+            .map(|prefix| store.get_shard_directory(prefix))
+            .collect();
+        directories.extend([staging_directory, store.0.directory.clone()]);
+        directories.iter().try_for_each(fs::create_dir_all)?;
+        // The previous process may have died between a rename and the sync of its directory.
+        sync_paths(&directories)?;
+        Ok(store)
+    }
+
+    /// Starts writing `blob`: write its content, call [`BlobWriter::finish`], then [`Self::commit`].
+    pub fn create_writer(&self, blob: BlobRef) -> io::Result<BlobWriter> {
+        BlobWriter::create(&self.get_staging_directory(), blob)
+    }
+
+    /// Makes `batch` durable and readable, replacing existing copies. After a failure or a power
+    /// loss, each blob is either complete or absent.
+    pub fn commit(&self, batch: Vec<StagedBlob>) -> io::Result<()> {
+        if batch.len() > MAX_INDIVIDUAL_SYNCS {
+            rustix::fs::syncfs(&self.0.directory_file)?;
+        } else {
+            sync_paths(&batch.iter().map(|staged| &staged.path).collect::<Vec<_>>())?;
+        }
+        let blobs: Vec<_> = batch.iter().map(StagedBlob::blob).collect();
+        for StagedBlob { blob, path } in batch {
+            if !self.contains(blob) {
+                self.0.unreliable.write().insert(blob);
+            }
+            path.persist(self.get_path(blob))?;
+            self.0.open_files.remove(&blob);
+        }
+        let prefixes: BTreeSet<_> = blobs.iter().map(|blob| blob.hash.0[0]).collect();
+        sync_paths(
+            &prefixes
+                .into_iter()
+                .map(|prefix| self.get_shard_directory(prefix))
+                .collect::<Vec<_>>(),
+        )?;
+        let mut unreliable = self.0.unreliable.write();
+        for blob in &blobs {
+            unreliable.remove(blob);
+        }
+        Ok(())
+    }
+
+    /// Writes and commits one blob.
+    pub fn insert(&self, content: &[u8]) -> io::Result<BlobRef> {
+        let blob = BlobRef::from_content(content);
+        let mut writer = self.create_writer(blob)?;
+        writer.write_all(content)?;
+        self.commit(vec![writer.finish()?])?;
+        Ok(blob)
+    }
+
+    /// Tells, with one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
+    pub fn contains(&self, blob: BlobRef) -> bool {
+        fs::metadata(self.get_path(blob))
+            .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
+            && !self.0.unreliable.read().contains(&blob)
+    }
+
+    /// Lists every blob that has a file, corrupt ones included, one directory at a time.
+    pub fn list(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
+        (0..=u8::MAX).flat_map(
+            |prefix| match fs::read_dir(self.get_shard_directory(prefix)) {
+                Ok(entries) => entries
+                    .filter_map(|entry| {
+                        entry
+                            .map(|entry| parse_file_name(entry.file_name().to_str()?))
+                            .transpose()
+                    })
+                    .collect(),
+                Err(error) => vec![Err(error)],
+            },
+        )
+    }
+
+    /// Protects `blob` from removal, whether or not it is present. Makes no system call.
+    pub fn pin(&self, blob: BlobRef) -> BlobPin {
+        self.0.pins.pin(blob)
+    }
+
+    pub fn is_pinned(&self, blob: BlobRef) -> bool {
+        self.0.pins.is_pinned(blob)
+    }
+
+    /// Deletes `blob` and returns true, or returns false if it is pinned. The caller decides again
+    /// later, because the blob may be published anew before its last pin is dropped.
+    pub fn remove(&self, blob: BlobRef) -> io::Result<bool> {
+        if self.is_pinned(blob) {
+            return Ok(false);
+        }
+        ignore_not_found(fs::remove_file(self.get_path(blob)))?;
+        self.0.open_files.remove(&blob);
+        Ok(true)
+    }
+
+    /// Fills `buffer` from `offset` and verifies it against the blob's hash. Both ends of the range
+    /// must be multiples of [`GROUP_SIZE`] or the end of the blob. After an error, `buffer` holds
+    /// unverified bytes.
+    pub fn read_verified(
+        &self,
+        blob: BlobRef,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<(), ReadError> {
+        let range = offset..offset.saturating_add(buffer.len() as u64);
+        if !range.is_empty() && align_to_groups(blob, &range) != range {
+            let message = format!(
+                "range {range:?} is not whole groups of a blob of {} bytes",
+                blob.size
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
+        }
+        self.read_file(blob, |file| {
+            list_parts(blob, range.clone()).try_for_each(|part| {
+                let target =
+                    &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize];
+                file.read_data(&file.read_proof(&part)?, part.start, target)
+            })
+        })
+    }
+
+    /// Reads and verifies all of `blob`, including its stored tree nodes.
+    pub fn verify_blob(&self, blob: BlobRef) -> Result<(), ReadError> {
+        self.0.open_files.remove(&blob);
+        self.read_file(blob, |_| Ok(()))?;
+        self.encode_range(blob, 0..blob.size)
+            .try_for_each(|chunk| chunk.map(drop))
+    }
+
+    /// Returns the [verified stream](crate::stream) of `range` in chunks of about 256 KiB, each
+    /// verified as it is read. The iterator pins `blob`. Stop at its first error.
+    pub fn encode_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Result<Bytes, ReadError>> + Send + use<> {
+        let mut encoder = Encoder {
+            store: self.clone(),
+            pin: self.pin(blob),
+            proof: None,
+        };
+        list_parts(blob, range)
+            .flat_map(|part| {
+                part.clone()
+                    .step_by(READ_SIZE as usize)
+                    .map(move |offset| (part.clone(), offset))
+            })
+            .map(move |(part, offset)| encoder.encode_chunk(&part, offset))
+    }
+
+    /// Runs [`Self::encode_range`] on tokio's blocking threads, one chunk per poll. Does not block.
+    pub fn stream_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+    ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
+        futures::stream::try_unfold(self.encode_range(blob, range), |mut chunks| async move {
+            tokio::task::spawn_blocking(move || {
+                Ok(chunks.next().transpose()?.map(|chunk| (chunk, chunks)))
+            })
+            .await
+            .map_err(io::Error::from)?
+        })
+    }
+
+    /// Subscribes to the blobs that reads find missing or corrupt. Every failed read reports again,
+    /// so a receiver may ignore lag.
+    pub fn subscribe_to_damage(&self) -> broadcast::Receiver<BlobRef> {
+        self.0.damage_sender.subscribe()
+    }
+
+    /// Returns the path of the blob's file, which starts with its content.
+    pub fn get_path(&self, blob: BlobRef) -> PathBuf {
+        self.get_shard_directory(blob.hash.0[0])
+            .join(format!("{}-{}", blob.hash, blob.size))
+    }
+
+    fn get_shard_directory(&self, prefix: u8) -> PathBuf {
+        self.0.directory.join(format!("{prefix:02x}"))
+    }
+
+    fn get_staging_directory(&self) -> PathBuf {
+        self.0.directory.join("staging")
+    }
+
+    fn read_file<T>(
+        &self,
+        blob: BlobRef,
+        mut read: impl FnMut(&BlobFile) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        if let Some(file) = self.0.open_files.get(&blob) {
+            match read(&file) {
+                Ok(value) => return Ok(value),
+                // The descriptor may refer to a file that a repair has replaced.
+                Err(_) => drop(self.0.open_files.remove(&blob)),
+            }
+        }
+        let result = BlobFile::open(&self.get_path(blob), blob).and_then(|file| {
+            let value = read(&file)?;
+            // A small blob is read in one call, so its descriptor would only displace others.
+            if blob.size > READ_SIZE {
+                self.0.open_files.insert(blob, Arc::new(file));
+            }
+            Ok(value)
+        });
+        if let Err(ReadError::Corrupt(_)) = result {
+            self.0.unreliable.write().insert(blob);
+        }
+        if let Err(ReadError::Corrupt(_) | ReadError::Missing(_)) = result {
+            let _ = self.0.damage_sender.send(blob);
+        }
+        result
+    }
+}
+
+struct Encoder {
+    store: BlobStore,
+    pin: BlobPin,
+    proof: Option<Proof>,
+}
+
+impl Encoder {
+    /// Reads the chunk of `part` at `offset`. The first chunk of a part starts with its proof.
+    fn encode_chunk(&mut self, part: &Range<u64>, offset: u64) -> Result<Bytes, ReadError> {
+        self.store.read_file(self.pin.blob(), |file| {
+            let proof = match self.proof.take() {
+                Some(proof) if offset != part.start => proof,
+                _ => file.read_proof(part)?,
+            };
+            let prefix = if offset == part.start {
+                proof.encode(part)
+            } else {
+                Bytes::new()
+            };
+            let mut chunk = vec![0; prefix.len() + READ_SIZE.min(part.end - offset) as usize];
+            chunk[..prefix.len()].copy_from_slice(&prefix);
+            file.read_data(self.proof.insert(proof), offset, &mut chunk[prefix.len()..])?;
+            Ok(chunk.into())
+        })
+    }
+}
+
+fn parse_file_name(name: &str) -> Option<BlobRef> {
+    let (hash, size) = name.split_once('-')?;
+    Some(BlobRef {
+        hash: hash.parse().ok()?,
+        size: size.parse().ok()?,
+    })
+}
+
+fn sync_paths<P: AsRef<Path> + Sync>(paths: &[P]) -> io::Result<()> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = paths
+            .chunks(paths.len().div_ceil(SYNC_THREAD_COUNT).max(1))
+            .map(|paths| {
+                scope.spawn(move || {
+                    paths
+                        .iter()
+                        .try_for_each(|path| File::open(path)?.sync_all())
+                })
+            })
+            .collect();
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("fsync does not panic"))
+    })
+}
+
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
