@@ -24,7 +24,10 @@ pub struct Entry {
 
 impl From<Content> for Entry {
     fn from(content: Content) -> Self {
-        Self { content, expires_at: None }
+        Self {
+            content,
+            expires_at: None,
+        }
     }
 }
 
@@ -49,9 +52,16 @@ pub struct PublicationId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Opens a publication, or renews an open one.
-    Begin { id: PublicationId, time: u64 },
+    Begin {
+        id: PublicationId,
+        time: u64,
+    },
     /// Applies one batch to the publication's private tree and reserves the batch's blobs.
-    Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> },
+    Stage {
+        id: PublicationId,
+        batch_index: usize,
+        changes: Arc<[Change]>,
+    },
     /// Makes the private tree current, in constant time.
     Commit {
         id: PublicationId,
@@ -62,20 +72,16 @@ pub enum Command {
         description: String,
     },
     /// Discards an open publication and releases its blobs.
-    Abort { id: PublicationId },
+    Abort {
+        id: PublicationId,
+    },
     /// Discards the generations before `oldest_retained` and releases their blobs.
-    ExpireGenerations { oldest_retained: u64 },
-    /// Announces a change of voters, or withdraws the announcement.
-    ProposeVoters(Option<ProposedVoters>),
-    Revoke { edge: String },
-}
-
-/// Origins that are about to become the voters. While `voters_version` is current, a publish also
-/// needs a majority of them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProposedVoters {
-    pub voters_version: u64,
-    pub names: Vec<String>,
+    ExpireGenerations {
+        oldest_retained: u64,
+    },
+    Revoke {
+        edge: String,
+    },
 }
 
 impl fmt::Display for Command {
@@ -101,7 +107,7 @@ pub enum Rejection {
     UnknownPublication,
     #[error("the publication has {staged_count} staged batches, which the command contradicts")]
     BatchMismatch { staged_count: usize },
-    #[error("reservations or voters changed while blob copies were counted")]
+    #[error("a reservation was released while blob copies were counted")]
     DurabilityEpochChanged,
     #[error("{0} is below an immutable prefix and has held other content")]
     Immutable(CatalogPath),

@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
 };
 
-pub use command::{Change, Command, Content, Entry, Outcome, ProposedVoters, PublicationId, Rejection};
+pub use command::{Change, Command, Content, Entry, Outcome, PublicationId, Rejection};
 pub use path::{CatalogPath, Escaped, InvalidPath};
 pub use resolve::{Listing, ListingEntry, Resolution, ResolvedFile};
 use serde::{Deserialize, Serialize};
@@ -62,7 +62,6 @@ struct Publication {
 struct Coordination {
     publications: BTreeMap<PublicationId, Arc<Publication>>,
     durability_epoch: u64,
-    proposed_voters: Option<ProposedVoters>,
     revoked_edges: Arc<BTreeSet<String>>,
 }
 
@@ -82,7 +81,9 @@ impl CatalogState {
 
     /// Resolves a percent-decoded request path, with or without its leading slash.
     pub fn resolve(&self, path: impl AsRef<[u8]>) -> Resolution {
-        self.site.resolve(path.as_ref()).unwrap_or(Resolution::NotFound)
+        self.site
+            .resolve(path.as_ref())
+            .unwrap_or(Resolution::NotFound)
     }
 
     /// Whether the request path of a file may ever have been answered with other content. It can
@@ -124,12 +125,17 @@ impl CatalogState {
 
     /// Iterates over the retained generations, oldest first.
     pub fn iter_generations(&self) -> impl Iterator<Item = &GenerationSummary> {
-        self.generations.iter().map(|(_, retained)| &retained.summary)
+        self.generations
+            .iter()
+            .map(|(_, retained)| &retained.summary)
     }
 
     /// Iterates over the open publications, each with the time of its last renewal.
     pub fn iter_publications(&self) -> impl Iterator<Item = (PublicationId, u64)> {
-        self.coordination.publications.iter().map(|(id, publication)| (*id, publication.renewed_at))
+        self.coordination
+            .publications
+            .iter()
+            .map(|(id, publication)| (*id, publication.renewed_at))
     }
 
     /// Returns the blobs that an open publication adds, by batch.
@@ -140,10 +146,6 @@ impl CatalogState {
     /// Changes whenever an earlier count of blob copies may have become invalid.
     pub fn get_durability_epoch(&self) -> u64 {
         self.coordination.durability_epoch
-    }
-
-    pub fn get_proposed_voters(&self) -> Option<&ProposedVoters> {
-        self.coordination.proposed_voters.as_ref()
     }
 
     /// Visits, at least once, each blob that the retained generations after `earlier` have added.
@@ -165,18 +167,35 @@ impl CatalogState {
         let generation = id.base_generation.saturating_add(1);
         Some(match self.generations.get(&generation) {
             Some(retained) if retained.nonce == id.nonce => Ok(generation),
-            None if generation <= self.generation => Err(Rejection::GenerationNotRetained(generation)),
-            _ => Err(Rejection::Conflict { expected: id.base_generation, current: self.generation }),
+            None if generation <= self.generation => {
+                Err(Rejection::GenerationNotRetained(generation))
+            }
+            _ => Err(Rejection::Conflict {
+                expected: id.base_generation,
+                current: self.generation,
+            }),
         })
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
         match command {
             Command::Begin { id, time } => return self.begin_publication(id, time),
-            Command::Stage { id, batch_index, changes } => {
-                return self.get_outcome(id).unwrap_or_else(|| self.stage_batch(id, batch_index, changes));
+            Command::Stage {
+                id,
+                batch_index,
+                changes,
+            } => {
+                return self
+                    .get_outcome(id)
+                    .unwrap_or_else(|| self.stage_batch(id, batch_index, changes));
             }
-            Command::Commit { id, batch_count, durability_epoch, time, description } => {
+            Command::Commit {
+                id,
+                batch_count,
+                durability_epoch,
+                time,
+                description,
+            } => {
                 if let Some(outcome) = self.get_outcome(id) {
                     return outcome;
                 }
@@ -194,13 +213,9 @@ impl CatalogState {
                     generations.remove(&oldest);
                 }
             }
-            Command::ProposeVoters(voters) => {
-                let coordination = Arc::make_mut(&mut self.coordination);
-                coordination.proposed_voters = voters;
-                coordination.durability_epoch += 1;
-            }
             Command::Revoke { edge } => {
-                Arc::make_mut(&mut Arc::make_mut(&mut self.coordination).revoked_edges).insert(edge);
+                Arc::make_mut(&mut Arc::make_mut(&mut self.coordination).revoked_edges)
+                    .insert(edge);
             }
         }
         Ok(self.generation)
@@ -208,23 +223,35 @@ impl CatalogState {
 
     fn copy_publication(&self, id: PublicationId) -> Result<Publication, Rejection> {
         let publication = self.coordination.publications.get(&id);
-        Ok(Publication::clone(publication.ok_or(Rejection::UnknownPublication)?))
+        Ok(Publication::clone(
+            publication.ok_or(Rejection::UnknownPublication)?,
+        ))
     }
 
     fn store_publication(&mut self, id: PublicationId, publication: Publication) -> Outcome {
-        Arc::make_mut(&mut self.coordination).publications.insert(id, Arc::new(publication));
+        Arc::make_mut(&mut self.coordination)
+            .publications
+            .insert(id, Arc::new(publication));
         Ok(self.generation)
     }
 
     fn begin_publication(&mut self, id: PublicationId, time: u64) -> Outcome {
         if let Ok(publication) = self.copy_publication(id) {
-            return self.store_publication(id, Publication { renewed_at: time, ..publication });
+            return self.store_publication(
+                id,
+                Publication {
+                    renewed_at: time,
+                    ..publication
+                },
+            );
         }
         if let Some(outcome) = self.get_outcome(id) {
             return outcome;
         }
         if self.coordination.publications.len() >= MAX_PUBLICATION_COUNT
-            && let Some((oldest, _)) = self.iter_publications().min_by_key(|(_, renewed_at)| *renewed_at)
+            && let Some((oldest, _)) = self
+                .iter_publications()
+                .min_by_key(|(_, renewed_at)| *renewed_at)
         {
             self.abort_publication(oldest);
         }
@@ -237,7 +264,12 @@ impl CatalogState {
         self.store_publication(id, publication)
     }
 
-    fn stage_batch(&mut self, id: PublicationId, batch_index: usize, changes: Arc<[Change]>) -> Outcome {
+    fn stage_batch(
+        &mut self,
+        id: PublicationId,
+        batch_index: usize,
+        changes: Arc<[Change]>,
+    ) -> Outcome {
         let mut publication = self.copy_publication(id)?;
         if publication.batches.get(batch_index) == Some(&changes) {
             return Ok(self.generation);
@@ -264,7 +296,9 @@ impl CatalogState {
     ) -> Result<(), Rejection> {
         let Publication { batches, draft, .. } = self.copy_publication(id)?;
         if batch_count != batches.len() {
-            return Err(Rejection::BatchMismatch { staged_count: batches.len() });
+            return Err(Rejection::BatchMismatch {
+                staged_count: batches.len(),
+            });
         }
         self.site = draft;
         self.generation += 1;
@@ -275,7 +309,11 @@ impl CatalogState {
             change_count: batches.iter().map(|batch| batch.len() as u64).sum(),
             totals: self.get_totals(),
         };
-        let retained = Generation { summary, nonce: id.nonce, tree: self.site.tree.clone() };
+        let retained = Generation {
+            summary,
+            nonce: id.nonce,
+            tree: self.site.tree.clone(),
+        };
         Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(retained));
         let publications = &mut Arc::make_mut(&mut self.coordination).publications;
         publications.remove(&id);
@@ -292,7 +330,8 @@ impl CatalogState {
     fn abort_publication(&mut self, id: PublicationId) {
         let coordination = Arc::make_mut(&mut self.coordination);
         // A delayed `Begin` could reopen the publication after its blobs were collected.
-        if coordination.publications.remove(&id).is_some() && id.base_generation == self.generation {
+        if coordination.publications.remove(&id).is_some() && id.base_generation == self.generation
+        {
             coordination.durability_epoch += 1;
         }
     }

@@ -23,7 +23,8 @@ pub struct InvalidPath {
 }
 
 pub(super) fn split_path(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
-    path.split(|byte| *byte == b'/').filter(|name| !matches!(*name, b"" | b"."))
+    path.split(|byte| *byte == b'/')
+        .filter(|name| !matches!(*name, b"" | b"."))
 }
 
 pub(super) fn push_component(path: &mut Vec<u8>, name: &[u8]) {
@@ -48,7 +49,8 @@ impl CatalogPath {
             "is longer than 4096 bytes"
         } else if path.0.iter().filter(|byte| **byte == b'/').count() >= MAX_PATH_DEPTH {
             "has more than 256 components"
-        } else if relative_path.contains(&0) || split_path(relative_path).any(|name| name == b"..") {
+        } else if relative_path.contains(&0) || split_path(relative_path).any(|name| name == b"..")
+        {
             "contains a `..` component or a NUL byte"
         } else {
             return Ok(path);
@@ -72,7 +74,10 @@ impl CatalogPath {
     /// Returns the parent directory and the last component, or `None` for the root.
     pub fn split_last(&self) -> Option<(Self, &[u8])> {
         let name = split_path(&self.0).next_back()?;
-        Some((Self(self.0.slice(..self.0.len().saturating_sub(name.len() + 1))), name))
+        Some((
+            Self(self.0.slice(..self.0.len().saturating_sub(name.len() + 1))),
+            name,
+        ))
     }
 
     /// Returns the rest of `path` if `path` is this path or lies below it.

@@ -96,12 +96,21 @@ impl Site {
         walk.directories.push(root);
         walk.follow_path(path)?;
         if let Some(blob) = walk.file {
-            let immutable = walk.symlink_count == 0 && self.is_immutable(path.strip_prefix(b"/").unwrap_or(path));
-            return Some(Resolution::File(ResolvedFile { blob, last_modified: walk.date, immutable }));
+            let immutable = walk.symlink_count == 0
+                && self.is_immutable(path.strip_prefix(b"/").unwrap_or(path));
+            return Some(Resolution::File(ResolvedFile {
+                blob,
+                last_modified: walk.date,
+                immutable,
+            }));
         }
         let directory = *walk.directories.last()?;
         // A symlink is listed as its target, which may be anywhere in the tree.
-        let scope = if directory.symlink_count > 0 { root } else { directory };
+        let scope = if directory.symlink_count > 0 {
+            root
+        } else {
+            directory
+        };
         Some(Resolution::Directory(Listing {
             last_modified: walk.date.max(scope.modified),
             directories: walk.directories.into_iter().cloned().collect(),
@@ -120,14 +129,23 @@ impl Listing {
     }
 
     /// Iterates in byte order over the entries whose name sorts after `after`.
-    pub fn iter_after<'a>(&'a self, after: Option<&[u8]>) -> impl Iterator<Item = ListingEntry<'a>> + use<'a> {
-        let children = self.get_directory().children.iter_after(after.unwrap_or_default());
+    pub fn iter_after<'a>(
+        &'a self,
+        after: Option<&[u8]>,
+    ) -> impl Iterator<Item = ListingEntry<'a>> + use<'a> {
+        let children = self
+            .get_directory()
+            .children
+            .iter_after(after.unwrap_or_default());
         children.filter_map(|(name, node)| {
             let (size, last_modified) = match &node.kind {
                 Kind::File(blob, _) => (Some(blob.size), node.created),
                 Kind::Directory(directory, _) => (None, directory.modified),
                 Kind::Symlink(..) => {
-                    let mut walk = Walk { directories: self.directories.iter().collect(), ..Walk::default() };
+                    let mut walk = Walk {
+                        directories: self.directories.iter().collect(),
+                        ..Walk::default()
+                    };
                     walk.follow_path(name)?;
                     match walk.file {
                         Some(blob) => (Some(blob.size), walk.date),
@@ -135,7 +153,11 @@ impl Listing {
                     }
                 }
             };
-            Some(ListingEntry { name, size, last_modified })
+            Some(ListingEntry {
+                name,
+                size,
+                last_modified,
+            })
         })
     }
 }

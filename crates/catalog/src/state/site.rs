@@ -41,11 +41,26 @@ fn hash_path(path: &[u8]) -> u64 {
 
 impl Site {
     pub fn is_immutable(&self, path: &[u8]) -> bool {
-        self.immutable_prefixes.iter().any(|prefix| prefix.strip_from(path).is_some())
+        self.immutable_prefixes
+            .iter()
+            .any(|prefix| prefix.strip_from(path).is_some())
+    }
+
+    /// The parents of a prefix count, because a symlink in their place would redirect it.
+    fn overlaps_immutable_prefix(&self, path: &CatalogPath) -> bool {
+        self.is_immutable(path.as_bytes())
+            || self
+                .immutable_prefixes
+                .iter()
+                .any(|prefix| path.strip_from(prefix.as_bytes()).is_some())
     }
 
     /// Returns the blob that `change` adds. `date` must exceed every date served so far.
-    pub fn apply_change(&mut self, change: &Change, date: u64) -> Result<Option<BlobRef>, Rejection> {
+    pub fn apply_change(
+        &mut self,
+        change: &Change,
+        date: u64,
+    ) -> Result<Option<BlobRef>, Rejection> {
         match change {
             Change::Put(path, _) | Change::Remove(path) if path.is_root() => {
                 return Err(Rejection::RootChanged);
@@ -67,24 +82,36 @@ impl Site {
         Ok(None)
     }
 
-    fn set_node(&mut self, path: &CatalogPath, node: Option<Node>, date: u64) -> Result<(), Rejection> {
+    fn set_node(
+        &mut self,
+        path: &CatalogPath,
+        node: Option<Node>,
+        date: u64,
+    ) -> Result<(), Rejection> {
         Arc::make_mut(&mut self.tree.0)
             .set_node(path.as_bytes(), node, date)
             .ok_or_else(|| Rejection::ParentNotDirectory(path.clone()))
     }
 
-    fn put_entry(&mut self, path: &CatalogPath, entry: &Entry, date: u64) -> Result<Option<BlobRef>, Rejection> {
+    fn put_entry(
+        &mut self,
+        path: &CatalogPath,
+        entry: &Entry,
+        date: u64,
+    ) -> Result<Option<BlobRef>, Rejection> {
         if let Some(old) = self.tree.0.get_node(path.as_bytes()).cloned() {
             if old.to_entry().content == entry.content {
                 // Clients cannot see an expiry time, so no date changes.
                 self.set_node(path, Some(old.with_expiry(entry.expires_at)), 0)?;
                 return Ok(None);
             }
-            if self.is_immutable(path.as_bytes()) {
+            if self.overlaps_immutable_prefix(path) {
                 return Err(Rejection::Immutable(path.clone()));
             }
             self.record_removed_subtree(path, &old);
-        } else if self.is_immutable(path.as_bytes()) && self.differs_from_removed(path, &entry.content) {
+        } else if self.overlaps_immutable_prefix(path)
+            && self.differs_from_removed(path, &entry.content)
+        {
             return Err(Rejection::Immutable(path.clone()));
         }
         self.set_node(path, Some(Node::new(entry.clone(), date)), date)?;
@@ -101,23 +128,30 @@ impl Site {
     }
 
     fn differs_from_removed(&self, path: &CatalogPath, content: &Content) -> bool {
-        self.former_contents.get(&hash_path(path.as_bytes())).is_some_and(|former| match content {
-            Content::File(blob) => former & !SEVERAL_CONTENTS != compute_fingerprint(blob),
-            Content::Directory => former & !SEVERAL_CONTENTS != DIRECTORY_FINGERPRINT,
-            Content::Symlink(_) => true,
-        })
+        self.former_contents
+            .get(&hash_path(path.as_bytes()))
+            .is_some_and(|former| match content {
+                Content::File(blob) => former & !SEVERAL_CONTENTS != compute_fingerprint(blob),
+                Content::Directory => former & !SEVERAL_CONTENTS != DIRECTORY_FINGERPRINT,
+                Content::Symlink(_) => true,
+            })
     }
 
     fn record_removed_subtree(&mut self, path: &CatalogPath, node: &Node) {
         self.record_removed_node(path.as_bytes(), node);
         if let Some(directory) = node.as_directory() {
             let mut path = path.as_bytes().to_vec();
-            let _ = directory.visit_differences(&Directory::default(), &mut path, &[], &mut |path, _, node| {
-                if let Some(node) = node {
-                    self.record_removed_node(path, node);
-                }
-                ControlFlow::<()>::Continue(())
-            });
+            let _ = directory.visit_differences(
+                &Directory::default(),
+                &mut path,
+                &[],
+                &mut |path, _, node| {
+                    if let Some(node) = node {
+                        self.record_removed_node(path, node);
+                    }
+                    ControlFlow::<()>::Continue(())
+                },
+            );
         }
     }
 
@@ -128,7 +162,11 @@ impl Site {
             Kind::Symlink(..) => return,
         };
         let path_hash = hash_path(path);
-        if self.former_contents.get(&path_hash).is_some_and(|former| *former != fingerprint) {
+        if self
+            .former_contents
+            .get(&path_hash)
+            .is_some_and(|former| *former != fingerprint)
+        {
             fingerprint |= SEVERAL_CONTENTS;
         }
         Arc::make_mut(&mut self.former_contents).insert(path_hash, fingerprint);
@@ -140,7 +178,11 @@ impl Site {
     pub fn has_held_other_content(&self, request_path: &[u8], blob: &BlobRef) -> bool {
         let fingerprint = compute_fingerprint(blob);
         let mut step_count = 0;
-        let mut walks = vec![(Vec::new(), Vec::from_iter(split_path(request_path).rev()), 0)];
+        let mut walks = vec![(
+            Vec::new(),
+            Vec::from_iter(split_path(request_path).rev()),
+            0,
+        )];
         'walks: while let Some((mut path, mut remaining_names, symlink_count)) = walks.pop() {
             while let Some(name) = remaining_names.pop() {
                 step_count += 1;

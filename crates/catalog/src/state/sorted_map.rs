@@ -44,7 +44,9 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
         K: Borrow<Q>,
     {
         let (chunk_index, position) = self.locate(key);
-        position.ok().map(|index| &self.chunks[chunk_index][index].1)
+        position
+            .ok()
+            .map(|index| &self.chunks[chunk_index][index].1)
     }
 
     pub fn get_mut<Q: Ord + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
@@ -99,7 +101,10 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
     }
 
     pub fn iter(&self) -> Iter<'_, K, V> {
-        Iter { items: &[], chunks: &self.chunks }
+        Iter {
+            items: &[],
+            chunks: &self.chunks,
+        }
     }
 
     /// Iterates over the items whose key is greater than `key`.
@@ -110,7 +115,10 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
         let (chunk_index, position) = self.locate(key);
         let start = position.map_or_else(|index| index, |index| index + 1);
         match &self.chunks[chunk_index..] {
-            [chunk, chunks @ ..] => Iter { items: &chunk[start..], chunks },
+            [chunk, chunks @ ..] => Iter {
+                items: &chunk[start..],
+                chunks,
+            },
             [] => self.iter(),
         }
     }
@@ -136,7 +144,11 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
             let left_item = if order.is_le() { left.next() } else { None };
             let right_item = if order.is_ge() { right.next() } else { None };
             let key = &left_item.or(right_item)?.0;
-            Some((key, left_item.map(|item| &item.1), right_item.map(|item| &item.1)))
+            Some((
+                key,
+                left_item.map(|item| &item.1),
+                right_item.map(|item| &item.1),
+            ))
         })
     }
 }

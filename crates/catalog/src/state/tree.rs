@@ -24,7 +24,10 @@ impl Totals {
         self.file_count = self.file_count + new.file_count - old.file_count;
         self.expiring_count = self.expiring_count + new.expiring_count - old.expiring_count;
         // Staged sizes are not verified yet, and applying a log entry must not panic.
-        self.byte_count = self.byte_count.wrapping_add(new.byte_count).wrapping_sub(old.byte_count);
+        self.byte_count = self
+            .byte_count
+            .wrapping_add(new.byte_count)
+            .wrapping_sub(old.byte_count);
     }
 }
 
@@ -59,7 +62,10 @@ impl Node {
             Content::File(blob) => Kind::File(blob, entry.expires_at),
             Content::Symlink(target) => Kind::Symlink(target, entry.expires_at),
             Content::Directory => {
-                let directory = Directory { modified: created, ..Directory::default() };
+                let directory = Directory {
+                    modified: created,
+                    ..Directory::default()
+                };
                 Kind::Directory(Arc::new(directory), entry.expires_at)
             }
         };
@@ -72,16 +78,21 @@ impl Node {
             Kind::Symlink(target, _) => Content::Symlink(target.clone()),
             Kind::Directory(..) => Content::Directory,
         };
-        Entry { content, expires_at: self.get_expiry() }
+        Entry {
+            content,
+            expires_at: self.get_expiry(),
+        }
     }
 
     fn get_expiry(&self) -> Option<NonZeroU32> {
-        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) = self.kind;
+        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
+            self.kind;
         expiry
     }
 
     pub fn with_expiry(mut self, expires_at: Option<NonZeroU32>) -> Self {
-        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) = &mut self.kind;
+        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
+            &mut self.kind;
         *expiry = expires_at;
         self
     }
@@ -94,7 +105,8 @@ impl Node {
     }
 
     pub fn get_modified(&self) -> u64 {
-        self.as_directory().map_or(self.created, |directory| directory.modified)
+        self.as_directory()
+            .map_or(self.created, |directory| directory.modified)
     }
 
     fn is_symlink(&self) -> bool {
@@ -103,7 +115,11 @@ impl Node {
 
     fn get_totals(&self) -> Totals {
         let mut totals = match &self.kind {
-            Kind::File(blob, _) => Totals { file_count: 1, byte_count: blob.size, expiring_count: 0 },
+            Kind::File(blob, _) => Totals {
+                file_count: 1,
+                byte_count: blob.size,
+                expiring_count: 0,
+            },
             Kind::Symlink(..) => Totals::default(),
             Kind::Directory(directory, _) => directory.totals,
         };
@@ -126,7 +142,8 @@ impl Directory {
         if let Some(separator) = path.iter().position(|byte| *byte == b'/') {
             let name = &path[..separator];
             let Some(child) = self.children.get_mut(name) else {
-                self.children.insert(name.into(), Node::new(Content::Directory.into(), date));
+                self.children
+                    .insert(name.into(), Node::new(Content::Directory.into(), date));
                 return self.set_node(path, node, date);
             };
             let Kind::Directory(child, _) = &mut child.kind else {
@@ -177,7 +194,9 @@ impl Directory {
                 visit(path, old_node, new_node)?;
             }
             if let Some(child) = new_node.and_then(Node::as_directory) {
-                let old_child = old_node.and_then(Node::as_directory).map_or(&empty, Arc::as_ref);
+                let old_child = old_node
+                    .and_then(Node::as_directory)
+                    .map_or(&empty, Arc::as_ref);
                 child.visit_differences(old_child, path, child_after.unwrap_or_default(), visit)?;
             }
             path.truncate(parent_length);
@@ -195,7 +214,9 @@ impl Directory {
             }
             push_component(path, name);
             let expiry = node.get_expiry().map_or(u64::MAX, |time| time.get().into());
-            let is_emptied = node.as_directory().is_none_or(|child| child.collect_expired(path, now, expired));
+            let is_emptied = node
+                .as_directory()
+                .is_none_or(|child| child.collect_expired(path, now, expired));
             if expiry > now {
                 expired.next_expiry = expired.next_expiry.min(expiry);
             } else if is_emptied {
@@ -258,29 +279,46 @@ impl Tree {
         after: &CatalogPath,
         mut visit: impl FnMut(CatalogPath, Option<Entry>) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
-        let [old, new] = [old, self].map(|tree| tree.get_directory(prefix).cloned().unwrap_or_default());
-        let after = Vec::from_iter(split_path(prefix.strip_from(after.as_bytes()).unwrap_or_default()));
-        new.visit_differences(&old, &mut prefix.as_bytes().to_vec(), &after, &mut |path, old, new| {
-            let entry = new.map(Node::to_entry);
-            if old.map(Node::to_entry) == entry {
-                return ControlFlow::Continue(());
-            }
-            visit(CatalogPath::from_tree(path), entry)
-        })
+        let [old, new] =
+            [old, self].map(|tree| tree.get_directory(prefix).cloned().unwrap_or_default());
+        let after = Vec::from_iter(split_path(
+            prefix.strip_from(after.as_bytes()).unwrap_or_default(),
+        ));
+        new.visit_differences(
+            &old,
+            &mut prefix.as_bytes().to_vec(),
+            &after,
+            &mut |path, old, new| {
+                let entry = new.map(Node::to_entry);
+                if old.map(Node::to_entry) == entry {
+                    return ControlFlow::Continue(());
+                }
+                visit(CatalogPath::from_tree(path), entry)
+            },
+        )
     }
 
     /// Visits the blob of every file that is absent from `old` or differs there.
     pub fn visit_added_blobs(&self, old: &Self, mut visit: impl FnMut(BlobRef)) {
-        let _ = self.0.visit_differences(&old.0, &mut Vec::new(), &[], &mut |_, _, node| {
-            if let Some(Node { kind: Kind::File(blob, _), .. }) = node {
-                visit(*blob);
-            }
-            ControlFlow::<()>::Continue(())
-        });
+        let _ = self
+            .0
+            .visit_differences(&old.0, &mut Vec::new(), &[], &mut |_, _, node| {
+                if let Some(Node {
+                    kind: Kind::File(blob, _),
+                    ..
+                }) = node
+                {
+                    visit(*blob);
+                }
+                ControlFlow::<()>::Continue(())
+            });
     }
 
     pub fn find_expired_paths(&self, now: u64) -> ExpiredPaths {
-        let mut expired = ExpiredPaths { paths: Vec::new(), next_expiry: u64::MAX };
+        let mut expired = ExpiredPaths {
+            paths: Vec::new(),
+            next_expiry: u64::MAX,
+        };
         if self.0.totals.expiring_count > 0 {
             self.0.collect_expired(&mut Vec::new(), now, &mut expired);
         }
