@@ -7,5 +7,8 @@ mod hmac;
 mod prf;
 
 pub use cbc::{AES_BLOCK_LENGTH, CbcJob, CbcKey, MAX_TAIL_LENGTH, encrypt_batch};
-pub use hmac::{HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm, Tag, sign_batch};
+pub use hmac::{
+    HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm, Tag, WINDOW_LENGTH, WINDOW_RECORD_COUNT,
+    WindowSigner, build_header, sign_batch, sign_window,
+};
 pub use prf::MasterSecret;

@@ -5,9 +5,12 @@
 
 use std::{ops::Range, sync::Arc};
 
-use splitkey_crypto::{HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm, Tag, sign_batch};
+use splitkey_crypto::{
+    HmacJob, HmacKey, MacAlgorithm, Tag, WINDOW_LENGTH, WINDOW_RECORD_COUNT, WindowSigner,
+    build_header, sign_batch, sign_window,
+};
 
-use crate::ContentType;
+use crate::{ContentType, MAX_PLAINTEXT_LENGTH};
 
 /// The only owner of a connection's MAC key and server-direction sequence counter.
 ///
@@ -61,16 +64,20 @@ impl Reservation {
 
     /// Moves the first `record_count` sequence numbers into a new reservation.
     pub fn split_to(&mut self, record_count: u64) -> Self {
+        Self {
+            key: Arc::clone(&self.key),
+            sequences: self.take_sequences(record_count),
+        }
+    }
+
+    fn take_sequences(&mut self, record_count: u64) -> Range<u64> {
         let Range { start, end } = self.sequences;
         assert!(
             record_count <= end - start,
             "record_count {record_count} exceeds the reserved range {start}..{end}"
         );
         self.sequences.start += record_count;
-        Self {
-            key: Arc::clone(&self.key),
-            sequences: start..self.sequences.start,
-        }
+        start..self.sequences.start
     }
 
     /// Takes the sequence numbers in order. Those that the iterator has not yielded stay reserved.
@@ -103,9 +110,7 @@ impl<'a> TagBatch<'a> {
 
     #[inline]
     pub fn push(&mut self, slot: SequenceSlot<'a>, content_type: ContentType, plaintext: &'a [u8]) {
-        let mut header = [0; HEADER_LENGTH];
-        header[..8].copy_from_slice(&slot.sequence.to_be_bytes());
-        header[8..].copy_from_slice(&content_type.encode_header(plaintext.len()));
+        let header = build_header(slot.sequence, content_type.encode_header(plaintext.len()));
         self.jobs.push(HmacJob {
             key: slot.key,
             header,
@@ -122,4 +127,25 @@ impl<'a> TagBatch<'a> {
             .zip(&self.tags)
             .map(|(job, tag)| &tag[..job.key.algorithm().tag_length()])
     }
+}
+
+/// Tags `window` as application data for several connections. Each reservation gives its next
+/// [`WINDOW_RECORD_COUNT`] sequence numbers, and the slice beside it receives as many tags.
+pub fn tag_window<'a>(
+    window: &[u8; WINDOW_LENGTH],
+    connections: impl Iterator<Item = (&'a mut Reservation, &'a mut [u8])>,
+) {
+    let mut signers: Vec<_> = connections
+        .map(|(reservation, tags)| {
+            let expected_length = WINDOW_RECORD_COUNT * reservation.algorithm().tag_length();
+            assert_eq!(tags.len(), expected_length, "wrong length of tags");
+            WindowSigner {
+                first_sequence: reservation.take_sequences(WINDOW_RECORD_COUNT as u64).start,
+                key: &reservation.key,
+                tags,
+            }
+        })
+        .collect();
+    let header_suffix = ContentType::ApplicationData.encode_header(MAX_PLAINTEXT_LENGTH);
+    sign_window(window, header_suffix, &mut signers);
 }

@@ -1,1 +1,193 @@
-//! Tag scheduler.
+//! Computes the tags of response records, from verified content only.
+//!
+//! Each worker has a [`TagPort`], which emits every connection's output in sequence order. The port
+//! itself tags literals and ranges of up to [`INLINE_LIMIT`], batched across connections. Longer
+//! ranges go to the scheduler, whose threads read each window of a blob once for all the
+//! connections that are about to need it.
+
+mod cache;
+mod demand;
+mod mailbox;
+mod port;
+mod scheduler;
+mod stream;
+mod task;
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::Waker,
+    thread,
+    time::Instant,
+};
+
+use bytesize::ByteSize;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use splitkey_store::BlobStore;
+
+use self::{cache::WindowCache, scheduler::Scheduler, task::LoadTask};
+pub use port::{LinkId, StreamId, TagPort, TagSink};
+pub use splitkey_store::ReadError as ContentError;
+
+/// The longest blob range that a worker tags itself, without waiting for the scheduler.
+pub const INLINE_LIMIT: u64 = 2 << 20;
+
+/// The unit of caching and of shared tagging: 16 records at an aligned blob offset.
+const WINDOW_SIZE: u64 = splitkey_record::WINDOW_LENGTH as u64;
+
+/// Number of concurrent disk reads for the workers' cache misses.
+const LOADER_THREAD_COUNT: usize = 16;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct TaggingConfig {
+    /// Capacity of the memory cache of verified content.
+    pub memory_cache_size: ByteSize,
+    /// How far the tags of one connection may run ahead of its client; values under 4 MiB act as
+    /// 4 MiB. A larger value lets more downloads share a disk read. An edge buffers up to 0.2% of it.
+    pub max_lookahead: ByteSize,
+}
+
+impl Default for TaggingConfig {
+    fn default() -> Self {
+        Self {
+            memory_cache_size: ByteSize::gib(8),
+            max_lookahead: ByteSize::mib(256),
+        }
+    }
+}
+
+/// An origin's tagging service. Its threads end when the last clone and the last port are dropped.
+#[derive(Clone)]
+pub struct Tagging {
+    shared: Arc<Shared>,
+    _stop_guard: Arc<StopGuard>,
+}
+
+struct Shared {
+    cache: WindowCache,
+    max_lookahead: u64,
+    scheduler: Mutex<Scheduler>,
+    bulk_task_ready: Condvar,
+    load_tasks: Mutex<VecDeque<LoadTask>>,
+    load_task_ready: Condvar,
+    is_stopped: AtomicBool,
+}
+
+struct StopGuard(Arc<Shared>);
+
+impl Tagging {
+    /// Creates the service without threads, for simulations that call [`Self::run_background_work`].
+    pub fn new(config: &TaggingConfig, store: BlobStore) -> Self {
+        let shared = Arc::new(Shared {
+            cache: WindowCache::new(store, config.memory_cache_size.as_u64()),
+            max_lookahead: config.max_lookahead.as_u64(),
+            scheduler: Mutex::default(),
+            bulk_task_ready: Condvar::new(),
+            load_tasks: Mutex::default(),
+            load_task_ready: Condvar::new(),
+            is_stopped: AtomicBool::new(false),
+        });
+        Self {
+            _stop_guard: Arc::new(StopGuard(Arc::clone(&shared))),
+            shared,
+        }
+    }
+
+    /// Creates the service with `thread_count` threads for long ranges.
+    pub fn start(
+        config: &TaggingConfig,
+        store: BlobStore,
+        thread_count: usize,
+    ) -> io::Result<Self> {
+        let tagging = Self::new(config, store);
+        tagging.spawn_threads("tag-bulk", thread_count, Shared::run_bulk_thread)?;
+        tagging.spawn_threads("tag-loader", LOADER_THREAD_COUNT, Shared::run_loader_thread)?;
+        Ok(tagging)
+    }
+
+    fn spawn_threads(&self, name: &str, count: usize, run: fn(&Shared)) -> io::Result<()> {
+        for _ in 0..count {
+            let shared = Arc::clone(&self.shared);
+            thread::Builder::new()
+                .name(name.into())
+                .spawn(move || run(&shared))?;
+        }
+        Ok(())
+    }
+
+    /// Creates a worker's port. `waker` asks the worker to call [`TagPort::run`].
+    pub fn create_port(&self, waker: Waker) -> TagPort {
+        TagPort::new(self.clone(), waker)
+    }
+
+    /// Runs at most one load and one bulk task on the calling thread. Returns false if there was none.
+    pub fn run_background_work(&self, now: Instant) -> bool {
+        let cache = &self.shared.cache;
+        let load_task = self.shared.load_tasks.lock().pop_front();
+        let bulk_task = self.shared.scheduler.lock().take_task(now);
+        load_task.map(|task| task.execute(cache)).is_some()
+            | bulk_task.map(|task| task.execute(cache)).is_some()
+    }
+}
+
+impl Shared {
+    /// Applies `update` to the scheduler and wakes a thread if that left work to do.
+    fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler) -> T) -> T {
+        let mut scheduler = self.scheduler.lock();
+        let result = update(&mut scheduler);
+        let has_work = scheduler.has_work();
+        drop(scheduler);
+        if has_work {
+            self.bulk_task_ready.notify_one();
+        }
+        result
+    }
+
+    fn submit_load(&self, task: LoadTask) {
+        self.load_tasks.lock().push_back(task);
+        self.load_task_ready.notify_one();
+    }
+
+    fn run_bulk_thread(&self) {
+        let mut scheduler = self.scheduler.lock();
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            let Some(task) = scheduler.take_task(Instant::now()) else {
+                self.bulk_task_ready.wait(&mut scheduler);
+                continue;
+            };
+            let has_work = scheduler.has_work();
+            MutexGuard::unlocked(&mut scheduler, || {
+                if has_work {
+                    self.bulk_task_ready.notify_one();
+                }
+                task.execute(&self.cache);
+            });
+        }
+    }
+
+    fn run_loader_thread(&self) {
+        let mut tasks = self.load_tasks.lock();
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            match tasks.pop_front() {
+                Some(task) => MutexGuard::unlocked(&mut tasks, || task.execute(&self.cache)),
+                None => self.load_task_ready.wait(&mut tasks),
+            }
+        }
+    }
+}
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        // Holding both locks keeps a thread from missing the flag between its check and its wait.
+        let _locks = (self.0.scheduler.lock(), self.0.load_tasks.lock());
+        self.0.is_stopped.store(true, Ordering::Relaxed);
+        self.0.bulk_task_ready.notify_all();
+        self.0.load_task_ready.notify_all();
+    }
+}

@@ -1,0 +1,400 @@
+//! A worker's interface to the tagging service.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::Waker,
+    time::Instant,
+};
+
+use bytes::Bytes;
+use prometheus::{IntCounter, register_int_counter};
+use slab::Slab;
+use splitkey_record::{
+    ContentType, RecordTagger, Reservation, TagBatch, count_records, split_into_records,
+};
+use splitkey_store::{BlobPin, BlobRef};
+
+use super::{
+    ContentError, Tagging, WINDOW_SIZE,
+    mailbox::{Mailbox, Message, StreamEvent},
+    stream::{Chunk, Context, Output, Stream},
+    task::{LoadTask, Requester},
+};
+
+/// One call of [`TagPort::run`] takes no more chunks once it has this many bytes: about 0.2 ms.
+const BATCH_SIZE: u64 = 2 * WINDOW_SIZE;
+/// A stream yields to the others once it has added this many bytes to a batch.
+const TURN_SIZE: u64 = WINDOW_SIZE / 2;
+
+static TAGGED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register_int_counter!(
+        "splitkey_origin_tagged_bytes_total",
+        "Plaintext bytes whose tags were queued for edges, whether or not a client received them"
+    )
+    .expect("the metric name is unique")
+});
+
+/// Receives a port's output. `token` is the value that the caller gave for the connection.
+pub trait TagSink {
+    /// One record whose plaintext the edge does not have.
+    fn on_literal(&mut self, token: u64, content_type: ContentType, plaintext: &[u8], tag: &[u8]);
+    /// At most 1 MiB of a blob, with one tag for each of its records.
+    fn on_splice(&mut self, token: u64, blob: BlobRef, offset: u64, length: u32, tags: &[u8]);
+    /// Everything that was pushed to the stream has been emitted.
+    fn on_idle(&mut self, token: u64);
+    /// The stream can emit nothing more, not even an alert, and must be closed.
+    fn on_failure(&mut self, token: u64, error: &ContentError);
+    /// The result of a [`TagPort::read_content`] that returned `None`.
+    fn on_content(&mut self, token: u64, offset: u64, result: Result<Bytes, ContentError>);
+}
+
+/// Valid from [`TagPort::open_link`] until [`TagPort::close_link`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkId(usize);
+
+/// Never reused: calls with the identifier of a closed stream have no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamId {
+    link_id: LinkId,
+    index: usize,
+    generation: u64,
+}
+
+struct Link {
+    scheduler_index: usize,
+    is_paused: bool,
+    is_overloaded: Arc<AtomicBool>,
+    streams: Slab<Stream>,
+    ready_streams: VecDeque<StreamId>,
+}
+
+/// Tags the output of one worker's connections and emits it in sequence order.
+pub struct TagPort {
+    tagging: Tagging,
+    mailbox: Arc<Mailbox>,
+    links: Slab<Link>,
+    /// The links with ready streams, which take turns so that no edge can delay the others.
+    ready_links: VecDeque<LinkId>,
+    next_generation: u64,
+    needs_messages: bool,
+    /// The current batch, kept between calls for its capacity.
+    chunks: Vec<Chunk>,
+    reservations: Vec<Reservation>,
+    splice_tags: Vec<u8>,
+}
+
+impl TagPort {
+    pub(super) fn new(tagging: Tagging, waker: Waker) -> Self {
+        LazyLock::force(&TAGGED_BYTES);
+        Self {
+            tagging,
+            mailbox: Arc::new(Mailbox::new(waker)),
+            links: Slab::new(),
+            ready_links: VecDeque::new(),
+            next_generation: 0,
+            needs_messages: false,
+            chunks: Vec::new(),
+            reservations: Vec::new(),
+            splice_tags: Vec::new(),
+        }
+    }
+
+    /// All links with the same `edge_name`, on any port, have one share of the scheduler.
+    pub fn open_link(&mut self, edge_name: &str) -> LinkId {
+        let is_overloaded = Arc::<AtomicBool>::default();
+        let mut scheduler = self.tagging.shared.scheduler.lock();
+        LinkId(self.links.insert(Link {
+            scheduler_index: scheduler.add_link(edge_name, Arc::clone(&is_overloaded)),
+            is_paused: false,
+            is_overloaded,
+            streams: Slab::new(),
+            ready_streams: VecDeque::new(),
+        }))
+    }
+
+    /// Closes a link and its remaining streams.
+    pub fn close_link(&mut self, link_id: LinkId) {
+        let shared = &self.tagging.shared;
+        let link = self.links.remove(link_id.0);
+        for (_, mut stream) in link.streams {
+            stream.cancel_work(shared);
+        }
+        self.ready_links.retain(|id| *id != link_id);
+        shared.scheduler.lock().remove_link(link.scheduler_index);
+    }
+
+    /// Stops or resumes the scheduler's work for a link. Tasks in progress and inline work continue.
+    pub fn set_link_paused(&mut self, link_id: LinkId, is_paused: bool) {
+        let link = &mut self.links[link_id.0];
+        if std::mem::replace(&mut link.is_paused, is_paused) != is_paused {
+            (self.tagging.shared).update_scheduler(|scheduler| {
+                scheduler.set_link_paused(link.scheduler_index, is_paused)
+            });
+        }
+    }
+
+    /// Tells whether the link's share of the scheduler is too small for its current downloads.
+    pub fn is_overloaded(&self, link_id: LinkId) -> bool {
+        self.links[link_id.0].is_overloaded.load(Ordering::Relaxed)
+    }
+
+    pub fn open_stream(&mut self, tagger: RecordTagger, link_id: LinkId, token: u64) -> StreamId {
+        let entry = self.links[link_id.0].streams.vacant_entry();
+        let id = StreamId {
+            link_id,
+            index: entry.key(),
+            generation: self.next_generation,
+        };
+        self.next_generation += 1;
+        entry.insert(Stream::new(id, token, tagger));
+        id
+    }
+
+    /// Discards the stream's key and the output that it has not emitted.
+    pub fn close_stream(&mut self, id: StreamId) {
+        if let Some(stream) = find_stream(&mut self.links, id) {
+            stream.cancel_work(&self.tagging.shared);
+            self.links[id.link_id.0].streams.remove(id.index);
+        }
+    }
+
+    /// Queues application data of any length. Literals do not wait for credits.
+    pub fn push_literal(&mut self, id: StreamId, plaintext: impl Into<Bytes>) {
+        self.push_output(
+            id,
+            Output::Literal(ContentType::ApplicationData, plaintext.into()),
+        );
+    }
+
+    pub fn push_alert(&mut self, id: StreamId, alert: [u8; 2]) {
+        self.push_output(
+            id,
+            Output::Literal(ContentType::Alert, Bytes::copy_from_slice(&alert)),
+        );
+    }
+
+    /// Queues `length` bytes of a blob, which stays pinned until their last tag is emitted.
+    pub fn push_blob_range(&mut self, id: StreamId, pin: BlobPin, offset: u64, length: u64) {
+        let (range, size) = (offset..offset + length, pin.blob().size);
+        assert!(
+            range.end <= size,
+            "range {range:?} exceeds blob size {size}"
+        );
+        self.push_output(
+            id,
+            Output::Blob {
+                pin,
+                range,
+                is_started: false,
+            },
+        );
+    }
+
+    fn push_output(&mut self, id: StreamId, output: Output) {
+        if let Some(stream) = find_stream(&mut self.links, id) {
+            stream.push_output(output);
+            self.mark_ready(id);
+        }
+    }
+
+    /// Records the edge's claim that the client has drained `drained` plaintext bytes in all.
+    /// Claims that go backwards or exceed the emitted bytes are clamped.
+    pub fn report_drained(&mut self, id: StreamId, drained: u64, now: Instant) {
+        if let Some(stream) = find_stream(&mut self.links, id) {
+            self.needs_messages |= stream.handle_credit(drained, &self.tagging.shared, now);
+            if stream.has_inline_work() {
+                self.mark_ready(id);
+            }
+        }
+    }
+
+    /// Returns verified bytes from `offset` to the next multiple of 256 KiB or the blob's end. On a
+    /// cache miss it returns `None`, and [`TagSink::on_content`] delivers them later.
+    pub fn read_content(&mut self, token: u64, pin: &BlobPin, offset: u64) -> Option<Bytes> {
+        let size = pin.blob().size;
+        assert!(
+            offset < size,
+            "offset {offset} is not below blob size {size}"
+        );
+        let content = self.tagging.shared.cache.get_content(pin.blob(), offset);
+        if content.is_none() {
+            self.tagging.shared.submit_load(LoadTask {
+                pin: pin.clone(),
+                offset,
+                mailbox: Arc::clone(&self.mailbox),
+                requester: Requester::Passthrough { token },
+            });
+        }
+        content
+    }
+
+    /// Emits background results and one batch of inline work. Call it after each round of input and
+    /// after each wake-up. Returns true if more work is ready.
+    pub fn run(&mut self, now: Instant, sink: &mut impl TagSink) -> bool {
+        let mut tagged_length = 0;
+        if std::mem::take(&mut self.needs_messages) || self.mailbox.is_notified() {
+            for message in self.mailbox.take_messages() {
+                match message {
+                    Message::Content {
+                        token,
+                        offset,
+                        result,
+                    } => sink.on_content(token, offset, result),
+                    Message::Stream(id, event) => {
+                        tagged_length += self.handle_event(id, event, sink)
+                    }
+                }
+            }
+        }
+        if !self.ready_links.is_empty() {
+            let mut idle_tokens = Vec::new();
+            tagged_length += self.collect_chunks(now, &mut idle_tokens);
+            self.emit_chunks(sink);
+            idle_tokens
+                .into_iter()
+                .for_each(|token| sink.on_idle(token));
+        }
+        if tagged_length > 0 {
+            TAGGED_BYTES.inc_by(tagged_length);
+        }
+        !self.ready_links.is_empty()
+    }
+
+    /// Returns the plaintext length that it emitted.
+    fn handle_event(&mut self, id: StreamId, event: StreamEvent, sink: &mut impl TagSink) -> u64 {
+        let Some(stream) = find_stream(&mut self.links, id) else {
+            return 0;
+        };
+        let shared = &self.tagging.shared;
+        let mut emitted_length = 0;
+        match event {
+            StreamEvent::Loaded(content) => stream.handle_loaded(content),
+            StreamEvent::Tagged(tagged) => {
+                emitted_length = stream.handle_tagged(tagged, shared, sink)
+            }
+            StreamEvent::Failed(error) => {
+                if stream.cancel_work(shared) {
+                    sink.on_failure(stream.token, &error);
+                }
+            }
+        }
+        if stream.has_inline_work() || stream.is_idle() {
+            self.mark_ready(id);
+        }
+        emitted_length
+    }
+
+    fn mark_ready(&mut self, id: StreamId) {
+        let link = &mut self.links[id.link_id.0];
+        if !std::mem::replace(&mut link.streams[id.index].is_queued, true) {
+            if link.ready_streams.is_empty() {
+                self.ready_links.push_back(id.link_id);
+            }
+            link.ready_streams.push_back(id);
+        }
+    }
+
+    /// Fills the batch from the ready streams and returns its plaintext length.
+    fn collect_chunks(&mut self, now: Instant, idle_tokens: &mut Vec<u64>) -> u64 {
+        let mut batch_length = 0;
+        while batch_length < BATCH_SIZE
+            && let Some(link_id) = self.ready_links.pop_front()
+        {
+            let link = &mut self.links[link_id.0];
+            let id = link
+                .ready_streams
+                .pop_front()
+                .expect("a ready link has a ready stream");
+            if !link.ready_streams.is_empty() {
+                self.ready_links.push_back(link_id);
+            }
+            let context = Context {
+                shared: &self.tagging.shared,
+                mailbox: &self.mailbox,
+                link_index: link.scheduler_index,
+                now,
+            };
+            let Some(stream) = find_stream(&mut self.links, id) else {
+                continue;
+            };
+            stream.is_queued = false;
+            let turn_end = batch_length + TURN_SIZE;
+            while batch_length < turn_end
+                && let Some((chunk, reservation)) = stream.take_chunk(context)
+            {
+                batch_length += chunk.plaintext.len() as u64;
+                self.chunks.push(chunk);
+                self.reservations.push(reservation);
+            }
+            if stream.is_idle() {
+                idle_tokens.push(stream.token);
+            } else if batch_length >= turn_end {
+                self.mark_ready(id);
+            }
+        }
+        batch_length
+    }
+
+    fn emit_chunks(&mut self, sink: &mut impl TagSink) {
+        let record_count: u64 = self
+            .chunks
+            .iter()
+            .map(|chunk| count_records(chunk.range.clone()))
+            .sum();
+        let mut batch = TagBatch::with_capacity(record_count as usize);
+        for (chunk, reservation) in self.chunks.iter().zip(&mut self.reservations) {
+            for (slot, plaintext) in reservation.take_slots().zip(split_chunk(chunk)) {
+                batch.push(slot, chunk.content_type, plaintext);
+            }
+        }
+        let mut tags = batch.sign();
+        for chunk in &self.chunks {
+            let records = split_chunk(chunk).zip(&mut tags);
+            if let Some(blob) = chunk.blob {
+                self.splice_tags.clear();
+                records.for_each(|(_, tag)| self.splice_tags.extend_from_slice(tag));
+                let length = chunk.plaintext.len() as u32;
+                sink.on_splice(
+                    chunk.token,
+                    blob,
+                    chunk.range.start,
+                    length,
+                    &self.splice_tags,
+                );
+            } else {
+                for (plaintext, tag) in records {
+                    sink.on_literal(chunk.token, chunk.content_type, plaintext, tag);
+                }
+            }
+        }
+        drop(tags);
+        self.chunks.clear();
+        self.reservations.clear();
+    }
+}
+
+impl Drop for TagPort {
+    fn drop(&mut self) {
+        let link_ids: Vec<_> = self.links.iter().map(|(index, _)| LinkId(index)).collect();
+        link_ids
+            .into_iter()
+            .for_each(|link_id| self.close_link(link_id));
+    }
+}
+
+fn find_stream(links: &mut Slab<Link>, id: StreamId) -> Option<&mut Stream> {
+    let stream = links.get_mut(id.link_id.0)?.streams.get_mut(id.index)?;
+    (stream.id == id).then_some(stream)
+}
+
+/// Returns the plaintext of each record of `chunk`.
+fn split_chunk(chunk: &Chunk) -> impl Iterator<Item = &[u8]> {
+    let start = chunk.range.start;
+    split_into_records(chunk.range.clone()).map(move |record| {
+        &chunk.plaintext[(record.start - start) as usize..(record.end - start) as usize]
+    })
+}

@@ -1,0 +1,316 @@
+//! Sans-I/O scheduler of long blob ranges: shared scans, deadlines and fairness between edges.
+//!
+//! A *download* whose tags run low starts a *sweep*: a run of tasks from its cursor to a goal. Each
+//! task also serves the other downloads whose cursor it reaches, as far as their lookahead allows.
+//! These end at a common cursor, so that their later sweeps are shared from the start.
+//!
+//! Sweeps run in deadline order. Once deadlines are missed, the edge that has received the least
+//! work goes first, so false credits gain an edge no more than an equal share.
+
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use slab::Slab;
+use splitkey_record::{Reservation, count_records};
+use splitkey_store::BlobRef;
+
+use super::{
+    WINDOW_SIZE,
+    demand::Demand,
+    mailbox::Recipient,
+    task::{BulkTask, TaskMember},
+};
+
+/// Tasks end at the multiples of this blob offset.
+const TASK_SIZE: u64 = 4 * WINDOW_SIZE;
+/// Bounds a task's duration to about 10 ms.
+const MAX_MEMBER_COUNT: usize = 48;
+/// With this many members, the shared part of a task is too small to justify more lookahead.
+const TARGET_MEMBER_COUNT: usize = 32;
+/// An edge that has received this many more bytes of work cannot join another edge's late sweep.
+const FAIRNESS_TOLERANCE: u64 = 4 << 30;
+/// A link whose next sweep is this far past its deadline should start no more long ranges.
+const OVERLOAD_LATENESS: Duration = Duration::from_secs(2);
+
+/// The whole windows of one response's blob range.
+pub(super) struct Download {
+    pub blob: BlobRef,
+    /// The offsets that no task has taken yet. Its start is the download's cursor.
+    pub remaining: Range<u64>,
+    pub reservation: Reservation,
+    pub recipient: Arc<Recipient>,
+    pub link_index: usize,
+    pub demand: Demand,
+}
+
+struct Entry {
+    download: Download,
+    sweep: Option<Sweep>,
+}
+
+#[derive(Clone, Copy)]
+struct Sweep {
+    /// Fixed for the whole sweep. Interleaved sweeps would never reach each other's cursors, so
+    /// sharing would collapse under overload.
+    deadline: Instant,
+    goal: u64,
+}
+
+/// The downloads of one blob.
+#[derive(Default)]
+struct Scan {
+    /// Cursor and index of each unfinished download.
+    cursors: BTreeSet<(u64, usize)>,
+}
+
+struct Link {
+    edge_index: usize,
+    /// Deadline and download index of each sweep.
+    sweeps: BTreeSet<(Instant, usize)>,
+    is_paused: bool,
+    is_overloaded: Arc<AtomicBool>,
+}
+
+struct Edge {
+    name: String,
+    link_count: usize,
+    /// Bytes tagged for this edge, raised to [`Scheduler::virtual_time`] so that idling earns nothing.
+    virtual_time: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    entries: Slab<Entry>,
+    scans: FxHashMap<BlobRef, Scan>,
+    links: Slab<Link>,
+    /// The links that have a sweep and are not paused.
+    runnable_links: FxHashSet<usize>,
+    edges: Slab<Edge>,
+    edge_indexes: FxHashMap<String, usize>,
+    /// The highest virtual time at which an edge was chosen.
+    virtual_time: u64,
+}
+
+impl Scheduler {
+    /// Returns the link's index. The scheduler keeps `is_overloaded` up to date.
+    pub fn add_link(&mut self, edge_name: &str, is_overloaded: Arc<AtomicBool>) -> usize {
+        let edge_index = *self
+            .edge_indexes
+            .entry(edge_name.into())
+            .or_insert_with(|| {
+                self.edges.insert(Edge {
+                    name: edge_name.into(),
+                    link_count: 0,
+                    virtual_time: 0,
+                })
+            });
+        self.edges[edge_index].link_count += 1;
+        self.links.insert(Link {
+            edge_index,
+            sweeps: BTreeSet::new(),
+            is_paused: false,
+            is_overloaded,
+        })
+    }
+
+    /// Removes a link that has no downloads.
+    pub fn remove_link(&mut self, link_index: usize) {
+        let edge_index = self.links.remove(link_index).edge_index;
+        self.edges[edge_index].link_count -= 1;
+        if self.edges[edge_index].link_count == 0 {
+            self.edge_indexes
+                .remove(&self.edges.remove(edge_index).name);
+        }
+    }
+
+    pub fn set_link_paused(&mut self, link_index: usize, is_paused: bool) {
+        self.update_link(link_index, |link| link.is_paused = is_paused);
+    }
+
+    /// Returns the download's index, which is valid until [`Self::remove_download`].
+    pub fn add_download(&mut self, download: Download, now: Instant) -> usize {
+        let scan = self.scans.entry(download.blob).or_default();
+        let cursor = download.remaining.start;
+        let index = self.entries.insert(Entry {
+            download,
+            sweep: None,
+        });
+        scan.cursors.insert((cursor, index));
+        self.start_sweep_if_due(index, now);
+        index
+    }
+
+    pub fn remove_download(&mut self, index: usize) {
+        self.end_sweep(index);
+        self.move_cursor(index, self.entries[index].download.remaining.end);
+        self.entries.remove(index);
+    }
+
+    pub fn set_demand(&mut self, index: usize, demand: Demand, now: Instant) {
+        self.entries[index].download.demand = demand;
+        self.start_sweep_if_due(index, now);
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.runnable_links.is_empty()
+    }
+
+    /// Returns the next task. Consecutive tasks of one sweep may run concurrently.
+    pub fn take_task(&mut self, now: Instant) -> Option<BulkTask> {
+        let (deadline, leader_index) = self.choose_sweep(now)?;
+        let leader = &self.entries[leader_index].download;
+        let (blob, start) = (leader.blob, leader.remaining.start);
+        let end = (start + 1)
+            .next_multiple_of(TASK_SIZE)
+            .min(leader.remaining.end);
+        self.virtual_time = self.get_virtual_time(&self.links[leader.link_index]);
+
+        let cursors = &self.scans[&blob].cursors;
+        // Evenly spread downloads reach the target member count within this distance.
+        let useful_lookahead =
+            (blob.size / cursors.len() as u64).saturating_mul(TARGET_MEMBER_COUNT as u64);
+        let followers = cursors
+            .range((start, leader_index + 1)..(start + 1, 0))
+            .chain(cursors.range((start, 0)..(start, leader_index)))
+            .take(8 * MAX_MEMBER_COUNT)
+            .map(|&(_, index)| index)
+            .filter(|&index| self.can_follow(index, useful_lookahead, deadline < now));
+        let indexes: Vec<_> = [leader_index]
+            .into_iter()
+            .chain(followers)
+            .take(MAX_MEMBER_COUNT)
+            .collect();
+        let members = indexes
+            .into_iter()
+            .map(|index| self.advance_download(index, end, now))
+            .collect();
+        Some(BulkTask {
+            blob,
+            range: start..end,
+            members,
+        })
+    }
+
+    /// Returns the deadline and the download index of the sweep that runs next.
+    fn choose_sweep(&self, now: Instant) -> Option<(Instant, usize)> {
+        let candidates = self.runnable_links.iter().filter_map(|&link_index| {
+            let link = &self.links[link_index];
+            let &(deadline, index) = link.sweeps.first()?;
+            link.is_overloaded
+                .store(deadline + OVERLOAD_LATENESS < now, Ordering::Relaxed);
+            let rank = if deadline < now {
+                self.get_virtual_time(link)
+            } else {
+                u64::MAX
+            };
+            Some((rank, (deadline, index)))
+        });
+        candidates.min().map(|(_, sweep)| sweep)
+    }
+
+    fn get_virtual_time(&self, link: &Link) -> u64 {
+        self.edges[link.edge_index]
+            .virtual_time
+            .max(self.virtual_time)
+    }
+
+    fn can_follow(&self, index: usize, useful_lookahead: u64, is_leader_late: bool) -> bool {
+        let Entry { download, sweep } = &self.entries[index];
+        let link = &self.links[download.link_index];
+        let limit = download
+            .demand
+            .limit
+            .min(download.demand.refill.saturating_add(useful_lookahead));
+        let has_excess_share = self.get_virtual_time(link) > self.virtual_time + FAIRNESS_TOLERANCE;
+        (sweep.is_some() || download.remaining.start < limit)
+            && !(link.is_paused || is_leader_late && has_excess_share)
+    }
+
+    /// Moves a download's offsets below `end`, and their sequence numbers, into a task.
+    fn advance_download(&mut self, index: usize, end: u64, now: Instant) -> TaskMember {
+        let Entry { download, sweep } = &mut self.entries[index];
+        let range = download.remaining.start..end.min(download.remaining.end);
+        let member = TaskMember {
+            recipient: Arc::clone(&download.recipient),
+            reservation: download.reservation.split_to(count_records(range.clone())),
+            end: range.end,
+            ends_sweep: sweep.is_some_and(|sweep| sweep.goal <= range.end),
+        };
+        let edge = &mut self.edges[self.links[download.link_index].edge_index];
+        // The upper bound keeps work that was received without contention from counting for long.
+        edge.virtual_time = range.end - range.start
+            + (edge.virtual_time).clamp(self.virtual_time, self.virtual_time + FAIRNESS_TOLERANCE);
+        self.move_cursor(index, range.end);
+        if member.ends_sweep {
+            self.end_sweep(index);
+            self.start_sweep_if_due(index, now);
+        }
+        member
+    }
+
+    fn move_cursor(&mut self, index: usize, cursor: u64) {
+        let download = &mut self.entries[index].download;
+        let Some(scan) = self.scans.get_mut(&download.blob) else {
+            return;
+        };
+        scan.cursors.remove(&(download.remaining.start, index));
+        download.remaining.start = cursor;
+        if !download.remaining.is_empty() {
+            scan.cursors.insert((cursor, index));
+        } else if scan.cursors.is_empty() {
+            self.scans.remove(&download.blob);
+        }
+    }
+
+    fn start_sweep_if_due(&mut self, index: usize, now: Instant) {
+        let Entry { download, sweep } = &mut self.entries[index];
+        let Range { start: cursor, end } = download.remaining;
+        let demand = download.demand;
+        if sweep.is_some() || cursor >= demand.due.min(end) {
+            return;
+        }
+        // Go beyond the refill only to reach other downloads, and only until there are enough.
+        let last_cursor = self.scans[&download.blob]
+            .cursors
+            .range((cursor, 0)..(demand.limit.min(end), 0))
+            .take(TARGET_MEMBER_COUNT)
+            .fold(cursor, |_, &(other_cursor, _)| other_cursor);
+        let buffered_seconds =
+            cursor.saturating_sub(demand.drained) as f64 / demand.bytes_per_second;
+        let deadline = now + Duration::from_secs_f64(buffered_seconds / 2.0);
+        *sweep = Some(Sweep {
+            deadline,
+            goal: demand.refill.max(last_cursor).min(end),
+        });
+        let link_index = download.link_index;
+        self.update_link(link_index, |link| link.sweeps.insert((deadline, index)));
+    }
+
+    fn end_sweep(&mut self, index: usize) {
+        if let Some(sweep) = self.entries[index].sweep.take() {
+            let link_index = self.entries[index].download.link_index;
+            self.update_link(link_index, |link| {
+                link.sweeps.remove(&(sweep.deadline, index))
+            });
+        }
+    }
+
+    fn update_link<T>(&mut self, link_index: usize, update: impl FnOnce(&mut Link) -> T) {
+        let link = &mut self.links[link_index];
+        update(link);
+        if link.is_paused || link.sweeps.is_empty() {
+            link.is_overloaded.store(false, Ordering::Relaxed);
+            self.runnable_links.remove(&link_index);
+        } else {
+            self.runnable_links.insert(link_index);
+        }
+    }
+}

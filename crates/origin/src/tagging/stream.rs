@@ -1,0 +1,286 @@
+//! One connection's queue of output, which is tagged and emitted in sequence order.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Instant,
+};
+
+use bytes::Bytes;
+use splitkey_record::{ContentType, RecordTagger, Reservation, WINDOW_LENGTH, count_records};
+use splitkey_store::{BlobPin, BlobRef};
+
+use super::{
+    INLINE_LIMIT, Shared, StreamId, TagSink, WINDOW_SIZE,
+    demand::DrainMeter,
+    mailbox::{Mailbox, Recipient, TaggedRange},
+    scheduler::Download,
+    task::{LoadTask, Requester},
+};
+
+pub(super) enum Output {
+    Literal(ContentType, Bytes),
+    Blob {
+        pin: BlobPin,
+        range: Range<u64>,
+        is_started: bool,
+    },
+}
+
+/// At most one window of a stream's plaintext, with its sequence numbers, for the worker to tag.
+pub(super) struct Chunk {
+    pub token: u64,
+    pub content_type: ContentType,
+    /// `None` for a literal.
+    pub blob: Option<BlobRef>,
+    /// The blob offsets of `plaintext`. A literal's range starts at 0.
+    pub range: Range<u64>,
+    pub plaintext: Bytes,
+}
+
+/// What a stream needs of its port.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub shared: &'a Shared,
+    pub mailbox: &'a Arc<Mailbox>,
+    pub link_index: usize,
+    pub now: Instant,
+}
+
+enum State {
+    /// The worker can take the next chunk; it may hold that chunk's content from a load.
+    Inline(Option<Bytes>),
+    Loading,
+    Scheduled(Box<ScheduledRange>),
+    /// Reserved sequence numbers may be unused, so nothing more can be sent.
+    Failed,
+}
+
+/// A range that the scheduler's threads tag, in any order.
+struct ScheduledRange {
+    pin: BlobPin,
+    unemitted: Range<u64>,
+    download_index: usize,
+    recipient: Arc<Recipient>,
+    /// Results that arrived before their predecessors, by start offset.
+    reorder_buffer: BTreeMap<u64, TaggedRange>,
+}
+
+pub(super) struct Stream {
+    pub id: StreamId,
+    pub token: u64,
+    pub is_queued: bool,
+    tagger: RecordTagger,
+    outputs: VecDeque<Output>,
+    state: State,
+    /// Plaintext bytes emitted so far.
+    position: u64,
+    meter: DrainMeter,
+}
+
+impl Stream {
+    pub fn new(id: StreamId, token: u64, tagger: RecordTagger) -> Self {
+        Self {
+            id,
+            token,
+            is_queued: false,
+            tagger,
+            outputs: VecDeque::new(),
+            state: State::Inline(None),
+            position: 0,
+            meter: DrainMeter::default(),
+        }
+    }
+
+    pub fn push_output(&mut self, output: Output) {
+        let is_empty = match &output {
+            Output::Literal(_, plaintext) => plaintext.is_empty(),
+            Output::Blob { range, .. } => range.is_empty(),
+        };
+        if !is_empty {
+            self.outputs.push_back(output);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, State::Inline(_)) && self.outputs.is_empty()
+    }
+
+    pub fn has_inline_work(&self) -> bool {
+        matches!(self.state, State::Inline(_)) && !self.outputs.is_empty()
+    }
+
+    /// Returns the next chunk, which the caller must emit before it handles the stream's messages.
+    /// Returns `None` if the stream is idle, or waits for a credit, a load or the scheduler.
+    pub fn take_chunk(&mut self, context: Context<'_>) -> Option<(Chunk, Reservation)> {
+        let State::Inline(loaded) = &mut self.state else {
+            return None;
+        };
+        let (content_type, blob, start, plaintext, is_last) = match self.outputs.front_mut()? {
+            Output::Literal(content_type, remaining) => {
+                let plaintext = remaining.split_to(remaining.len().min(WINDOW_LENGTH));
+                (*content_type, None, 0, plaintext, remaining.is_empty())
+            }
+            // The first chunk is always inline: it starts the response early and aligns the rest.
+            Output::Blob {
+                pin,
+                range,
+                is_started: true,
+            } if range.end - range.start > INLINE_LIMIT => {
+                let windows = range.start..range.end - range.end % WINDOW_SIZE;
+                let pin = pin.clone();
+                range.start = windows.end;
+                if range.is_empty() {
+                    self.outputs.pop_front();
+                }
+                self.schedule_range(pin, windows, context);
+                return None;
+            }
+            Output::Blob {
+                pin,
+                range,
+                is_started,
+            } => {
+                if self.position >= self.meter.get_demand(context.shared.max_lookahead).limit {
+                    return None;
+                }
+                let (blob, offset) = (pin.blob(), range.start);
+                let content = loaded
+                    .take()
+                    .or_else(|| context.shared.cache.get_content(blob, offset));
+                let Some(mut plaintext) = content else {
+                    context.shared.submit_load(LoadTask {
+                        pin: pin.clone(),
+                        offset,
+                        mailbox: Arc::clone(context.mailbox),
+                        requester: Requester::Stream(self.id),
+                    });
+                    self.state = State::Loading;
+                    return None;
+                };
+                plaintext.truncate((range.end - offset).min(WINDOW_SIZE) as usize);
+                range.start += plaintext.len() as u64;
+                *is_started = true;
+                (
+                    ContentType::ApplicationData,
+                    Some(blob),
+                    offset,
+                    plaintext,
+                    range.is_empty(),
+                )
+            }
+        };
+        if is_last {
+            self.outputs.pop_front();
+        }
+        let range = start..start + plaintext.len() as u64;
+        self.position += plaintext.len() as u64;
+        let reservation = self.tagger.reserve(count_records(range.clone()));
+        Some((
+            Chunk {
+                token: self.token,
+                content_type,
+                blob,
+                range,
+                plaintext,
+            },
+            reservation,
+        ))
+    }
+
+    fn schedule_range(&mut self, pin: BlobPin, range: Range<u64>, context: Context<'_>) {
+        let demand = self.meter.get_demand(context.shared.max_lookahead);
+        let demand = demand.convert_to_offsets(self.position, range.start);
+        let recipient = Arc::new(Recipient {
+            mailbox: Arc::clone(context.mailbox),
+            stream_id: self.id,
+            urgent_offset: demand.urgent.into(),
+        });
+        let download = Download {
+            blob: pin.blob(),
+            remaining: range.clone(),
+            reservation: self.tagger.reserve(count_records(range.clone())),
+            recipient: Arc::clone(&recipient),
+            link_index: context.link_index,
+            demand,
+        };
+        let download_index = (context.shared)
+            .update_scheduler(|scheduler| scheduler.add_download(download, context.now));
+        self.state = State::Scheduled(Box::new(ScheduledRange {
+            pin,
+            unemitted: range,
+            download_index,
+            recipient,
+            reorder_buffer: BTreeMap::new(),
+        }));
+    }
+
+    /// Returns true if the edge will soon need tags that may be waiting in the mailbox.
+    pub fn handle_credit(&mut self, drained: u64, shared: &Shared, now: Instant) -> bool {
+        self.meter.record_credit(drained.min(self.position), now);
+        let State::Scheduled(scheduled) = &self.state else {
+            return false;
+        };
+        let offset = scheduled.unemitted.start;
+        let demand = self
+            .meter
+            .get_demand(shared.max_lookahead)
+            .convert_to_offsets(self.position, offset);
+        scheduled
+            .recipient
+            .urgent_offset
+            .store(demand.urgent, Ordering::Relaxed);
+        shared.update_scheduler(|scheduler| {
+            scheduler.set_demand(scheduled.download_index, demand, now)
+        });
+        offset < demand.due
+    }
+
+    pub fn handle_loaded(&mut self, content: Bytes) {
+        self.state = State::Inline(Some(content));
+    }
+
+    /// Emits the results that are next in order and returns their total plaintext length.
+    pub fn handle_tagged(
+        &mut self,
+        tagged: TaggedRange,
+        shared: &Shared,
+        sink: &mut impl TagSink,
+    ) -> u64 {
+        let State::Scheduled(scheduled) = &mut self.state else {
+            return 0;
+        };
+        let start = scheduled.unemitted.start;
+        scheduled.reorder_buffer.insert(tagged.range.start, tagged);
+        while let Some(TaggedRange { range, tags }) =
+            scheduled.reorder_buffer.remove(&scheduled.unemitted.start)
+        {
+            let length = (range.end - range.start) as u32;
+            sink.on_splice(self.token, scheduled.pin.blob(), range.start, length, &tags);
+            scheduled.unemitted.start = range.end;
+        }
+        let emitted_length = scheduled.unemitted.start - start;
+        self.position += emitted_length;
+        if scheduled.unemitted.is_empty() {
+            self.replace_state(State::Inline(None), shared);
+        }
+        emitted_length
+    }
+
+    /// Cancels the stream's work for good. Returns false if it was already cancelled.
+    pub fn cancel_work(&mut self, shared: &Shared) -> bool {
+        let was_active = !matches!(self.state, State::Failed);
+        self.replace_state(State::Failed, shared);
+        was_active
+    }
+
+    fn replace_state(&mut self, state: State, shared: &Shared) {
+        if let State::Scheduled(scheduled) = std::mem::replace(&mut self.state, state) {
+            shared
+                .scheduler
+                .lock()
+                .remove_download(scheduled.download_index);
+        }
+    }
+}
