@@ -1,1 +1,19 @@
-//! End-to-end tests on clusters of real processes.
+//! Harness for end-to-end tests on clusters of real processes.
+//!
+//! Binaries come from the test's own target directory, so run `cargo build --workspace` first.
+
+mod client;
+mod cluster;
+mod command;
+mod proxy;
+
+pub use client::{Client, Response};
+pub use cluster::Cluster;
+pub use command::{CommandOutput, RunCommand};
+pub use proxy::{Direction, Proxy};
+pub use splitkey_load::cluster::{
+    ClusterOptions, Metrics, Node, PortRange, Process, ProcessGroup, Signal, TIMEOUT,
+    fetch_plain_http, find_binary, wait_until,
+};
+pub use splitkey_load::content::{Content, identify_version, write_file};
+pub use splitkey_load::tls::Mode;

@@ -1,0 +1,46 @@
+//! Runs a program to its end.
+
+use std::process::{Command, ExitStatus};
+
+use anyhow::{Context, Result, ensure};
+
+#[derive(Debug)]
+pub struct CommandOutput {
+    pub status: ExitStatus,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+pub trait RunCommand {
+    /// Fails only if the program cannot be started.
+    fn run_unchecked(&mut self) -> Result<CommandOutput>;
+
+    /// Returns standard output. Fails, with all output, unless the exit status is 0.
+    fn run_checked(&mut self) -> Result<String>;
+}
+
+impl RunCommand for Command {
+    fn run_unchecked(&mut self) -> Result<CommandOutput> {
+        let output = self
+            .output()
+            .with_context(|| format!("cannot start {self:?}"))?;
+        Ok(CommandOutput {
+            status: output.status,
+            stdout: String::from_utf8_lossy(&output.stdout).into(),
+            stderr: String::from_utf8_lossy(&output.stderr).into(),
+        })
+    }
+
+    fn run_checked(&mut self) -> Result<String> {
+        let CommandOutput {
+            status,
+            stdout,
+            stderr,
+        } = self.run_unchecked()?;
+        ensure!(
+            status.success(),
+            "{self:?} failed with {status}\n{stdout}{stderr}"
+        );
+        Ok(stdout)
+    }
+}

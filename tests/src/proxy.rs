@@ -1,0 +1,224 @@
+//! A TCP proxy that delays, blocks, holds and cuts traffic.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::wait_until;
+
+const CHUNK_SIZE: usize = 64 << 10;
+/// Chunks in flight per direction while a delay is set. Without one, nothing is queued.
+const QUEUE_LENGTH: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Direction {
+    ToServer,
+    ToClient,
+}
+
+#[derive(Default)]
+struct Shared {
+    delay: Mutex<Duration>,
+    blocked: [watch::Sender<bool>; 2],
+    forwarded_bytes: [AtomicU64; 2],
+    next_byte_limit: Mutex<Option<u64>>,
+    held_count: AtomicU64,
+    connection_count: AtomicU64,
+    /// Cancels the connections that are open now.
+    cancellation: Mutex<CancellationToken>,
+    held_cancellation: Mutex<CancellationToken>,
+}
+
+/// Runs on its own thread until it is dropped.
+pub struct Proxy {
+    pub address: SocketAddr,
+    shared: Arc<Shared>,
+    _shutdown: DropGuard,
+}
+
+impl Proxy {
+    /// Listens on a free loopback port and forwards to `server_address`.
+    pub fn start(server_address: SocketAddr) -> Result<Self> {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+        let shared = Arc::<Shared>::default();
+        let shutdown = CancellationToken::new();
+        let task = shutdown
+            .clone()
+            .run_until_cancelled_owned(accept_connections(
+                listener,
+                server_address,
+                shared.clone(),
+            ));
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        std::thread::spawn(move || {
+            runtime
+                .block_on(task)
+                .transpose()
+                .expect("proxy cannot accept connections")
+        });
+        Ok(Self {
+            address,
+            shared,
+            _shutdown: shutdown.drop_guard(),
+        })
+    }
+
+    /// Delays each direction by `delay` (rounded up to 1 ms), so the round trip is twice that.
+    pub fn set_delay(&self, delay: Duration) {
+        *self.shared.delay.lock() = delay;
+    }
+
+    /// Models a partition: nothing moves in `direction`, and nothing is lost when it heals.
+    pub fn set_blocked(&self, direction: Direction, is_blocked: bool) {
+        self.shared.blocked[direction as usize].send_replace(is_blocked);
+    }
+
+    /// Closes every open connection. New connections are still accepted.
+    pub fn cut_connections(&self) {
+        std::mem::take(&mut *self.shared.cancellation.lock()).cancel();
+    }
+
+    /// Makes the next connection stop once it has sent `byte_count` bytes to the client.
+    pub fn hold_next_connection_after(&self, byte_count: u64) {
+        *self.shared.next_byte_limit.lock() = Some(byte_count);
+    }
+
+    pub fn wait_until_held(&self) -> Result<()> {
+        wait_until("the proxy holds a connection", || {
+            self.shared.held_count.load(SeqCst) > 0
+        })
+    }
+
+    /// Closes only the connections that are held.
+    pub fn cut_held_connections(&self) {
+        self.shared.held_count.store(0, SeqCst);
+        std::mem::take(&mut *self.shared.held_cancellation.lock()).cancel();
+    }
+
+    pub fn get_forwarded_bytes(&self, direction: Direction) -> u64 {
+        self.shared.forwarded_bytes[direction as usize].load(SeqCst)
+    }
+
+    /// The number of connections accepted so far.
+    pub fn get_connection_count(&self) -> u64 {
+        self.shared.connection_count.load(SeqCst)
+    }
+}
+
+async fn accept_connections(
+    listener: std::net::TcpListener,
+    server_address: SocketAddr,
+    shared: Arc<Shared>,
+) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    loop {
+        let (client, _) = listener.accept().await?;
+        shared.connection_count.fetch_add(1, SeqCst);
+        let byte_limit = shared.next_byte_limit.lock().take().unwrap_or(u64::MAX);
+        let connection = relay_connection(client, server_address, byte_limit, shared.clone());
+        tokio::spawn(
+            shared
+                .cancellation
+                .lock()
+                .clone()
+                .run_until_cancelled_owned(connection),
+        );
+    }
+}
+
+async fn relay_connection(
+    mut client: TcpStream,
+    server_address: SocketAddr,
+    byte_limit: u64,
+    shared: Arc<Shared>,
+) -> io::Result<()> {
+    let mut server = TcpStream::connect(server_address).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let (client_reader, client_writer) = client.split();
+    let (server_reader, server_writer) = server.split();
+    tokio::try_join!(
+        forward_bytes(
+            client_reader,
+            server_writer,
+            Direction::ToServer,
+            u64::MAX,
+            &shared
+        ),
+        forward_bytes(
+            server_reader,
+            client_writer,
+            Direction::ToClient,
+            byte_limit,
+            &shared
+        ),
+    )?;
+    Ok(())
+}
+
+async fn forward_bytes(
+    reader: ReadHalf<'_>,
+    mut writer: WriteHalf<'_>,
+    direction: Direction,
+    byte_limit: u64,
+    shared: &Shared,
+) -> io::Result<()> {
+    let (sender, mut receiver) = mpsc::channel(QUEUE_LENGTH);
+    let mut reader = reader.take(byte_limit);
+    let read_chunks = async {
+        let sender = sender;
+        loop {
+            let free_slot_count = if shared.delay.lock().is_zero() {
+                QUEUE_LENGTH
+            } else {
+                1
+            };
+            drop(sender.reserve_many(free_slot_count).await);
+            let mut chunk = Vec::with_capacity(CHUNK_SIZE);
+            // A reset is forwarded as an end of stream (an empty chunk), after the bytes before it.
+            let length = reader.read_buf(&mut chunk).await.unwrap_or(0);
+            let delivery_time = Instant::now() + *shared.delay.lock();
+            if sender.send((delivery_time, chunk)).await.is_err() || length == 0 {
+                return Ok(());
+            }
+        }
+    };
+    let write_chunks = async {
+        let mut blocked = shared.blocked[direction as usize].subscribe();
+        while let Some((delivery_time, chunk)) = receiver.recv().await {
+            if delivery_time > Instant::now() {
+                tokio::time::sleep_until(delivery_time).await;
+            }
+            blocked
+                .wait_for(|is_blocked| !is_blocked)
+                .await
+                .map_err(io::Error::other)?;
+            writer.write_all(&chunk).await?;
+            shared.forwarded_bytes[direction as usize].fetch_add(chunk.len() as u64, SeqCst);
+        }
+        io::Result::Ok(())
+    };
+    tokio::try_join!(read_chunks, write_chunks)?;
+    if reader.limit() == 0 {
+        let cancellation = shared.held_cancellation.lock().clone();
+        shared.held_count.fetch_add(1, SeqCst);
+        cancellation.cancelled().await;
+        return Err(io::ErrorKind::ConnectionAborted.into());
+    }
+    writer.shutdown().await
+}
