@@ -1,1 +1,23 @@
 //! Frames, flow control and mutual TLS between nodes.
+//!
+//! Each node listens on one port. ALPN selects the [`Protocol`], and the peer's certificate
+//! gives its [`Role`] and name.
+
+mod authority;
+mod credentials;
+pub mod digest;
+pub mod fleet;
+pub mod frame;
+mod identity;
+mod listener;
+mod relay_stream;
+pub mod rpc;
+
+pub use authority::{Authority, IssuedCredential};
+pub use credentials::{
+    ClientStream, CredentialFiles, Credentials, Protocol, ServerStream, create_crypto_provider,
+    read_pem,
+};
+pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
+pub use listener::NodeListener;
+pub use relay_stream::RelayStream;

@@ -1,0 +1,254 @@
+//! A node's own certificate and the mutual TLS 1.3 connections made with it.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use arc_swap::ArcSwap;
+use rustls::{
+    CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::WebPkiClientVerifier,
+    sign::{CertifiedKey, SingleCertAndKey},
+    version::TLS13,
+};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{net::TcpStream, time::timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Endpoint, PeerIdentity, Role, digest};
+
+pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
+pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a connection between nodes carries. The ALPN identifier holds the format's version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// [Frames](crate::frame), from an edge worker to an origin worker.
+    Relay,
+    /// A byte stream between origins.
+    Consensus,
+    /// HTTP/2 for [`rpc`](crate::rpc).
+    Http,
+}
+
+impl Protocol {
+    const ALL: [Self; 3] = [Self::Relay, Self::Consensus, Self::Http];
+
+    pub fn alpn(self) -> &'static str {
+        match self {
+            Self::Relay => "splitkey-relay/1",
+            Self::Consensus => "splitkey-consensus/1",
+            Self::Http => "splitkey-http/1",
+        }
+    }
+}
+
+/// Paths of a credential's PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CredentialFiles {
+    /// Certificate of the cluster CA.
+    pub ca_certificate: PathBuf,
+    pub certificate: PathBuf,
+    pub private_key: PathBuf,
+}
+
+/// Reads a PEM file, without the byte order mark, indentation and line endings that editors add.
+pub fn read_pem(path: &Path) -> anyhow::Result<String> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let lines = text
+        .split(['\r', '\n', '\u{feff}'])
+        .map(str::trim)
+        .filter(|line| !line.is_empty());
+    Ok(lines.flat_map(|line| [line, "\n"]).collect())
+}
+
+/// Returns the rustls provider, with the cheapest cipher suite first.
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+/// A shared, reloadable credential. Open connections keep the certificate that they began with.
+#[derive(Clone)]
+pub struct Credentials(Arc<ArcSwap<TlsConfigs>>);
+
+struct TlsConfigs {
+    identity: PeerIdentity,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    public_server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    pub fn load(files: &CredentialFiles) -> anyhow::Result<Self> {
+        let CredentialFiles {
+            ca_certificate,
+            certificate,
+            private_key,
+        } = files;
+        Self::from_pem(&read_pem(ca_certificate)?, &read_pem(certificate)?, &read_pem(private_key)?).with_context(|| {
+            format!("cannot load ca_certificate {ca_certificate:?}, certificate {certificate:?} and private_key {private_key:?}")
+        })
+    }
+
+    /// Replaces the credential in every clone. On an error the current one stays in use.
+    pub fn reload(&self, files: &CredentialFiles) -> anyhow::Result<()> {
+        self.0.store(Self::load(files)?.0.load_full());
+        Ok(())
+    }
+
+    pub fn from_pem(
+        ca_certificate: &str,
+        certificate: &str,
+        private_key: &str,
+    ) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        for root in CertificateDer::pem_slice_iter(ca_certificate.as_bytes()) {
+            roots
+                .add(root.context("invalid ca_certificate")?)
+                .context("invalid ca_certificate")?;
+        }
+        let roots = Arc::new(roots);
+        let certificate = CertificateDer::from_pem_slice(certificate.as_bytes())
+            .context("certificate holds no PEM certificate")?;
+        let private_key = PrivateKeyDer::from_pem_slice(private_key.as_bytes())
+            .context("private_key holds no PEM private key")?;
+        let identity = PeerIdentity::from_certificate(&certificate)?;
+        let provider = create_crypto_provider();
+        let key = CertifiedKey::from_der(vec![certificate], private_key, &provider)
+            .context("private_key does not match certificate")?;
+        let resolver = Arc::new(SingleCertAndKey::from(key));
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .context("ca_certificate holds no PEM certificate")?;
+        let create_server = |verifier, protocols: &[&str]| {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&TLS13])?
+                .with_client_cert_verifier(verifier)
+                .with_cert_resolver(resolver.clone());
+            server.alpn_protocols = protocols.iter().map(|&alpn| alpn.into()).collect();
+            server.ignore_client_order = true;
+            server.send_tls13_tickets = 0;
+            anyhow::Ok(Arc::new(server))
+        };
+        let server = create_server(verifier, &Protocol::ALL.map(Protocol::alpn))?;
+        let public_server =
+            create_server(WebPkiClientVerifier::no_client_auth(), &[digest::BLOB_ALPN])?;
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_cert_resolver(resolver);
+        client.resumption = Resumption::disabled();
+        Ok(Self(Arc::new(ArcSwap::from_pointee(TlsConfigs {
+            identity,
+            client: Arc::new(client),
+            server,
+            public_server,
+        }))))
+    }
+
+    pub fn identity(&self) -> PeerIdentity {
+        self.0.load().identity.clone()
+    }
+
+    /// Returns the acceptor for an edge's digest-mode clients, which have no certificate.
+    pub fn create_public_acceptor(&self) -> TlsAcceptor {
+        self.0.load().public_server.clone().into()
+    }
+
+    /// Connects to `endpoint` and verifies that it has `role` and the endpoint's name.
+    pub async fn connect(
+        &self,
+        endpoint: &Endpoint,
+        role: Role,
+        protocol: Protocol,
+    ) -> io::Result<ClientStream> {
+        let handshake = async {
+            let name = ServerName::try_from(role.format_certificate_name(&endpoint.name))
+                .map_err(io::Error::other)?;
+            let socket = TcpStream::connect(&endpoint.address).await?;
+            configure_socket(&socket)?;
+            let connector = TlsConnector::from(self.0.load().client.clone());
+            connector
+                .with_alpn(vec![protocol.alpn().into()])
+                .connect(name, socket)
+                .await
+        };
+        let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
+        result
+            .unwrap_or_else(|elapsed| Err(elapsed.into()))
+            .map_err(|error| {
+                io::Error::new(
+                    error.kind(),
+                    format!("cannot open {} to {endpoint}: {error}", protocol.alpn()),
+                )
+            })
+    }
+
+    /// Runs the server's handshake and returns the verified peer.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> anyhow::Result<(Protocol, PeerIdentity, ServerStream)> {
+        configure_socket(&socket)?;
+        let handshake = async {
+            let start = tokio_rustls::LazyConfigAcceptor::new(Default::default(), socket).await?;
+            let offered: Vec<_> = start
+                .client_hello()
+                .alpn()
+                .into_iter()
+                .flatten()
+                .take(4)
+                .map(|alpn| String::from_utf8_lossy(alpn).into_owned())
+                .collect();
+            let protocol = Protocol::ALL
+                .into_iter()
+                .find(|protocol| offered == [protocol.alpn()])
+                .with_context(|| {
+                    format!(
+                        "unknown link protocol {offered:?}: this version supports {:?}",
+                        Protocol::ALL.map(Protocol::alpn)
+                    )
+                });
+            // The handshake runs for an unknown protocol too, so that the peer gets the alert.
+            let stream = start.into_stream(self.0.load().server.clone()).await;
+            anyhow::Ok((protocol?, stream?))
+        };
+        let (protocol, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let certificate = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(<[_]>::first)
+            .context("the peer sent no certificate")?;
+        Ok((
+            protocol,
+            PeerIdentity::from_certificate(certificate)?,
+            stream,
+        ))
+    }
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(Duration::from_secs(60))
+        .with_interval(Duration::from_secs(5));
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}

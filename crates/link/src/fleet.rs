@@ -1,0 +1,102 @@
+//! Heartbeats from edges to origins, and the fleet membership that origins return.
+
+use std::{net::SocketAddr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Endpoint, digest::TokenKey};
+
+/// [`Heartbeat`] to [`HeartbeatReply`].
+pub const HEARTBEAT_PATH: &str = "/edge/heartbeat";
+/// `()` to [`FleetStatus`].
+pub const STEERING_PATH: &str = "/steering/fleet";
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An edge, as its peers know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub endpoint: Endpoint,
+    pub region: String,
+}
+
+/// What an edge claims about its state. Counters run from the start of its process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeLoad {
+    pub is_draining: bool,
+    pub connection_count: u64,
+    pub connection_limit: u64,
+    pub refused_connection_count: u64,
+    /// Bytes sent to clients.
+    pub sent_bytes: u64,
+    pub cache_hit_bytes: u64,
+    pub cache_miss_bytes: u64,
+    pub cache_used_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub region: String,
+    /// `host:port` at which peers reach the edge.
+    pub link_address: String,
+    /// Where clients reach the edge.
+    pub public_addresses: Vec<SocketAddr>,
+    /// The edge's uplink, if its operator stated it.
+    pub capacity_bytes_per_second: Option<u64>,
+    pub load: EdgeLoad,
+    /// Set only toward the one origin that the edge takes its membership from.
+    pub cursor: Option<Cursor>,
+}
+
+/// A version of one origin process's membership. The default matches none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub epoch: u64,
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    pub token_key: TokenKey,
+    /// Present if the heartbeat had a cursor and the origin has run long enough to know the fleet.
+    pub delta: Option<MembershipDelta>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipDelta {
+    pub cursor: Cursor,
+    /// Whether `changes` start from an empty membership instead of the heartbeat's cursor.
+    pub is_snapshot: bool,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds the edge or replaces its entry.
+    Join(Member),
+    Leave(String),
+    /// The edge leaves, and its peers refuse its credential.
+    Revoke(String),
+    /// Replaces the list of origins.
+    Origins(Vec<Endpoint>),
+}
+
+/// An origin's view of one edge.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EdgeStatus {
+    pub name: String,
+    pub region: String,
+    pub link_address: String,
+    pub public_addresses: Vec<SocketAddr>,
+    pub capacity_bytes_per_second: Option<u64>,
+    pub load: EdgeLoad,
+    pub sent_bytes_per_second: u64,
+    /// Whether heartbeats arrive.
+    pub is_live: bool,
+    pub heartbeat_age_seconds: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FleetStatus {
+    pub origins: Vec<Endpoint>,
+    pub edges: Vec<EdgeStatus>,
+}

@@ -1,0 +1,337 @@
+//! Sans-I/O codec of the relay link.
+//!
+//! A frame is `kind:u8 ‖ payload_length:u24 ‖ connection:u64 ‖ payload`, big-endian.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use bytes::{Buf, BufMut, TryGetError};
+use splitkey_store::{BlobHash, BlobRef};
+
+/// Chosen by the edge, strictly increasing on each link.
+pub type ConnectionId = u64;
+
+/// The connection ID of frames that concern the whole link.
+pub const LINK_ID: ConnectionId = 0;
+pub const HEADER_LENGTH: usize = 12;
+/// Largest payload of a frame from an edge.
+pub const MAX_EDGE_PAYLOAD: usize = 32 << 10;
+/// Largest payload of a frame from an origin.
+pub const MAX_ORIGIN_PAYLOAD: usize = 1 << 20;
+/// `ClientData` bytes that an edge may send beyond the last `InputCredit`, per connection.
+pub const INPUT_WINDOW: u64 = 32 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("frame payload of {length} bytes exceeds the limit of {limit}")]
+    TooLong { length: usize, limit: usize },
+    #[error("unknown frame kind {0}")]
+    UnknownKind(u8),
+    #[error("malformed frame payload")]
+    Malformed,
+}
+
+impl From<TryGetError> for FrameError {
+    fn from(_: TryGetError) -> Self {
+        Self::Malformed
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EdgeFrame<'a> {
+    Open {
+        client_address: SocketAddr,
+    },
+    /// Opaque bytes from the client.
+    ClientData(&'a [u8]),
+    /// The client shut down its sending direction. Requests already sent are still answered.
+    ClientEof,
+    /// Total bytes written to the client's socket: `Raw` bytes plus the plaintext of `Literal`
+    /// and `Splice` records.
+    Credit {
+        drained: u64,
+    },
+    /// The edge dropped the connection. Frames still in flight for it are ignored.
+    Close,
+    /// Link frame: asks for a `Pong` with the same value.
+    Ping(u64),
+    /// Link frame: the edge is shutting down, so close each connection after its current response.
+    Drain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseReason {
+    /// Send what is queued, then close.
+    Finished = 0,
+    /// Reset the connection at once.
+    Aborted = 1,
+    /// The origin sent nothing on this connection, so another origin may take it.
+    Refused = 2,
+    /// The client reported `bad_record_mac`: reset the connection and verify the cached bytes again.
+    BadRecordMac = 3,
+}
+
+/// Consecutive application-data records whose plaintext is `offset..offset + length` of `blob`,
+/// cut at each file offset that is a multiple of the connection's `record_size`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Splice<'a> {
+    pub blob: BlobRef,
+    pub offset: u64,
+    pub length: u32,
+    /// File offset at which the response's range ends, for read-ahead.
+    pub range_end: u64,
+    /// One tag per record.
+    pub tags: &'a [u8],
+}
+
+/// Has no `Debug`, because `KeyGrant` holds a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OriginFrame<'a> {
+    /// Bytes to send to the client unchanged.
+    Raw(&'a [u8]),
+    /// Sent once, after the client's Finished was verified.
+    KeyGrant {
+        key: &'a [u8; 16],
+        tag_length: u8,
+        record_size: u16,
+    },
+    /// One record with its plaintext.
+    Literal {
+        content_type: u8,
+        tag: &'a [u8],
+        plaintext: &'a [u8],
+    },
+    Splice(Splice<'a>),
+    /// Total `ClientData` bytes that the origin has consumed.
+    InputCredit {
+        consumed: u64,
+    },
+    /// The origin dropped the connection. Frames still in flight for it are ignored.
+    Close(CloseReason),
+    /// Link frame: whether the origin takes new connections. Sent first, and on each change.
+    Status {
+        accepting: bool,
+    },
+    /// Link frame.
+    Pong(u64),
+}
+
+impl<'a> EdgeFrame<'a> {
+    pub fn encode(&self, connection: ConnectionId, output: &mut Vec<u8>) {
+        encode_frame(
+            connection,
+            MAX_EDGE_PAYLOAD,
+            output,
+            |payload| match *self {
+                Self::Open { client_address } => {
+                    payload.put_u128(match client_address.ip() {
+                        IpAddr::V4(address) => address.to_ipv6_mapped().into(),
+                        IpAddr::V6(address) => address.into(),
+                    });
+                    payload.put_u16(client_address.port());
+                    0x01
+                }
+                Self::ClientData(bytes) => {
+                    payload.put_slice(bytes);
+                    0x02
+                }
+                Self::ClientEof => 0x03,
+                Self::Credit { drained } => {
+                    payload.put_u64(drained);
+                    0x04
+                }
+                Self::Close => 0x05,
+                Self::Ping(value) => {
+                    payload.put_u64(value);
+                    0x06
+                }
+                Self::Drain => 0x07,
+            },
+        );
+    }
+
+    /// Decodes the first frame and advances `input` past it. Returns `None` if it is incomplete.
+    pub fn decode(input: &mut &'a [u8]) -> Result<Option<(ConnectionId, Self)>, FrameError> {
+        decode_frame(input, MAX_EDGE_PAYLOAD, |kind, payload| {
+            Ok(match kind {
+                0x01 => {
+                    let address = Ipv6Addr::from(payload.try_get_u128()?).to_canonical();
+                    Self::Open {
+                        client_address: SocketAddr::new(address, payload.try_get_u16()?),
+                    }
+                }
+                0x02 => Self::ClientData(std::mem::take(payload)),
+                0x03 => Self::ClientEof,
+                0x04 => Self::Credit {
+                    drained: payload.try_get_u64()?,
+                },
+                0x05 => Self::Close,
+                0x06 => Self::Ping(payload.try_get_u64()?),
+                0x07 => Self::Drain,
+                _ => return Err(FrameError::UnknownKind(kind)),
+            })
+        })
+    }
+}
+
+impl<'a> OriginFrame<'a> {
+    pub fn encode(&self, connection: ConnectionId, output: &mut Vec<u8>) {
+        encode_frame(
+            connection,
+            MAX_ORIGIN_PAYLOAD,
+            output,
+            |payload| match *self {
+                Self::Raw(bytes) => {
+                    payload.put_slice(bytes);
+                    0x81
+                }
+                Self::KeyGrant {
+                    key,
+                    tag_length,
+                    record_size,
+                } => {
+                    payload.put_slice(key);
+                    payload.put_u8(tag_length);
+                    payload.put_u16(record_size);
+                    0x82
+                }
+                Self::Literal {
+                    content_type,
+                    tag,
+                    plaintext,
+                } => {
+                    payload.put_u8(content_type);
+                    payload.put_u8(tag.len() as u8);
+                    payload.put_slice(tag);
+                    payload.put_slice(plaintext);
+                    0x83
+                }
+                Self::Splice(splice) => {
+                    payload.put_slice(&splice.blob.hash.0);
+                    payload.put_u64(splice.blob.size);
+                    payload.put_u64(splice.offset);
+                    payload.put_u32(splice.length);
+                    payload.put_u64(splice.range_end);
+                    payload.put_slice(splice.tags);
+                    0x84
+                }
+                Self::InputCredit { consumed } => {
+                    payload.put_u64(consumed);
+                    0x85
+                }
+                Self::Close(reason) => {
+                    payload.put_u8(reason as u8);
+                    0x86
+                }
+                Self::Status { accepting } => {
+                    payload.put_u8(accepting.into());
+                    0x87
+                }
+                Self::Pong(value) => {
+                    payload.put_u64(value);
+                    0x88
+                }
+            },
+        );
+    }
+
+    /// Decodes the first frame and advances `input` past it. Returns `None` if it is incomplete.
+    pub fn decode(input: &mut &'a [u8]) -> Result<Option<(ConnectionId, Self)>, FrameError> {
+        decode_frame(input, MAX_ORIGIN_PAYLOAD, |kind, payload| {
+            Ok(match kind {
+                0x81 => Self::Raw(std::mem::take(payload)),
+                0x82 => Self::KeyGrant {
+                    key: take_array(payload)?,
+                    tag_length: payload.try_get_u8()?,
+                    record_size: payload.try_get_u16()?,
+                },
+                0x83 => {
+                    let &[content_type, tag_length] = take_array(payload)?;
+                    let tag = payload
+                        .split_off(..usize::from(tag_length))
+                        .ok_or(FrameError::Malformed)?;
+                    Self::Literal {
+                        content_type,
+                        tag,
+                        plaintext: std::mem::take(payload),
+                    }
+                }
+                0x84 => Self::Splice(Splice {
+                    blob: BlobRef {
+                        hash: BlobHash(*take_array(payload)?),
+                        size: payload.try_get_u64()?,
+                    },
+                    offset: payload.try_get_u64()?,
+                    length: payload.try_get_u32()?,
+                    range_end: payload.try_get_u64()?,
+                    tags: std::mem::take(payload),
+                }),
+                0x85 => Self::InputCredit {
+                    consumed: payload.try_get_u64()?,
+                },
+                0x86 => Self::Close(match payload.try_get_u8()? {
+                    0 => CloseReason::Finished,
+                    1 => CloseReason::Aborted,
+                    2 => CloseReason::Refused,
+                    3 => CloseReason::BadRecordMac,
+                    _ => return Err(FrameError::Malformed),
+                }),
+                0x87 => Self::Status {
+                    accepting: payload.try_get_u8()? != 0,
+                },
+                0x88 => Self::Pong(payload.try_get_u64()?),
+                _ => return Err(FrameError::UnknownKind(kind)),
+            })
+        })
+    }
+}
+
+/// `write_payload` appends the payload and returns the frame's kind.
+#[inline]
+fn encode_frame(
+    connection: ConnectionId,
+    limit: usize,
+    output: &mut Vec<u8>,
+    write_payload: impl FnOnce(&mut Vec<u8>) -> u8,
+) {
+    let start = output.len();
+    output.put_u32(0);
+    output.put_u64(connection);
+    let kind = write_payload(output);
+    let length = output.len() - start - HEADER_LENGTH;
+    assert!(length <= limit, "{}", FrameError::TooLong { length, limit });
+    (&mut output[start..]).put_u32(u32::from(kind) << 24 | length as u32);
+}
+
+#[inline]
+fn decode_frame<'a, Frame>(
+    input: &mut &'a [u8],
+    limit: usize,
+    parse_payload: impl FnOnce(u8, &mut &'a [u8]) -> Result<Frame, FrameError>,
+) -> Result<Option<(ConnectionId, Frame)>, FrameError> {
+    let Some((mut header, rest)) = input.split_at_checked(HEADER_LENGTH) else {
+        return Ok(None);
+    };
+    let (kind, length, connection) = (
+        header.get_u8(),
+        header.get_uint(3) as usize,
+        header.get_u64(),
+    );
+    if length > limit {
+        return Err(FrameError::TooLong { length, limit });
+    }
+    let Some((mut payload, rest)) = rest.split_at_checked(length) else {
+        return Ok(None);
+    };
+    let frame = parse_payload(kind, &mut payload)?;
+    if !payload.is_empty() {
+        return Err(FrameError::Malformed);
+    }
+    *input = rest;
+    Ok(Some((connection, frame)))
+}
+
+fn take_array<'a, const N: usize>(payload: &mut &'a [u8]) -> Result<&'a [u8; N], FrameError> {
+    let (array, rest) = payload.split_first_chunk().ok_or(FrameError::Malformed)?;
+    *payload = rest;
+    Ok(array)
+}

@@ -1,0 +1,112 @@
+//! Roles and names of nodes, as their certificates state them.
+
+use std::{fmt, sync::Arc, time::SystemTime};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use x509_parser::extensions::GeneralName;
+
+/// `.invalid` is reserved (RFC 6761), so a node's certificate can never match a site's host name.
+const NAME_SUFFIX: &str = ".splitkey.invalid";
+const MAX_NAME_LENGTH: usize = 63;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Origin,
+    Edge,
+    Publisher,
+    /// A DNS server, which may only read the list of edges.
+    Steering,
+}
+
+impl Role {
+    pub const ALL: [Self; 4] = [Self::Origin, Self::Edge, Self::Publisher, Self::Steering];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Origin => "origin",
+            Self::Edge => "edge",
+            Self::Publisher => "publisher",
+            Self::Steering => "steering",
+        }
+    }
+
+    /// Returns the DNS name in the certificate of the node with this role and `name`.
+    pub(crate) fn format_certificate_name(self, name: &str) -> String {
+        format!("{name}.{self}{NAME_SUFFIX}")
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+/// Checks the name of a node or region.
+pub fn validate_name(name: &str) -> anyhow::Result<()> {
+    let is_valid_label = |label: &str| {
+        !label.is_empty()
+            && !label.starts_with('-')
+            && !label.ends_with('-')
+            && label
+                .bytes()
+                .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+    };
+    ensure!(
+        name.len() <= MAX_NAME_LENGTH && name.split('.').all(is_valid_label),
+        "invalid name {name:?}: expected 1 to {MAX_NAME_LENGTH} lowercase letters and digits, \
+         optionally separated by hyphens or dots"
+    );
+    Ok(())
+}
+
+/// A node's name, which its certificate must confirm, and its link address as `host:port`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    pub name: String,
+    pub address: String,
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} ({})", self.name, self.address)
+    }
+}
+
+/// The subject of a cluster certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerIdentity {
+    pub role: Role,
+    pub name: Arc<str>,
+    /// DER-encoded `SubjectPublicKeyInfo`.
+    pub public_key: Arc<[u8]>,
+    pub not_before: SystemTime,
+    pub not_after: SystemTime,
+}
+
+impl PeerIdentity {
+    /// Parses a DER certificate without verifying it.
+    pub fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
+        let names = certificate.subject_alternative_name()?;
+        let (name, role) = names
+            .and_then(|names| match names.value.general_names.as_slice() {
+                [GeneralName::DNSName(name)] => name.strip_suffix(NAME_SUFFIX)?.rsplit_once('.'),
+                _ => None,
+            })
+            .context("the certificate is not a splitkey node certificate")?;
+        Ok(Self {
+            role: Role::ALL
+                .into_iter()
+                .find(|candidate| candidate.as_str() == role)
+                .with_context(|| format!("unknown role {role:?} in the certificate"))?,
+            name: name.into(),
+            public_key: certificate.public_key().raw.into(),
+            not_before: certificate.validity().not_before.to_datetime().into(),
+            not_after: certificate.validity().not_after.to_datetime().into(),
+        })
+    }
+}

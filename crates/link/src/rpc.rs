@@ -1,0 +1,207 @@
+//! Requests between nodes: HTTP/2 over mutual TLS, with postcard or streamed bodies.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use axum::{
+    body::Body,
+    extract::FromRequest,
+    response::{IntoResponse, Response},
+};
+use futures::{FutureExt, future::Shared};
+use http::{Request, StatusCode};
+use hyper::client::conn::http2::{self, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::oneshot;
+
+use crate::{Credentials, Endpoint, PeerIdentity, Protocol, Role};
+
+pub(crate) const MAX_FRAME_SIZE: u32 = 256 << 10;
+/// Lets one socket write carry a whole HTTP/2 frame.
+pub(crate) const WRITE_BUFFER_SIZE: usize = 288 << 10;
+const MAX_ERROR_LENGTH: usize = 64 << 10;
+
+/// Returns the size limit of a postcard message whose sender has `role`.
+fn get_message_limit(role: Role) -> usize {
+    match role {
+        Role::Edge | Role::Steering => 64 << 10,
+        Role::Origin | Role::Publisher => 1 << 30,
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The request was not sent.
+    #[error("{0}")]
+    Connect(String),
+    /// The peer may or may not have run the request.
+    #[error("request failed: {0}")]
+    Transport(String),
+    /// The peer answered with a status other than 2xx.
+    #[error("{message} ({status})")]
+    Status { status: StatusCode, message: String },
+}
+
+impl Error {
+    fn from_transport(error: impl Into<anyhow::Error>) -> Self {
+        Self::Transport(format!("{:#}", error.into()))
+    }
+}
+
+/// Extractor and response for a postcard body.
+pub struct Postcard<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Postcard<T> {
+    type Rejection = (StatusCode, String);
+
+    async fn from_request(request: Request<Body>, _: &S) -> Result<Self, Self::Rejection> {
+        let role = request
+            .extensions()
+            .get::<PeerIdentity>()
+            .map_or(Role::Edge, |peer| peer.role);
+        decode_body(request.into_body(), role)
+            .await
+            .map(Self)
+            .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
+    }
+}
+
+impl<T: Serialize> IntoResponse for Postcard<T> {
+    fn into_response(self) -> Response {
+        Response::new(encode_body(&self.0))
+    }
+}
+
+fn encode_body(message: &impl Serialize) -> Body {
+    postcard::to_vec(message)
+        .expect("link messages have a postcard encoding")
+        .into()
+}
+
+/// Reads a postcard body, within the size limit for `sender`.
+pub async fn decode_body<T: DeserializeOwned>(body: Body, sender: Role) -> Result<T, Error> {
+    let bytes = axum::body::to_bytes(body, get_message_limit(sender))
+        .await
+        .map_err(Error::from_transport)?;
+    postcard::from_bytes_exact(&bytes)
+        .map_err(|error| Error::Transport(format!("malformed message: {error:?}")))
+}
+
+type Connection = Shared<oneshot::Receiver<Result<SendRequest<Body>, Error>>>;
+
+/// Keeps one HTTP/2 connection per peer, shared by its clones. Traffic that must not queue behind
+/// bulk transfers takes a client of its own. Callers set their own timeouts.
+#[derive(Clone)]
+pub struct Client {
+    credentials: Credentials,
+    connections: Arc<Mutex<HashMap<(Endpoint, Role), Connection>>>,
+}
+
+impl Client {
+    pub fn new(credentials: Credentials) -> Self {
+        Self {
+            credentials,
+            connections: Arc::default(),
+        }
+    }
+
+    /// Posts `message` to a handler that takes and returns [`Postcard`].
+    pub async fn call<Reply: DeserializeOwned>(
+        &self,
+        endpoint: &Endpoint,
+        role: Role,
+        path: &str,
+        message: &impl Serialize,
+    ) -> Result<Reply, Error> {
+        let request = Request::post(path)
+            .body(encode_body(message))
+            .map_err(Error::from_transport)?;
+        decode_body(self.send(endpoint, role, request).await?.into_body(), role).await
+    }
+
+    /// Sends `request`, whose URI is a path and query, and returns a 2xx response with its body unread.
+    pub async fn send(
+        &self,
+        endpoint: &Endpoint,
+        role: Role,
+        mut request: Request<Body>,
+    ) -> Result<Response, Error> {
+        *request.uri_mut() = format!("https://node{}", request.uri())
+            .parse()
+            .map_err(Error::from_transport)?;
+        let mut sender = self
+            .get_connection(endpoint, role)
+            .await
+            .map_err(Error::from_transport)??;
+        let response = sender
+            .send_request(request)
+            .await
+            .map_err(Error::from_transport)?
+            .map(Body::new);
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = axum::body::to_bytes(response.into_body(), MAX_ERROR_LENGTH)
+            .await
+            .unwrap_or_default();
+        Err(Error::Status {
+            status,
+            message: String::from_utf8_lossy(&body).into_owned(),
+        })
+    }
+
+    /// The connection is made in a task of its own, so that it survives the caller's timeout.
+    fn get_connection(&self, endpoint: &Endpoint, role: Role) -> Connection {
+        let mut connections = self.connections.lock();
+        let connection = connections
+            .entry((endpoint.clone(), role))
+            .or_insert_with_key(|key| {
+                let (result_sender, result_receiver) = oneshot::channel();
+                let (key, credentials, pool) = (
+                    key.clone(),
+                    self.credentials.clone(),
+                    Arc::downgrade(&self.connections),
+                );
+                tokio::spawn(async move {
+                    let remove_entry = || pool.upgrade().map(|pool| pool.lock().remove(&key));
+                    match open_connection(&credentials, &key.0, role).await {
+                        Ok((sender, driver)) => {
+                            let _ = result_sender.send(Ok(sender));
+                            let result = driver.await;
+                            remove_entry();
+                            tracing::debug!(peer = %key.0, ?result, "link connection closed");
+                        }
+                        Err(error) => {
+                            remove_entry();
+                            let _ = result_sender.send(Err(Error::Connect(format!("{error:#}"))));
+                        }
+                    }
+                });
+                result_receiver.shared()
+            });
+        connection.clone()
+    }
+}
+
+async fn open_connection(
+    credentials: &Credentials,
+    endpoint: &Endpoint,
+    role: Role,
+) -> anyhow::Result<(
+    SendRequest<Body>,
+    impl Future<Output = hyper::Result<()>> + use<>,
+)> {
+    let mut stream = credentials.connect(endpoint, role, Protocol::Http).await?;
+    stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
+    Ok(http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(Duration::from_secs(2))
+        .keep_alive_timeout(Duration::from_secs(5))
+        .initial_connection_window_size(64 << 20)
+        .initial_stream_window_size(8 << 20)
+        .max_frame_size(MAX_FRAME_SIZE)
+        .handshake(TokioIo::new(stream))
+        .await?)
+}
