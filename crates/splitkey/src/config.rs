@@ -1,0 +1,47 @@
+//! TOML loader shared by all subcommands.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use serde::de::DeserializeOwned;
+
+/// The top-level table of a configuration file.
+pub trait ConfigFile: DeserializeOwned {
+    /// Returns every file system path in the configuration.
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf>;
+
+    /// Checks constraints that types cannot express. An error starts with ``key `NAME`:``.
+    fn validate(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// Reads and validates `file`, and resolves relative paths in it against the file's directory.
+/// An error names the file, the key and the cause.
+pub fn load_config<T: ConfigFile>(file: &Path) -> anyhow::Result<T> {
+    let text = std::fs::read_to_string(file)
+        .with_context(|| format!("cannot read configuration file {}", file.display()))?;
+    let mut config: T = parse_config(&text).with_context(|| file.display().to_string())?;
+    let absolute_file = std::path::absolute(file)?;
+    let directory = absolute_file.parent().unwrap_or(Path::new("/"));
+    for path in config.get_paths_mut() {
+        *path = directory.join(&*path);
+    }
+    Ok(config)
+}
+
+/// Parses and validates the text of a configuration file.
+pub fn parse_config<T: ConfigFile>(text: &str) -> anyhow::Result<T> {
+    let deserializer = toml::Deserializer::parse(text)?;
+    let config: T = serde_path_to_error::deserialize(deserializer).map_err(|error| {
+        let cause = error.inner().message();
+        if error.path().iter().next().is_none() {
+            return anyhow!("{cause}");
+        }
+        let offset = error.inner().span().map_or(0, |span| span.start);
+        let line_number = text[..offset].matches('\n').count() + 1;
+        anyhow!("line {line_number}: key `{}`: {cause}", error.path())
+    })?;
+    config.validate()?;
+    Ok(config)
+}

@@ -1,0 +1,26 @@
+//! Errors that select the process's exit code.
+
+/// Exit code of an error that selects none. Code 2 is a usage error.
+const GENERAL_FAILURE: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{error:#}")]
+struct CodedError {
+    exit_code: u8,
+    error: anyhow::Error,
+}
+
+/// Wraps `error` so that the process exits with `exit_code` when a subcommand returns it.
+pub fn attach_exit_code(exit_code: u8, error: impl Into<anyhow::Error>) -> anyhow::Error {
+    CodedError {
+        exit_code,
+        error: error.into(),
+    }
+    .into()
+}
+
+pub fn get_exit_code(error: &anyhow::Error) -> u8 {
+    error
+        .downcast_ref::<CodedError>()
+        .map_or(GENERAL_FAILURE, |coded| coded.exit_code)
+}

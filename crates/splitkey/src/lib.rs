@@ -1,0 +1,59 @@
+//! Subcommands and configuration files of the `splitkey` binary.
+
+pub mod commands;
+pub mod config;
+pub mod exit_code;
+mod logging;
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Threads of the control runtime (RPC, consensus, fill). Data-path workers have their own threads.
+const MAX_CONTROL_THREADS: usize = 4;
+
+/// CDN whose edges serve HTTPS without the power to alter a response
+#[derive(clap::Parser)]
+#[command(name = "splitkey", version)]
+pub struct Cli {
+    /// Format of the log on standard error; the SPLITKEY_LOG variable sets its level
+    #[arg(
+        long,
+        global = true,
+        value_enum,
+        default_value_t,
+        env = "SPLITKEY_LOG_FORMAT"
+    )]
+    log_format: logging::LogFormat,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+impl Cli {
+    /// Sets up the process (log, descriptor limit, runtime) and runs the subcommand to completion.
+    pub fn run(self) -> anyhow::Result<()> {
+        logging::initialize_logging(self.log_format)?;
+        raise_descriptor_limit()?;
+        let core_count = std::thread::available_parallelism()?.get();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(core_count.clamp(2, MAX_CONTROL_THREADS))
+            .thread_name("control")
+            .enable_all()
+            .build()?;
+        let result = runtime.block_on(self.command.run());
+        runtime.shutdown_background();
+        result
+    }
+}
+
+/// Raises the soft `RLIMIT_NOFILE` to the hard limit.
+fn raise_descriptor_limit() -> anyhow::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .context("cannot raise RLIMIT_NOFILE")
+}
