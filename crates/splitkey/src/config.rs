@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use serde::de::DeserializeOwned;
+use splitkey_link::CredentialFiles;
 
 /// The top-level table of a configuration file.
 pub trait ConfigFile: DeserializeOwned {
@@ -44,4 +45,12 @@ pub fn parse_config<T: ConfigFile>(text: &str) -> anyhow::Result<T> {
     })?;
     config.validate()?;
     Ok(config)
+}
+
+pub fn get_credential_paths_mut(files: &mut CredentialFiles) -> Vec<&mut PathBuf> {
+    vec![
+        &mut files.ca_certificate,
+        &mut files.certificate,
+        &mut files.private_key,
+    ]
 }

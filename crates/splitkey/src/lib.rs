@@ -1,5 +1,6 @@
 //! Subcommands and configuration files of the `splitkey` binary.
 
+pub mod admin;
 pub mod commands;
 pub mod config;
 pub mod exit_code;

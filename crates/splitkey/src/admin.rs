@@ -1,0 +1,61 @@
+//! Configuration of the commands that call the origins' admin API.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, rpc};
+
+use crate::config::{ConfigFile, load_config};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdminConfig {
+    /// Origins to contact.
+    pub origins: Vec<Endpoint>,
+    /// A publisher's credential.
+    pub credentials: CredentialFiles,
+}
+
+impl ConfigFile for AdminConfig {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        crate::config::get_credential_paths_mut(&mut self.credentials)
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.origins.is_empty(),
+            "key `origins`: expected at least one origin"
+        );
+        Ok(())
+    }
+}
+
+/// The `--config` option, to be flattened into a subcommand's arguments.
+#[derive(clap::Args)]
+pub struct AdminArguments {
+    /// Admin configuration: the origins and a publisher credential
+    #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
+    pub config: PathBuf,
+}
+
+/// A loaded admin configuration.
+#[derive(Clone)]
+pub struct Admin {
+    pub origins: Vec<Endpoint>,
+    pub credentials: Credentials,
+    pub rpc: rpc::Client,
+}
+
+impl Admin {
+    pub async fn load(config_file: &Path) -> anyhow::Result<Self> {
+        let config: AdminConfig = load_config(config_file)?;
+        let credentials = Credentials::load(&config.credentials)
+            .with_context(|| format!("{}: key `credentials`", config_file.display()))?;
+        Ok(Self {
+            origins: config.origins,
+            rpc: rpc::Client::new(credentials.clone()),
+            credentials,
+        })
+    }
+}
