@@ -6,6 +6,8 @@ mod resolve;
 mod site;
 mod snapshot;
 mod sorted_map;
+#[cfg(test)]
+mod tests;
 mod tree;
 
 use std::{
