@@ -1,5 +1,10 @@
 //! Replicated catalog of generations with a linearizable read barrier.
 
+mod consensus;
 pub mod state;
 
+pub use consensus::{
+    Catalog, ClusterView, ConsensusConfig, FreshState, OriginMember, ProposeError, Unavailable,
+    admin,
+};
 pub use state::{CatalogState, Command, Outcome, Resolution};

@@ -1,0 +1,147 @@
+//! Requests that only the leader can execute, and their forwarding from other origins.
+
+use std::time::Duration;
+
+use openraft::errors::{ClientWriteError, RaftError};
+use serde::{Deserialize, Serialize};
+use splitkey_link::Endpoint;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    ProposeError,
+    node::Node,
+    transport::Request,
+    types::{Proposal, RaftMetrics},
+};
+use crate::state::Outcome;
+
+/// How long a request waits for a leader to be elected.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request waits for a leader that has accepted it.
+pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum LeaderRequest {
+    Propose(Proposal),
+    AddOrigin(Endpoint),
+    RemoveOrigin(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LeaderReply {
+    /// The request had no effect and may be sent again.
+    NotLeader,
+    Finished(Result<Option<Outcome>, ProposeError>),
+}
+
+impl LeaderReply {
+    fn from_unknown_outcome(cause: impl std::fmt::Display) -> Self {
+        Self::Finished(Err(ProposeError::Unknown(format!("{cause:#}"))))
+    }
+}
+
+impl Node {
+    pub async fn call_leader(
+        &self,
+        request: LeaderRequest,
+    ) -> Result<Option<Outcome>, ProposeError> {
+        let deadline = Instant::now() + LEADER_TIMEOUT.max(3 * self.config.election_timeout);
+        while Instant::now() < deadline {
+            if let Some(leader) = self.find_leader() {
+                let reply = tokio::select! {
+                    reply = self.send_to_leader(&leader, request.clone()) => reply,
+                    () = self.wait_for_leader_loss(&leader) => {
+                        LeaderReply::from_unknown_outcome(format!("{} is no longer the leader", leader.name))
+                    }
+                };
+                if let LeaderReply::Finished(result) = reply {
+                    return result;
+                }
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        Err(ProposeError::NotCommitted(self.describe_unavailability()))
+    }
+
+    /// Leaves a former leader time to reply for entries that its successor commits.
+    async fn wait_for_leader_loss(&self, leader: &Endpoint) {
+        while self.find_leader().as_ref() == Some(leader) {
+            sleep(self.config.get_heartbeat_interval()).await;
+        }
+        sleep(self.config.election_timeout).await;
+    }
+
+    async fn send_to_leader(&self, leader: &Endpoint, request: LeaderRequest) -> LeaderReply {
+        if leader.name == self.endpoint.name {
+            return self.handle_leader_request(request).await;
+        }
+        let Ok(stream) = self.transport.acquire_connection(leader).await else {
+            return LeaderReply::NotLeader;
+        };
+        let reply_timeout = COMMIT_TIMEOUT + self.transport.request_timeout;
+        self.transport
+            .exchange_messages(leader, stream, &Request::ToLeader(request), reply_timeout)
+            .await
+            .unwrap_or_else(LeaderReply::from_unknown_outcome)
+    }
+
+    pub async fn handle_leader_request(&self, request: LeaderRequest) -> LeaderReply {
+        let Some((raft, _)) = self.get_leadership() else {
+            return LeaderReply::NotLeader;
+        };
+        let result = match request {
+            LeaderRequest::Propose(proposal) => {
+                return match timeout(COMMIT_TIMEOUT, raft.client_write(proposal)).await {
+                    Ok(Ok(response)) => LeaderReply::Finished(Ok(response.data)),
+                    Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))) => {
+                        LeaderReply::NotLeader
+                    }
+                    Ok(Err(error)) => LeaderReply::from_unknown_outcome(error),
+                    Err(_) => LeaderReply::from_unknown_outcome(format!(
+                        "no majority of the voters stored the entry within {COMMIT_TIMEOUT:?}"
+                    )),
+                };
+            }
+            LeaderRequest::AddOrigin(endpoint) => self.admit_origin(&endpoint).await,
+            LeaderRequest::RemoveOrigin(name) => self.remove_origin(&name).await,
+        };
+        match result {
+            Ok(()) => LeaderReply::Finished(Ok(None)),
+            // Both membership requests are idempotent.
+            Err(_) if !raft.is_leader() => LeaderReply::NotLeader,
+            Err(error) => {
+                LeaderReply::Finished(Err(ProposeError::NotCommitted(format!("{error:#}"))))
+            }
+        }
+    }
+
+    /// If this origin is the leader, hands over to the reachable voter with the longest log.
+    pub async fn transfer_leadership(&self) {
+        let Some((raft, metrics)) = self.get_leadership() else {
+            return;
+        };
+        let RaftMetrics {
+            id,
+            replication,
+            membership_config,
+            ..
+        } = &metrics;
+        let successor = membership_config
+            .voter_ids()
+            .filter(|voter| voter != id && self.is_responsive(&metrics, *voter))
+            .max_by_key(|voter| {
+                replication
+                    .as_ref()
+                    .and_then(|matched| *matched.get(voter)?)
+            });
+        if let Some(successor) = successor
+            && raft.trigger().transfer_leader(successor).await.is_ok()
+        {
+            let has_successor =
+                |metrics: &RaftMetrics| metrics.current_leader.is_some_and(|leader| leader != *id);
+            let waiter = raft.wait(Some(self.transport.request_timeout));
+            let _ = waiter.metrics(has_successor, "leadership transfer").await;
+        }
+    }
+}

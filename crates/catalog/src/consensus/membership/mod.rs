@@ -1,0 +1,271 @@
+//! The leader's membership changes. It finds restarted origins, admits them as learners and
+//! promotes them, so a restarted origin itself has nothing to do.
+
+pub mod plan;
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures::future::join_all;
+use openraft::{EntryPayload, Instant as _, LogIdOptionExt, LogIndexOptionExt, Precondition};
+use splitkey_link::Endpoint;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::plan::{Health, plan_admission, plan_voter_change};
+use super::{
+    barrier::wait_for_barrier,
+    leader::COMMIT_TIMEOUT,
+    node::Node,
+    transport::{IncarnationRequest, Request, run_with_timeout},
+    types::{
+        Member, Membership, NodeId, Raft, RaftMetrics, get_epoch, get_name, get_newest_members,
+    },
+};
+
+/// A learner that is more entries behind the leader than this is not promoted.
+const MAX_PROMOTION_LAG: u64 = 64;
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+const BLOB_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Returns how long ago the leader sent the last request that `node_id` acknowledged.
+fn get_silence(metrics: &RaftMetrics, node_id: NodeId) -> Option<Duration> {
+    if node_id == metrics.id {
+        return Some(Duration::ZERO);
+    }
+    Some(
+        metrics
+            .heartbeat
+            .as_ref()?
+            .get(&node_id)?
+            .as_ref()?
+            .elapsed(),
+    )
+}
+
+/// Commits `next`, unless the membership differs from the one in `metrics` by now.
+async fn commit_membership(
+    raft: &Raft,
+    metrics: &RaftMetrics,
+    next: Membership,
+) -> anyhow::Result<()> {
+    let last_membership_log_id = *metrics.membership_config.log_id();
+    let precondition = Precondition::LastMembershipLogId {
+        last_membership_log_id,
+    };
+    run_with_timeout(CHANGE_TIMEOUT, async {
+        raft.append_membership(next, EntryPayload::Blank, [precondition])
+            .await?;
+        Ok(())
+    })
+    .await
+}
+
+impl Node {
+    pub fn is_responsive(&self, metrics: &RaftMetrics, node_id: NodeId) -> bool {
+        get_silence(metrics, node_id).is_some_and(|silence| silence < self.config.election_timeout)
+    }
+
+    fn get_health(
+        &self,
+        metrics: &RaftMetrics,
+        node_id: NodeId,
+        leadership_duration: Duration,
+    ) -> Health {
+        let matched = metrics
+            .replication
+            .as_ref()
+            .and_then(|matched| *matched.get(&node_id)?);
+        let member = metrics.membership_config.get_node(&node_id);
+        let has_log = member.is_some_and(|member| matched.next_index() > member.admission_index)
+            && matched.next_index() + MAX_PROMOTION_LAG >= metrics.last_log_index.next_index();
+        let silence = get_silence(metrics, node_id).unwrap_or(leadership_duration);
+        if has_log && self.is_responsive(metrics, node_id) {
+            Health::CaughtUp
+        } else if silence < self.config.voter_replacement_timeout {
+            Health::Behind
+        } else {
+            Health::Lost
+        }
+    }
+
+    /// Asks each origin that misses heartbeats whether it has restarted.
+    pub async fn run_admission(&self) {
+        let interval = self.config.get_heartbeat_interval();
+        loop {
+            sleep(interval).await;
+            let Some((raft, metrics)) = self.get_leadership() else {
+                continue;
+            };
+            let members = get_newest_members(metrics.membership_config.membership());
+            let silent_members = members.into_values().filter(|(node_id, _)| {
+                get_silence(&metrics, *node_id).is_none_or(|silence| silence > 2 * interval)
+            });
+            join_all(silent_members.map(async |(_, member)| {
+                if let Err(error) = self.try_admit(&raft, &member.endpoint, false).await {
+                    tracing::debug!(origin = member.endpoint.name, "not admitted: {error:#}");
+                }
+            }))
+            .await;
+        }
+    }
+
+    pub async fn admit_origin(&self, endpoint: &Endpoint) -> anyhow::Result<()> {
+        let (raft, _) = self.get_leadership().context("the leader changed")?;
+        self.try_admit(&raft, endpoint, true).await
+    }
+
+    /// Makes the incarnation that runs at `endpoint` a learner, unless it is a member.
+    async fn try_admit(
+        &self,
+        raft: &Raft,
+        endpoint: &Endpoint,
+        may_be_new: bool,
+    ) -> anyhow::Result<()> {
+        let name = endpoint.name.as_str();
+        let deadline = Instant::now() + CHANGE_TIMEOUT;
+        loop {
+            let (_, metrics) = self.get_leadership().context("the leader changed")?;
+            let current = metrics.membership_config.membership();
+            ensure!(
+                may_be_new || get_newest_members(current).contains_key(name),
+                "{name} was removed"
+            );
+            // Requested after `metrics` was read, so an unknown node ID is a newer incarnation.
+            let report = self.fetch_report(endpoint).await?;
+            if current.get_node(&report.node_id).is_some() {
+                return Ok(());
+            }
+            // Raft never compares applied entries. They differ if a forced recovery dropped some.
+            let applied = wait_for_barrier(self).await?;
+            if !applied.progress.history.has_prefix(report.applied) {
+                let epoch = report.applied.map(|log_id| get_epoch(&log_id.leader_id));
+                ensure!(
+                    epoch <= Some(get_epoch(&metrics.vote.leader_id)),
+                    "{name} has a different catalog from a later recovery; empty its data directory to let it join"
+                );
+                let request =
+                    Request::ToIncarnation(report.node_id, IncarnationRequest::DiscardStorage);
+                self.transport
+                    .call::<()>(endpoint, &request, CHANGE_TIMEOUT)
+                    .await?;
+                continue;
+            }
+            let member = Member {
+                endpoint: endpoint.clone(),
+                admission_index: self.storage.log.get_last_log_id().next_index(),
+            };
+            match commit_membership(
+                raft,
+                &metrics,
+                plan_admission(current, report.node_id, member),
+            )
+            .await
+            {
+                Ok(()) => {
+                    tracing::info!(
+                        origin = name,
+                        node_id = report.node_id,
+                        "admitted a learner"
+                    );
+                    return Ok(());
+                }
+                Err(error) if Instant::now() > deadline => return Err(error),
+                // Another membership change came first.
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    }
+
+    pub async fn run_promotion(&self) {
+        let mut leadership_start = (None, Instant::now());
+        loop {
+            if let Some((raft, metrics)) = self.get_leadership() {
+                if leadership_start.0 != Some(metrics.vote) {
+                    leadership_start = (Some(metrics.vote), Instant::now());
+                }
+                match self
+                    .change_voters(&raft, &metrics, leadership_start.1.elapsed())
+                    .await
+                {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(error) => tracing::debug!("voters not changed: {error:#}"),
+                }
+            }
+            sleep(self.config.get_heartbeat_interval()).await;
+        }
+    }
+
+    /// Takes one step toward the best voters. Returns whether there was one to take.
+    async fn change_voters(
+        &self,
+        raft: &Raft,
+        metrics: &RaftMetrics,
+        leadership_duration: Duration,
+    ) -> anyhow::Result<bool> {
+        let current = metrics.membership_config.membership();
+        let leaving_origin = self.leaving_origin.lock().clone();
+        let get_health = |node_id| self.get_health(metrics, node_id, leadership_duration);
+        let Some(next) = plan_voter_change(current, leaving_origin.as_deref(), get_health) else {
+            if current.voter_ids().all(|voter| voter != metrics.id) {
+                self.transfer_leadership().await;
+            }
+            return Ok(false);
+        };
+        // The check before the second step covers publishes that committed during the first one.
+        // Later publishes need a majority of both voter sets.
+        let voters = next.get_joint_config().last().expect("a plan has voters");
+        if current.get_joint_config().first() != Some(voters) {
+            let members = voters.iter().filter_map(|voter| next.get_node(voter));
+            let endpoints =
+                members.map(|member| self.transport.resolve_endpoint(&member.endpoint).clone());
+            let check_blobs = self.blob_check.get().context("the origin is starting")?;
+            let has_blobs = timeout(BLOB_CHECK_TIMEOUT, check_blobs(endpoints.collect())).await?;
+            ensure!(
+                has_blobs,
+                "some blobs are not yet on a majority of the new voters"
+            );
+        }
+        let names = Vec::from_iter(voters.iter().map(|voter| get_name(&next, voter))).join(",");
+        let is_joint = next.get_joint_config().len() > 1;
+        commit_membership(raft, metrics, next).await?;
+        tracing::info!(voters = names, is_joint, "changed the membership");
+        Ok(true)
+    }
+
+    pub async fn remove_origin(&self, name: &str) -> anyhow::Result<()> {
+        let (raft, metrics) = self.get_leadership().context("the leader changed")?;
+        let members = get_newest_members(metrics.membership_config.membership());
+        if name == self.endpoint.name {
+            ensure!(members.len() > 1, "{name} is the only origin");
+            self.transfer_leadership().await;
+            bail!("{name} is the leader, and no other voter took over");
+        }
+        let is_member = async || {
+            let applied = wait_for_barrier(self).await?;
+            anyhow::Ok(
+                get_newest_members(applied.progress.membership.membership()).contains_key(name),
+            )
+        };
+        let removal = async {
+            while is_member().await? {
+                ensure!(raft.is_leader(), "the leader changed");
+                self.leaving_origin
+                    .lock()
+                    .get_or_insert_with(|| name.to_owned());
+                sleep(self.config.get_heartbeat_interval()).await;
+            }
+            Ok(())
+        };
+        let result = timeout(COMMIT_TIMEOUT, removal).await;
+        self.leaving_origin
+            .lock()
+            .take_if(|leaving| leaving == name);
+        result.ok().with_context(|| {
+            format!(
+                "{name} is still a member after {COMMIT_TIMEOUT:?}: a majority of the remaining voters \
+                 is unreachable or still copying blobs; run the command again"
+            )
+        })?
+    }
+}

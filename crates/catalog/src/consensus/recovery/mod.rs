@@ -1,0 +1,280 @@
+//! Starts a new epoch when no quorum of incarnations is left, and at bootstrap.
+//!
+//! The origin with the most up-to-date log coordinates. It fences every voter, which stops its
+//! incarnation and reports its final log. If the coordinator's log is still the most up to date, it
+//! appends a membership of the new incarnations, and an ordinary election follows.
+
+pub mod plan;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, ensure};
+use futures::future::{join_all, try_join_all};
+use openraft::{EntryPayload, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use splitkey_link::Endpoint;
+use tokio::time::sleep;
+
+pub use self::plan::RecoveryOverride;
+use self::plan::{Obstacle, Plan, Report, Reports, plan_bootstrap, plan_recovery};
+use super::{
+    metrics::METRICS,
+    node::Node,
+    storage::DiskCondition,
+    transport::{IncarnationRequest, Request},
+    types::{
+        Entry, LeaderId, LogId, NodeId, TERMS_PER_EPOCH, generate_node_id, get_newest_members,
+    },
+};
+
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Fence {
+    epoch: u64,
+    is_bootstrap: bool,
+}
+
+/// The origins that one origin knows of, by name, and the reports of those that answered.
+pub struct Survey {
+    pub endpoints: BTreeMap<String, Endpoint>,
+    pub reports: Reports,
+}
+
+impl Node {
+    pub fn get_report(&self) -> anyhow::Result<Report> {
+        ensure!(
+            self.get_raft().is_some(),
+            "{} is loading or recovering its catalog",
+            self.endpoint.name
+        );
+        Ok(self.build_report())
+    }
+
+    fn build_report(&self) -> Report {
+        let (log, applied) = (&self.storage.log, self.storage.state.get_applied());
+        let (metadata, progress) = (log.get_metadata(), &applied.progress);
+        // The log lags behind a snapshot that was just installed.
+        let is_log_current = log.get_last_log_id() >= progress.log_id;
+        let membership = log.find_last_membership().filter(|_| is_log_current);
+        Report {
+            node_id: self.get_position().node_id,
+            condition: metadata.condition,
+            epoch: metadata.epoch,
+            last_log_id: log.get_last_log_id().max(progress.log_id),
+            applied: progress.log_id,
+            membership: membership.unwrap_or_else(|| progress.membership.membership().clone()),
+        }
+    }
+
+    pub async fn fetch_report(&self, endpoint: &Endpoint) -> anyhow::Result<Report> {
+        if endpoint.name == self.endpoint.name {
+            return self.get_report();
+        }
+        self.transport
+            .call(
+                endpoint,
+                &Request::GetReport,
+                self.transport.request_timeout,
+            )
+            .await
+    }
+
+    /// Asks the members, the configured origins and `other_origins` for their reports.
+    pub async fn survey_origins(&self, other_origins: &[Endpoint]) -> Survey {
+        let membership = self.build_report().membership;
+        let members = get_newest_members(&membership);
+        let endpoints: BTreeMap<_, _> = (other_origins.iter())
+            .chain(members.values().map(|(_, member)| &member.endpoint))
+            .chain(&self.transport.configured)
+            .map(|endpoint| (endpoint.name.clone(), endpoint.clone()))
+            .collect();
+        let results = join_all(
+            endpoints
+                .values()
+                .map(|endpoint| self.fetch_report(endpoint)),
+        )
+        .await;
+        let results = endpoints.keys().cloned().zip(results);
+        let reports = results
+            .filter_map(|(name, result)| Some((name, result.ok()?)))
+            .collect();
+        Survey { endpoints, reports }
+    }
+
+    /// Attempts a recovery whenever there is no leader.
+    pub async fn run_recovery(&self) {
+        loop {
+            let mut obstacle = None;
+            if self.find_leader().is_none() {
+                let survey = self.survey_origins(&[]).await;
+                let options = RecoveryOverride::default();
+                let make_plan =
+                    |reports: &_| plan_recovery(reports, &self.transport.configured, &options);
+                obstacle = match make_plan(&survey.reports) {
+                    _ if self.find_leader().is_some() => None,
+                    Ok(plan) if plan.coordinator == self.endpoint.name => {
+                        let result = self.start_epoch(survey, false, make_plan).await;
+                        result
+                            .err()
+                            .map(|error| format!("recovery was interrupted: {error:#}"))
+                    }
+                    Ok(_) | Err(Obstacle::QuorumIsRunning) => None,
+                    Err(obstacle) => Some(obstacle.to_string()),
+                };
+            }
+            let previous = std::mem::replace(&mut *self.recovery_obstacle.lock(), obstacle.clone());
+            if let Some(obstacle) = obstacle.filter(|obstacle| Some(obstacle) != previous.as_ref())
+            {
+                tracing::warn!("no quorum: {obstacle}");
+            }
+            sleep(self.config.get_heartbeat_interval()).await;
+        }
+    }
+
+    /// Runs a recovery with an operator's permissions, on whichever origin must coordinate it.
+    /// Returns that origin's name.
+    pub async fn recover(&self, options: &RecoveryOverride) -> anyhow::Result<String> {
+        let survey = self.survey_origins(&[]).await;
+        for name in &options.lost_origins {
+            ensure!(
+                survey.endpoints.contains_key(name),
+                "{name} is not an origin of this cluster"
+            );
+        }
+        let make_plan = |reports: &_| plan_recovery(reports, &self.transport.configured, options);
+        let coordinator = make_plan(&survey.reports)?.coordinator;
+        if coordinator != self.endpoint.name {
+            let request = Request::Recover(options.clone());
+            return self
+                .transport
+                .call(&survey.endpoints[&coordinator], &request, 2 * FENCE_TIMEOUT)
+                .await;
+        }
+        self.start_epoch(survey, false, make_plan).await?;
+        Ok(coordinator)
+    }
+
+    /// Creates a cluster of `origins` and the configured origins. Returns false if one exists.
+    pub async fn bootstrap(&self, origins: &[Endpoint]) -> anyhow::Result<bool> {
+        let survey = self.survey_origins(origins).await;
+        let origins = Vec::from_iter(survey.endpoints.values().cloned());
+        let make_plan = |reports: &_| plan_bootstrap(reports, &origins, &self.endpoint.name);
+        if let Err(Obstacle::AlreadyBootstrapped(_)) = make_plan(&survey.reports) {
+            return Ok(false);
+        }
+        self.start_epoch(survey, true, make_plan).await?;
+        Ok(true)
+    }
+
+    async fn start_epoch(
+        &self,
+        Survey {
+            endpoints,
+            mut reports,
+        }: Survey,
+        is_bootstrap: bool,
+        make_plan: impl Fn(&Reports) -> Result<Plan, Obstacle>,
+    ) -> anyhow::Result<()> {
+        let plan = make_plan(&reports)?;
+        let epoch = 1 + reports
+            .values()
+            .map(|report| report.epoch)
+            .max()
+            .unwrap_or(0);
+        let fence = Fence {
+            epoch,
+            is_bootstrap,
+        };
+        let old_node_id = reports[&plan.coordinator].node_id;
+        let append_membership = async {
+            let fence_origin = async |name: String| {
+                let request = Request::ToIncarnation(
+                    reports[&name].node_id,
+                    IncarnationRequest::Fence(fence),
+                );
+                let report = match name == plan.coordinator {
+                    true => self.enter_epoch(fence).await?,
+                    false => {
+                        self.transport
+                            .call(&endpoints[&name], &request, FENCE_TIMEOUT)
+                            .await?
+                    }
+                };
+                anyhow::Ok((name, report))
+            };
+            let fenced = Reports::from_iter(
+                try_join_all(plan.participants.clone().into_iter().map(fence_origin)).await?,
+            );
+            reports.extend(fenced.clone());
+            ensure!(
+                make_plan(&reports)? == plan,
+                "a log changed during the recovery"
+            );
+
+            let mut history = self.storage.state.get_applied().progress.history.clone();
+            self.storage.log.extend_history(&mut history);
+            // An ID that nobody has makes the leader check and admit that origin later.
+            let get_node_id = |name: &str| {
+                let report = fenced
+                    .get(name)
+                    .filter(|report| history.has_prefix(report.applied));
+                report.map_or_else(generate_node_id, |report| report.node_id)
+            };
+            let own_report = &fenced[&plan.coordinator];
+            let index = own_report.last_log_id.next_index();
+            let leader_id = LeaderId {
+                term: epoch * TERMS_PER_EPOCH,
+                node_id: own_report.node_id,
+            };
+            self.storage.log.append_entry(Entry {
+                log_id: LogId::new(leader_id, index),
+                payload: EntryPayload::Membership(plan.build_membership(
+                    &self.endpoint,
+                    index,
+                    get_node_id,
+                )),
+            });
+            Ok(())
+        };
+        self.restart_incarnation(old_node_id, append_membership)
+            .await??;
+        METRICS.recoveries.inc_by((!is_bootstrap).into());
+        tracing::info!(epoch, voters = ?plan.voter_sets, "started a new epoch");
+        Ok(self
+            .get_raft()
+            .context("another recovery has started")?
+            .trigger()
+            .elect(false)
+            .await?)
+    }
+
+    pub async fn handle_fence(&self, node_id: NodeId, fence: Fence) -> anyhow::Result<Report> {
+        self.restart_incarnation(node_id, self.enter_epoch(fence))
+            .await?
+    }
+
+    /// Durably promises to reject leaders of earlier epochs. Raft must be stopped.
+    async fn enter_epoch(
+        &self,
+        Fence {
+            epoch,
+            is_bootstrap,
+        }: Fence,
+    ) -> anyhow::Result<Report> {
+        let log = &self.storage.log;
+        ensure!(
+            log.get_metadata().epoch < epoch,
+            "{} is already in epoch {epoch}",
+            self.endpoint.name
+        );
+        log.update_metadata(|metadata| {
+            metadata.epoch = epoch;
+            if is_bootstrap {
+                metadata.condition = DiskCondition::Intact;
+            }
+        });
+        log.flush().await;
+        Ok(self.build_report())
+    }
+}

@@ -1,0 +1,135 @@
+//! Answers the requests of other origins.
+
+use std::{os::fd::AsFd, sync::Arc};
+
+use anyhow::ensure;
+use openraft::{
+    RaftLogReader,
+    raft::{AppendEntriesRequest, SnapshotResponse},
+};
+use serde::Serialize;
+use splitkey_link::ServerStream;
+use tokio::net::TcpStream;
+use tokio_util::io::SyncIoBridge;
+
+use super::{
+    network::AppendReply,
+    node::Node,
+    storage::Applied,
+    transport::{IncarnationRequest, Request, read_message, write_message},
+    types::{LogId, NodeId, Raft, Types, Vote},
+};
+
+async fn send_reply(
+    stream: &mut ServerStream,
+    result: anyhow::Result<impl Serialize>,
+) -> std::io::Result<()> {
+    write_message(stream, &result.map_err(|error| format!("{error:#}"))).await
+}
+
+impl Node {
+    pub async fn serve_connection(self: Arc<Self>, mut stream: ServerStream) -> anyhow::Result<()> {
+        // Moves the socket to this thread's reactor, so that a busy listener delays no heartbeat.
+        let socket = stream.get_mut().0;
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        loop {
+            let output = &mut stream;
+            match read_message(output).await? {
+                Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
+                Request::GetReport => send_reply(output, self.get_report()).await?,
+                Request::Recover(options) => {
+                    send_reply(output, self.recover(&options).await).await?
+                }
+                Request::ToLeader(request) => {
+                    send_reply(output, Ok(self.handle_leader_request(request).await)).await?
+                }
+                Request::ToIncarnation(node_id, request) => {
+                    stream = self
+                        .serve_incarnation_request(stream, node_id, request)
+                        .await?
+                }
+            }
+        }
+    }
+
+    async fn serve_incarnation_request(
+        &self,
+        mut stream: ServerStream,
+        node_id: NodeId,
+        request: IncarnationRequest,
+    ) -> anyhow::Result<ServerStream> {
+        let output = &mut stream;
+        let Some(raft) = self.get_raft().filter(|raft| *raft.node_id() == node_id) else {
+            let message = format!("node {node_id} has stopped");
+            ensure!(
+                !matches!(request, IncarnationRequest::InstallSnapshot(_)),
+                message
+            );
+            write_message(output, &Err::<(), _>(message)).await?;
+            return Ok(stream);
+        };
+        match request {
+            IncarnationRequest::AppendEntries(request) => {
+                let reply = AppendReply::from(raft.append_entries(request).await?);
+                send_reply(output, Ok(reply)).await?
+            }
+            IncarnationRequest::Vote(request) => {
+                send_reply(output, Ok(raft.vote(request).await?)).await?
+            }
+            IncarnationRequest::PreVote(request) => {
+                send_reply(output, Ok(raft.pre_vote(request).await?)).await?
+            }
+            IncarnationRequest::TransferLeader(request) => {
+                send_reply(output, Ok(raft.handle_transfer_leader(request).await?)).await?
+            }
+            IncarnationRequest::Fence(fence) => {
+                send_reply(output, self.handle_fence(node_id, fence).await).await?
+            }
+            IncarnationRequest::DiscardStorage => {
+                send_reply(output, self.discard_storage(node_id).await).await?
+            }
+            IncarnationRequest::InstallSnapshot(vote) => {
+                let read_snapshot =
+                    move || (Applied::read_from(SyncIoBridge::new(&mut stream)), stream);
+                let applied;
+                (applied, stream) = tokio::task::spawn_blocking(read_snapshot).await?;
+                send_reply(
+                    &mut stream,
+                    self.install_snapshot(&raft, vote, applied?).await,
+                )
+                .await?
+            }
+        }
+        Ok(stream)
+    }
+
+    async fn install_snapshot(
+        &self,
+        raft: &Raft,
+        vote: Vote,
+        applied: Applied,
+    ) -> anyhow::Result<SnapshotResponse<Types>> {
+        // openraft 0.10.2 keeps an uncommitted suffix that has a higher term than the snapshot but
+        // ends before it (fixed upstream in da57e448e). A conflicting request truncates it.
+        if let Some(last) = applied.progress.log_id {
+            let entries = self
+                .storage
+                .log
+                .clone()
+                .try_get_log_entries(..last.index)
+                .await?;
+            if let Some(entry) = entries.iter().find(|entry| entry.log_id > last) {
+                let request = AppendEntriesRequest {
+                    vote,
+                    prev_log_id: Some(LogId::new(last.leader_id, entry.log_id.index)),
+                    entries: Vec::new(),
+                    leader_commit: None,
+                };
+                let _conflict = raft.append_entries(request).await?;
+            }
+        }
+        Ok(raft
+            .install_full_snapshot(vote, Arc::new(applied).into_snapshot())
+            .await?)
+    }
+}

@@ -1,0 +1,274 @@
+//! The Raft log. Entries are read from memory, and a thread writes each change to the log file.
+
+use std::{
+    fmt::Debug,
+    io,
+    ops::{Bound, RangeBounds},
+    sync::Arc,
+};
+
+use openraft::{
+    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+    type_config::TypeConfigExt,
+};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::{
+    Directory, DiskCondition,
+    log_file::{LogContent, LogFile, Metadata, Record, WriteRequest, run_writer},
+};
+use crate::consensus::{
+    barrier::SharedPosition,
+    types::{Entry, LogHistory, LogId, Membership, TERMS_PER_EPOCH, Types, Vote, get_epoch},
+};
+
+/// An AppendEntries request takes no further entry once it has this many bytes.
+const REPLICATION_BATCH_LENGTH: u64 = 2 << 20;
+
+#[derive(Clone)]
+pub struct LogStore(Arc<Mutex<Log>>);
+
+struct Log {
+    content: LogContent,
+    vote: Option<Vote>,
+    position: SharedPosition,
+    writer: Option<mpsc::UnboundedSender<WriteRequest>>,
+}
+
+impl Log {
+    fn send_request(&self, request: WriteRequest) {
+        self.position.lock().last_log_id = self.content.get_last_log_id();
+        let writer = self
+            .writer
+            .as_ref()
+            .expect("the log is loaded before it is changed");
+        assert!(writer.send(request).is_ok(), "the log writer has panicked");
+    }
+
+    fn append_record(&mut self, record: Record) {
+        self.content.apply_record(record.clone());
+        self.send_request(WriteRequest::Append(record));
+    }
+
+    fn rewrite_file(&self) {
+        self.send_request(WriteRequest::Replace(self.content.to_records()));
+    }
+
+    fn iter_entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.content
+            .entries
+            .range(self.content.count_entries_before(index)..)
+    }
+}
+
+/// Returns roughly how much memory `entry` takes.
+fn estimate_length(entry: &Entry) -> u64 {
+    match &entry.payload {
+        EntryPayload::Normal(proposal) => 256 + proposal.command.len() as u64,
+        _ => 1024,
+    }
+}
+
+impl LogStore {
+    pub(super) fn new(position: SharedPosition) -> Self {
+        let log = Log {
+            content: LogContent::default(),
+            vote: None,
+            position,
+            writer: None,
+        };
+        Self(Arc::new(Mutex::new(log)))
+    }
+
+    /// Without `file`, the log file is replaced with `content`.
+    pub(super) fn start_writer(
+        &self,
+        directory: Arc<Directory>,
+        content: LogContent,
+        file: Option<LogFile>,
+    ) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let mut log = self.0.lock();
+        log.position.lock().last_log_id = content.get_last_log_id();
+        (log.content, log.writer) = (content, Some(sender));
+        if file.is_none() {
+            log.rewrite_file();
+        }
+        std::thread::spawn(move || run_writer(&directory, file, receiver));
+    }
+
+    pub fn get_metadata(&self) -> Metadata {
+        self.0.lock().content.metadata
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.0.lock().content.get_last_log_id()
+    }
+
+    pub fn find_last_membership(&self) -> Option<Membership> {
+        let log = self.0.lock();
+        log.content
+            .entries
+            .iter()
+            .rev()
+            .find_map(|entry| match &entry.payload {
+                EntryPayload::Membership(membership) => Some(membership.clone()),
+                _ => None,
+            })
+    }
+
+    pub fn extend_history(&self, history: &mut LogHistory) {
+        self.0
+            .lock()
+            .iter_entries_from(0)
+            .for_each(|entry| history.insert(entry.log_id));
+    }
+
+    pub fn estimate_length_from(&self, index: u64) -> u64 {
+        self.0
+            .lock()
+            .iter_entries_from(index)
+            .map(estimate_length)
+            .sum()
+    }
+
+    /// Returns whether `update` changed anything. The change is durable after [`Self::flush`].
+    pub fn update_metadata(&self, update: impl FnOnce(&mut Metadata)) -> bool {
+        let mut log = self.0.lock();
+        let mut metadata = log.content.metadata;
+        update(&mut metadata);
+        let has_changed = metadata != log.content.metadata;
+        if has_changed {
+            log.append_record(Record::Metadata(metadata));
+        }
+        has_changed
+    }
+
+    pub fn append_entry(&self, entry: Entry) {
+        self.0.lock().append_record(Record::Entry(entry));
+    }
+
+    /// Waits until all earlier changes are durable.
+    pub async fn flush(&self) {
+        let (sender, receiver) = Types::oneshot();
+        self.0
+            .lock()
+            .send_request(WriteRequest::Notify(IOFlushed::signal(sender)));
+        assert!(
+            matches!(receiver.await, Ok(Ok(()))),
+            "the log writer has panicked"
+        );
+    }
+
+    pub(super) async fn clear(&self) {
+        {
+            let mut log = self.0.lock();
+            log.content.clear();
+            log.content.metadata.condition = DiskCondition::Empty;
+            log.rewrite_file();
+        }
+        self.flush().await;
+    }
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<Range: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: Range,
+    ) -> io::Result<Vec<Entry>> {
+        let start = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let log = self.0.lock();
+        let entries = log.iter_entries_from(start);
+        Ok(entries
+            .take_while(|entry| range.contains(&entry.log_id.index))
+            .cloned()
+            .collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut length = 0;
+        let log = self.0.lock();
+        let entries = log.iter_entries_from(start).take_while(|entry| {
+            let has_capacity = length < REPLICATION_BATCH_LENGTH;
+            length += estimate_length(entry);
+            has_capacity && entry.log_id.index < end
+        });
+        Ok(entries.cloned().collect())
+    }
+
+    /// A new incarnation has cast no vote, but it rejects leaders of earlier epochs.
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        let log = self.0.lock();
+        let mut minimum = Vote::new(log.content.metadata.epoch * TERMS_PER_EPOCH, 0);
+        if let Some(log_id) = log.content.get_last_log_id() {
+            minimum.leader_id = minimum.leader_id.max(log_id.leader_id);
+        }
+        Ok(log
+            .vote
+            .filter(|vote| vote.leader_id >= minimum.leader_id)
+            .or(Some(minimum)))
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(LogState {
+            last_purged_log_id: self.get_metadata().purged,
+            last_log_id: self.get_last_log_id(),
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        {
+            let mut log = self.0.lock();
+            log.vote = Some(*vote);
+            log.position.lock().vote = Some(vote.leader_id);
+        }
+        let epoch = get_epoch(&vote.leader_id);
+        if self.update_metadata(|metadata| metadata.epoch = metadata.epoch.max(epoch)) {
+            self.flush().await;
+        }
+        Ok(())
+    }
+
+    async fn append<Entries: IntoIterator<Item = Entry> + Send>(
+        &mut self,
+        entries: Entries,
+        callback: IOFlushed<Types>,
+    ) -> io::Result<()> {
+        entries
+            .into_iter()
+            .for_each(|entry| self.append_entry(entry));
+        self.0.lock().send_request(WriteRequest::Notify(callback));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let first_removed_index = last_log_id.next_index();
+        self.0.lock().append_record(Record::Truncation {
+            first_removed_index,
+        });
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        let mut log = self.0.lock();
+        let purged_count = log.content.count_entries_before(log_id.index + 1);
+        log.content.entries.drain(..purged_count);
+        log.content.metadata.purged = Some(log_id);
+        log.rewrite_file();
+        Ok(())
+    }
+}

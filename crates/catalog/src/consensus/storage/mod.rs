@@ -1,0 +1,160 @@
+//! The catalog directory: one snapshot file and one log file.
+
+mod frames;
+mod log_file;
+mod log_store;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    log_store::LogStore,
+    state_machine::{Applied, Progress, StateMachine, StateStore},
+};
+use super::{barrier::SharedPosition, metrics::METRICS};
+
+const LOG_FILE: &str = "log";
+const SNAPSHOT_FILE: &str = "snapshot";
+/// A failed write is repeated until it succeeds. Meanwhile the origin acknowledges no entry, but it
+/// still votes and serves.
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Whether a disk may hold all that its origin ever acknowledged. A disk that was rolled back
+/// cannot be told from an intact one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskCondition {
+    /// It was found empty and has not caught up since.
+    #[default]
+    Empty,
+    /// It was found damaged and has not caught up since.
+    Damaged,
+    Intact,
+}
+
+pub struct Storage {
+    pub log: LogStore,
+    pub state: Arc<StateStore>,
+    directory: Arc<Directory>,
+}
+
+impl Storage {
+    /// Locks `path` and checks its format version. The storage is empty until [`Self::load`].
+    pub fn open(path: &Path, position: SharedPosition) -> anyhow::Result<Self> {
+        splitkey_store::check_format_version(path, "splitkey-catalog", 1)?;
+        let handle = File::open(path)?;
+        handle
+            .try_lock()
+            .with_context(|| format!("{} is in use by another origin", path.display()))?;
+        let directory = Arc::new(Directory {
+            path: path.to_owned(),
+            handle,
+        });
+        Ok(Self {
+            log: LogStore::new(position.clone()),
+            state: Arc::new(StateStore::new(directory.clone(), position)),
+            directory,
+        })
+    }
+
+    /// Reads both files and keeps what is undamaged. Blocks.
+    pub fn load(&self) {
+        let snapshot_result = self.state.load_snapshot();
+        let (mut content, file) = log_file::read_log(&self.directory);
+        let snapshot_log_id = self.state.get_applied().progress.log_id;
+        let is_new = snapshot_log_id.is_none()
+            && file
+                .as_ref()
+                .is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+
+        let mut errors = Vec::from_iter(snapshot_result.err().map(|error| (SNAPSHOT_FILE, error)));
+        let mut file = file
+            .map_err(|error| errors.extend((!is_new).then_some((LOG_FILE, error))))
+            .ok();
+        if content.metadata.purged > snapshot_log_id {
+            errors.push((
+                LOG_FILE,
+                io::Error::other("the snapshot that precedes it is missing"),
+            ));
+            content.clear();
+        }
+        for (name, error) in errors {
+            METRICS.disk_errors.inc();
+            let path = self.directory.path.join(name);
+            tracing::error!("{} is damaged: {error}", path.display());
+            self.directory.keep_copy(name, "damaged");
+            content.metadata.condition = DiskCondition::Damaged;
+            file = None;
+        }
+        if let Some(log_id) = snapshot_log_id.filter(|log_id| !content.contains(log_id)) {
+            content.clear();
+            content.metadata.purged = Some(log_id);
+            file = None;
+        }
+        self.log.start_writer(self.directory.clone(), content, file);
+        if snapshot_log_id.is_none() {
+            self.directory.remove_snapshot();
+        }
+    }
+
+    /// Empties the storage and keeps copies of the files. Raft must be stopped.
+    pub async fn discard(&self) {
+        self.directory.keep_copy(LOG_FILE, "diverged");
+        self.directory.keep_copy(SNAPSHOT_FILE, "diverged");
+        self.log.clear().await;
+        self.state.clear().await;
+    }
+}
+
+struct Directory {
+    path: PathBuf,
+    /// Holds the lock.
+    handle: File,
+}
+
+impl Directory {
+    /// Atomically and durably replaces the file `name` with what `write_content` writes.
+    fn replace_file(
+        &self,
+        name: &str,
+        write_content: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<File> {
+        let temporary_path = self.path.join(name).with_extension("tmp");
+        let file = File::create(&temporary_path)?;
+        write_content(&file)
+            .and_then(|()| file.sync_all())
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+        fs::rename(temporary_path, self.path.join(name))?;
+        self.handle.sync_all()?;
+        Ok(file)
+    }
+
+    /// Links the file `name`, if it exists, under a second name for an operator to inspect.
+    fn keep_copy(&self, name: &str, extension: &str) {
+        let path = self.path.join(name);
+        let _ = fs::remove_file(path.with_extension(extension));
+        let _ = fs::hard_link(&path, path.with_extension(extension));
+    }
+
+    /// A snapshot that survives a failure here is rejected again at the next start.
+    fn remove_snapshot(&self) {
+        let _ = fs::remove_file(self.path.join(SNAPSHOT_FILE));
+    }
+
+    fn report_write_error(&self, name: &str, error: &io::Error) {
+        METRICS.disk_errors.inc();
+        let path = self.path.join(name);
+        tracing::error!("cannot write {}: {error}; retrying", path.display());
+    }
+}

@@ -1,0 +1,289 @@
+//! The applied catalog and its snapshots. A snapshot is an immutable version of the state in
+//! memory, which other threads encode for the disk or a peer while entries keep being applied.
+
+use std::{
+    fs::File,
+    io::{self, BufWriter, Read, Write},
+    sync::Arc,
+};
+
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
+    alias::{SnapshotMetaOf, SnapshotOf},
+    storage::{EntryResponder, RaftStateMachine},
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Mutex as AsyncMutex, OwnedMutexGuard, watch},
+    task::spawn_blocking,
+};
+
+use super::{
+    Directory, LogStore, SNAPSHOT_FILE, WRITE_RETRY_INTERVAL,
+    frames::{FrameReader, FrameWriter},
+};
+use crate::{
+    consensus::{
+        barrier::SharedPosition,
+        transport::{decode_message, encode_message},
+        types::{Entry, LogHistory, LogId, StoredMembership, Types},
+    },
+    state::{CatalogState, Outcome},
+};
+
+/// A snapshot is taken when the log after the last one exceeds both this length and half of that
+/// snapshot's, which keeps the bytes written proportional to the bytes proposed.
+const MIN_LOG_LENGTH_PER_SNAPSHOT: u64 = 1 << 20;
+
+/// What the consensus layer derives from the applied entries.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub log_id: Option<LogId>,
+    pub membership: StoredMembership,
+    /// One more than the index of the last entry that changed the voters.
+    pub voters_version: u64,
+    pub history: LogHistory,
+}
+
+#[derive(Clone, Default)]
+pub struct Applied {
+    pub progress: Progress,
+    pub catalog: Arc<CatalogState>,
+}
+
+impl Applied {
+    fn apply_entry(&mut self, entry: Entry) -> io::Result<Option<Outcome>> {
+        let progress = &mut self.progress;
+        progress.log_id = Some(entry.log_id);
+        progress.history.insert(entry.log_id);
+        match entry.payload {
+            EntryPayload::Normal(proposal)
+                if proposal
+                    .voters_version
+                    .is_none_or(|version| version == progress.voters_version) =>
+            {
+                let command = decode_message(&proposal.command)?;
+                return Ok(Some(Arc::make_mut(&mut self.catalog).apply(command)));
+            }
+            EntryPayload::Membership(membership) => {
+                if membership.get_joint_config() != progress.membership.get_joint_config() {
+                    progress.voters_version = entry.log_id.index + 1;
+                }
+                progress.membership = StoredMembership::new(progress.log_id, membership);
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Returns the number of bytes written.
+    pub fn write_to(&self, output: impl Write) -> io::Result<u64> {
+        let mut frames = FrameWriter { output, offset: 0 };
+        frames.write_frame(&encode_message(&self.progress))?;
+        let mut buffered = BufWriter::with_capacity(256 << 10, &mut frames);
+        self.catalog.write_snapshot(&mut buffered)?;
+        buffered.into_inner()?.write_frame(&[])?;
+        frames.flush()?;
+        Ok(frames.offset)
+    }
+
+    pub fn read_from(input: impl Read) -> io::Result<Self> {
+        let mut frames = FrameReader::new(input);
+        let progress = decode_message(&frames.read_frame()?)?;
+        let catalog = Arc::new(CatalogState::read_snapshot(&mut frames)?);
+        io::copy(&mut frames, &mut io::sink())?;
+        Ok(Self { progress, catalog })
+    }
+
+    pub fn into_snapshot(self: Arc<Self>) -> SnapshotOf<Types, Arc<Self>> {
+        let meta = SnapshotMeta {
+            last_log_id: self.progress.log_id,
+            last_membership: self.progress.membership.clone(),
+        };
+        Snapshot {
+            meta,
+            snapshot: self,
+        }
+    }
+}
+
+/// Outlives incarnations, so that a recovery does not load the catalog again.
+pub struct StateStore {
+    directory: Arc<Directory>,
+    position: SharedPosition,
+    applied: watch::Sender<Arc<Applied>>,
+    catalog: watch::Sender<Arc<CatalogState>>,
+    /// The content and length of the snapshot file.
+    snapshot: Mutex<(Arc<Applied>, u64)>,
+    snapshot_file_lock: AsyncMutex<()>,
+    state_machine_lock: Arc<AsyncMutex<()>>,
+}
+
+impl StateStore {
+    pub(super) fn new(directory: Arc<Directory>, position: SharedPosition) -> Self {
+        Self {
+            directory,
+            position,
+            applied: watch::Sender::default(),
+            catalog: watch::Sender::default(),
+            snapshot: Mutex::default(),
+            snapshot_file_lock: AsyncMutex::default(),
+            state_machine_lock: Arc::default(),
+        }
+    }
+
+    pub fn get_applied(&self) -> Arc<Applied> {
+        self.applied.borrow().clone()
+    }
+
+    pub fn subscribe_applied(&self) -> watch::Receiver<Arc<Applied>> {
+        self.applied.subscribe()
+    }
+
+    pub fn subscribe_catalog(&self) -> watch::Receiver<Arc<CatalogState>> {
+        self.catalog.subscribe()
+    }
+
+    /// Waits until the previous incarnation has dropped its state machine.
+    pub async fn acquire_state_machine(self: &Arc<Self>) -> StateMachine {
+        StateMachine {
+            _guard: self.state_machine_lock.clone().lock_owned().await,
+            store: self.clone(),
+        }
+    }
+
+    pub fn is_snapshot_due(&self, log: &LogStore) -> bool {
+        let (snapshot, length) = self.snapshot.lock().clone();
+        log.estimate_length_from(snapshot.progress.log_id.next_index())
+            > MIN_LOG_LENGTH_PER_SNAPSHOT.max(length / 2)
+    }
+
+    pub(super) fn load_snapshot(&self) -> io::Result<()> {
+        let file = match File::open(self.directory.path.join(SNAPSHOT_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        };
+        let applied = Arc::new(Applied::read_from(&file)?);
+        *self.snapshot.lock() = (applied.clone(), file.metadata()?.len());
+        self.set_applied(applied);
+        Ok(())
+    }
+
+    pub(super) async fn clear(&self) {
+        let _guard = self.snapshot_file_lock.lock().await;
+        self.directory.remove_snapshot();
+        drop_in_background(std::mem::take(&mut *self.snapshot.lock()));
+        self.set_applied(Arc::default());
+        self.position.lock().committed = None;
+    }
+
+    fn set_applied(&self, applied: Arc<Applied>) {
+        self.position
+            .lock()
+            .advance_committed(applied.progress.log_id);
+        self.catalog.send_if_modified(|catalog| {
+            !Arc::ptr_eq(
+                &std::mem::replace(catalog, applied.catalog.clone()),
+                catalog,
+            )
+        });
+        drop_in_background(self.applied.send_replace(applied));
+    }
+
+    /// Writes the snapshot file. The caller holds `snapshot_file_lock`.
+    async fn save_snapshot(&self, applied: &Arc<Applied>) -> io::Result<()> {
+        loop {
+            let (directory, content) = (self.directory.clone(), applied.clone());
+            let write_file = move || {
+                directory
+                    .replace_file(SNAPSHOT_FILE, |file| content.write_to(file).map(drop))?
+                    .metadata()
+            };
+            match spawn_blocking(write_file).await? {
+                Ok(metadata) => {
+                    let snapshot = (applied.clone(), metadata.len());
+                    drop_in_background(std::mem::replace(&mut *self.snapshot.lock(), snapshot));
+                    return Ok(());
+                }
+                Err(error) => self.directory.report_write_error(SNAPSHOT_FILE, &error),
+            }
+            tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+        }
+    }
+}
+
+/// Freeing the last reference to a large catalog takes longer than an election timeout.
+fn drop_in_background(value: impl Send + 'static) {
+    spawn_blocking(move || drop(value));
+}
+
+pub struct StateMachine {
+    store: Arc<StateStore>,
+    _guard: OwnedMutexGuard<()>,
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Arc<Applied>;
+    type SnapshotBuilder = Arc<StateStore>;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let progress = &self.store.get_applied().progress;
+        Ok((progress.log_id, progress.membership.clone()))
+    }
+
+    async fn apply<Entries>(&mut self, entries: Entries) -> io::Result<()>
+    where
+        Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let (entries, responders): (Vec<_>, Vec<_>) = entries.try_collect().await?;
+        let mut applied = Applied::clone(&self.store.get_applied());
+        let (outcomes, applied) = spawn_blocking(move || {
+            let outcomes = entries.into_iter().map(|entry| applied.apply_entry(entry));
+            (outcomes.collect::<io::Result<Vec<_>>>(), applied)
+        })
+        .await?;
+        let outcomes = outcomes?;
+        self.store.set_applied(Arc::new(applied));
+        for (responder, outcome) in responders.into_iter().zip(outcomes) {
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Arc<StateStore> {
+        self.store.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        applied: Arc<Applied>,
+    ) -> io::Result<()> {
+        let _guard = self.store.snapshot_file_lock.lock().await;
+        self.store.save_snapshot(&applied).await?;
+        self.store.set_applied(applied);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(
+        &mut self,
+    ) -> io::Result<Option<SnapshotOf<Types, Arc<Applied>>>> {
+        let applied = self.store.snapshot.lock().0.clone();
+        Ok(applied.progress.log_id.map(|_| applied.into_snapshot()))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Arc<StateStore> {
+    type SnapshotData = Arc<Applied>;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Arc<Applied>>> {
+        let _guard = self.snapshot_file_lock.lock().await;
+        let applied = self.get_applied();
+        self.save_snapshot(&applied).await?;
+        Ok(applied.into_snapshot())
+    }
+}

@@ -1,0 +1,127 @@
+//! The types that openraft is instantiated with.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use bytes::Bytes;
+use openraft::alias;
+use serde::{Deserialize, Serialize};
+use splitkey_link::Endpoint;
+
+use super::storage::StateMachine;
+use crate::state::Outcome;
+
+openraft::declare_raft_types!(
+    /// The response is `None` for an entry that applied no command.
+    pub Types: D = Proposal, R = Option<Outcome>, Node = Member
+);
+
+/// Names one incarnation of an origin. It is random, and never used again after a restart, so Raft
+/// only ever sees nodes that stop for good.
+pub type NodeId = u64;
+pub type LeaderId = alias::LeaderIdOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Entry = alias::EntryOf<Types>;
+pub type Membership = openraft::Membership<NodeId, Member>;
+pub type StoredMembership = alias::StoredMembershipOf<Types>;
+pub type Raft = openraft::Raft<Types, StateMachine>;
+pub type RaftMetrics = openraft::RaftMetrics<Types>;
+
+/// Each recovery starts a new epoch, whose terms exceed all terms of earlier epochs. Only the epoch
+/// is stored on disk, so an election needs no disk write.
+pub const TERMS_PER_EPOCH: u64 = 1_000_000_000;
+
+pub fn get_epoch(leader_id: &LeaderId) -> u64 {
+    leader_id.term / TERMS_PER_EPOCH
+}
+
+/// Returns 53 random bits, which survive a JSON parser that reads numbers as doubles.
+pub fn generate_node_id() -> NodeId {
+    rand::random_range(1..1 << 53)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub endpoint: Endpoint,
+    /// Exceeds the index of every entry that an earlier incarnation of this origin acknowledged.
+    pub admission_index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// An encoded `Command`, so that the consensus thread only copies bytes.
+    pub command: Bytes,
+    /// If set, the command is skipped unless the voters still have this version.
+    pub voters_version: Option<u64>,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "command of {} bytes", self.command.len())
+    }
+}
+
+pub fn is_majority<T>(voters: &BTreeSet<T>, is_counted: impl Fn(&T) -> bool) -> bool {
+    voters.iter().filter(|voter| is_counted(voter)).count() > voters.len() / 2
+}
+
+/// A quorum is a majority of each voter set. There are several during a membership change.
+pub fn is_quorum<T>(voter_sets: &[BTreeSet<T>], is_counted: impl Fn(&T) -> bool) -> bool {
+    !voter_sets.is_empty()
+        && voter_sets
+            .iter()
+            .all(|voters| is_majority(voters, &is_counted))
+}
+
+/// Returns the name of the origin that `node_id` is an incarnation of.
+pub fn get_name<'a>(membership: &'a Membership, node_id: &NodeId) -> &'a str {
+    let member = membership.get_node(node_id);
+    &member
+        .expect("openraft requires a node for each voter")
+        .endpoint
+        .name
+}
+
+/// Returns the voter sets by origin name.
+pub fn get_voter_names(membership: &Membership) -> Vec<BTreeSet<String>> {
+    let get_names = |voters: &BTreeSet<NodeId>| {
+        voters
+            .iter()
+            .map(|voter| get_name(membership, voter).to_owned())
+            .collect()
+    };
+    membership
+        .get_joint_config()
+        .iter()
+        .map(get_names)
+        .collect()
+}
+
+/// Returns the most recently admitted incarnation of each origin, by name.
+pub fn get_newest_members(membership: &Membership) -> BTreeMap<&str, (NodeId, &Member)> {
+    let mut members = Vec::from_iter(membership.nodes());
+    members.sort_by_key(|(_, member)| member.admission_index);
+    members
+        .into_iter()
+        .map(|(node_id, member)| (member.endpoint.name.as_str(), (*node_id, member)))
+        .collect()
+}
+
+/// The IDs of all entries of a log, compacted ones included, as the last index of each leader.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogHistory(BTreeMap<LeaderId, u64>);
+
+impl LogHistory {
+    pub fn insert(&mut self, log_id: LogId) {
+        let last_index = self.0.entry(log_id.leader_id).or_default();
+        *last_index = log_id.index.max(*last_index);
+    }
+
+    /// Returns whether a log that ends with `last_log_id` is a prefix of this one.
+    pub fn has_prefix(&self, last_log_id: Option<LogId>) -> bool {
+        last_log_id.is_none_or(|log_id| self.0.get(&log_id.leader_id) >= Some(&log_id.index))
+    }
+}

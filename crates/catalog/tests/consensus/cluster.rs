@@ -1,0 +1,379 @@
+//! Replicas in one process, on real sockets and files, with an optional proxy on each directed link.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::FutureExt;
+use splitkey_catalog::{Catalog, Command, ConsensusConfig, admin};
+use splitkey_link::{Authority, Credentials, Endpoint, NodeListener, Role, rpc};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Runtime,
+    sync::{mpsc, watch},
+    time::{Instant, sleep, sleep_until},
+};
+
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_satisfied().await {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// The set of revoked edges serves as a replicated set of keys.
+pub fn create_write(key: &str) -> Command {
+    Command::Revoke { edge: key.into() }
+}
+
+struct Replica {
+    catalog: Catalog,
+    listener_runtime: Option<Runtime>,
+}
+
+impl Drop for Replica {
+    fn drop(&mut self) {
+        self.listener_runtime.take().unwrap().shutdown_background();
+    }
+}
+
+/// The pairs (sender, receiver) whose bytes are held back.
+type BlockedLinks = Vec<(usize, usize)>;
+
+pub struct Cluster {
+    pub config: ConsensusConfig,
+    pub endpoints: Vec<Endpoint>,
+    /// Origins that start from now on list the first `configured_count` origins as their peers.
+    pub configured_count: usize,
+    pub has_blobs: Arc<AtomicBool>,
+    pub client: rpc::Client,
+    replicas: Vec<Option<Replica>>,
+    peer_lists: Vec<Vec<Endpoint>>,
+    blocked_links: watch::Sender<BlockedLinks>,
+    authority: Authority,
+    directory: tempfile::TempDir,
+    _port_reservations: Vec<TcpSocket>,
+}
+
+impl Cluster {
+    /// Starts no origin. Without `round_trip_time`, origins connect to each other directly.
+    pub async fn create(count: usize, round_trip_time: Option<Duration>) -> Self {
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+            .with_test_writer()
+            .try_init();
+        let (mut endpoints, mut sockets) = (Vec::new(), Vec::new());
+        for index in 0..count {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            let address = socket.local_addr().unwrap().to_string();
+            endpoints.push(Endpoint {
+                name: format!("origin-{index}"),
+                address,
+            });
+            sockets.push(socket);
+        }
+        let blocked_links = watch::Sender::default();
+        let mut peer_lists = vec![endpoints.clone(); count];
+        for (source, peers) in peer_lists.iter_mut().enumerate() {
+            for (target, peer) in peers
+                .iter_mut()
+                .enumerate()
+                .filter(|(target, _)| *target != source)
+            {
+                if let Some(time) = round_trip_time {
+                    let link = Link {
+                        source,
+                        target,
+                        delay: time / 2,
+                        blocked_links: blocked_links.subscribe(),
+                    };
+                    peer.address = link.start_proxy(peer.address.clone()).await;
+                }
+            }
+        }
+        let authority = Authority::generate().unwrap();
+        Self {
+            config: ConsensusConfig::default(),
+            endpoints,
+            configured_count: count,
+            has_blobs: Arc::new(true.into()),
+            client: rpc::Client::new(issue_credentials(&authority, Role::Publisher, "admin")),
+            replicas: (0..count).map(|_| None).collect(),
+            peer_lists,
+            blocked_links,
+            authority,
+            directory: tempfile::tempdir().unwrap(),
+            _port_reservations: sockets,
+        }
+    }
+
+    pub async fn start_bootstrapped(count: usize) -> Self {
+        let mut cluster = Self::create(count, Some(Duration::ZERO)).await;
+        cluster.start_origins(0..count).await;
+        assert!(cluster.bootstrap().await);
+        cluster
+    }
+
+    pub async fn bootstrap(&self) -> bool {
+        admin::bootstrap(
+            &self.client,
+            &self.endpoints[..self.configured_count],
+            TIMEOUT,
+        )
+        .await
+        .unwrap()
+    }
+
+    pub async fn start_origins(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            let endpoint = self.endpoints[index].clone();
+            let credentials = issue_credentials(&self.authority, Role::Origin, &endpoint.name);
+            let peers = self.peer_lists[index][..self.configured_count].to_vec();
+            let (address, directory) =
+                (endpoint.address.parse().unwrap(), self.get_directory(index));
+            let catalog = Catalog::start(
+                self.config.clone(),
+                endpoint,
+                peers,
+                &directory,
+                credentials.clone(),
+            )
+            .unwrap();
+            let has_blobs = self.has_blobs.clone();
+            catalog.set_blob_check(move |_| {
+                std::future::ready(has_blobs.load(Ordering::SeqCst)).boxed()
+            });
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(1)
+                .enable_all()
+                .build()
+                .unwrap();
+            let server = catalog.clone();
+            runtime.spawn(async move {
+                let listener = NodeListener::bind(address, credentials).unwrap();
+                listener
+                    .serve(
+                        server.router(),
+                        |_| false,
+                        move |_, _, stream| server.serve_connection(stream),
+                    )
+                    .await
+            });
+            self.replicas[index] = Some(Replica {
+                catalog,
+                listener_runtime: Some(runtime),
+            });
+        }
+    }
+
+    pub async fn stop_origins(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        let indexes = Vec::from_iter(indexes);
+        indexes
+            .iter()
+            .for_each(|index| self.replicas[*index] = None);
+        for index in indexes {
+            let directory = fs::File::open(self.get_directory(index)).unwrap();
+            let is_port_free =
+                || std::net::TcpListener::bind(&self.endpoints[index].address).is_ok();
+            wait_until("the origin stops", async || {
+                directory.try_lock().is_ok() && is_port_free()
+            })
+            .await;
+        }
+    }
+
+    pub fn list_running(&self) -> Vec<usize> {
+        (0..self.replicas.len())
+            .filter(|index| self.replicas[*index].is_some())
+            .collect()
+    }
+
+    pub fn get_catalog(&self, index: usize) -> &Catalog {
+        &self.replicas[index].as_ref().unwrap().catalog
+    }
+
+    pub fn get_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(index.to_string())
+    }
+
+    pub fn block_links(&self, links: impl IntoIterator<Item = (usize, usize)>) {
+        self.blocked_links.send_replace(links.into_iter().collect());
+    }
+
+    pub fn erase_disk(&self, index: usize) {
+        fs::remove_dir_all(self.get_directory(index)).unwrap();
+    }
+
+    pub fn back_up_disk(&self, index: usize) {
+        let directory = self.get_directory(index);
+        replace_directory(&directory, &directory.with_extension("backup"));
+    }
+
+    pub fn restore_disk(&self, index: usize) {
+        let directory = self.get_directory(index);
+        replace_directory(&directory.with_extension("backup"), &directory);
+    }
+
+    pub async fn wait_until_ready(&self) {
+        for index in self.list_running() {
+            if let Err(error) =
+                admin::wait_until_ready(&self.client, &self.endpoints[index], TIMEOUT).await
+            {
+                panic!(
+                    "{error:#}: {:#?}",
+                    admin::get_status(&self.client, &self.endpoints).await
+                );
+            }
+        }
+    }
+
+    pub async fn find_leader(&self) -> usize {
+        let mut leader = None;
+        wait_until("there is a leader", async || {
+            leader = self.list_running().into_iter().find(|index| {
+                self.get_catalog(*index)
+                    .subscribe_cluster()
+                    .borrow()
+                    .leader
+                    .as_ref()
+                    == Some(&self.endpoints[*index].name)
+            });
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
+    pub async fn write_key(&self, index: usize, key: &str) {
+        let catalog = self.get_catalog(index);
+        wait_until("the write commits", async || {
+            catalog.propose(create_write(key)).await.is_ok()
+        })
+        .await;
+    }
+
+    /// Returns what the first successful read barrier on the origin sees.
+    pub async fn has_key(&self, index: usize, key: &str) -> bool {
+        let mut state = None;
+        wait_until("a read barrier succeeds", async || {
+            state = self.get_catalog(index).read_barrier().await.ok();
+            state.is_some()
+        })
+        .await;
+        state.unwrap().is_revoked(key)
+    }
+
+    pub async fn assert_key_everywhere(&self, key: &str) {
+        for index in self.list_running() {
+            assert!(self.has_key(index, key).await, "origin-{index} lacks {key}");
+        }
+        self.wait_until_ready().await;
+    }
+}
+
+fn issue_credentials(authority: &Authority, role: Role, name: &str) -> Credentials {
+    let issued = authority
+        .issue_credential(role, name, Duration::from_secs(86_400))
+        .unwrap();
+    Credentials::from_pem(
+        authority.certificate_pem(),
+        &issued.certificate_pem,
+        &issued.private_key_pem,
+    )
+    .unwrap()
+}
+
+fn replace_directory(source: &Path, target: &Path) {
+    let _ = fs::remove_dir_all(target);
+    fs::create_dir(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+}
+
+#[derive(Clone)]
+struct Link {
+    source: usize,
+    target: usize,
+    delay: Duration,
+    blocked_links: watch::Receiver<BlockedLinks>,
+}
+
+impl Link {
+    /// Returns the proxy's address.
+    async fn start_proxy(self, target_address: String) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((mut client, _)) = listener.accept().await {
+                let Ok(mut server) = TcpStream::connect(&target_address).await else {
+                    continue;
+                };
+                let (forward, reverse) = (
+                    self.clone(),
+                    Self {
+                        source: self.target,
+                        target: self.source,
+                        ..self.clone()
+                    },
+                );
+                tokio::spawn(async move {
+                    client.set_nodelay(true)?;
+                    server.set_nodelay(true)?;
+                    let ((client_input, client_output), (server_input, server_output)) =
+                        (client.split(), server.split());
+                    tokio::try_join!(
+                        forward.copy_bytes(client_input, server_output),
+                        reverse.copy_bytes(server_input, client_output)
+                    )
+                });
+            }
+        });
+        address
+    }
+
+    /// Bytes that were held back are delivered when the link heals, even if their sender has stopped.
+    async fn copy_bytes(
+        mut self,
+        mut input: impl AsyncRead + Unpin,
+        mut output: impl AsyncWrite + Unpin,
+    ) -> std::io::Result<()> {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let read_chunks = async move {
+            let mut buffer = vec![0; 64 << 10];
+            while let Ok(length @ 1..) = input.read(&mut buffer).await {
+                let _ = sender.send((Instant::now() + self.delay, buffer[..length].to_vec()));
+            }
+            Ok(())
+        };
+        let write_chunks = async {
+            while let Some((delivery_time, chunk)) = receiver.recv().await {
+                if delivery_time > Instant::now() {
+                    sleep_until(delivery_time).await;
+                }
+                let _ = self
+                    .blocked_links
+                    .wait_for(|links| !links.contains(&(self.source, self.target)))
+                    .await;
+                output.write_all(&chunk).await?;
+            }
+            output.shutdown().await
+        };
+        tokio::try_join!(read_chunks, write_chunks).map(drop)
+    }
+}

@@ -1,0 +1,5 @@
+mod cluster;
+mod membership;
+mod partitions;
+mod random_faults;
+mod restarts;

@@ -1,0 +1,109 @@
+//! Promotion, removal and replacement of voters.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+
+use splitkey_catalog::{ProposeError, admin};
+
+use crate::cluster::{Cluster, create_write, wait_until};
+
+pub async fn wait_for_voters(cluster: &Cluster, expected: &[usize]) {
+    let names = BTreeSet::from_iter(expected.iter().map(|index| format!("origin-{index}")));
+    let view = cluster.get_catalog(expected[0]).subscribe_cluster();
+    wait_until("the voters change", async || {
+        view.borrow().voter_sets == [names.clone()]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restarted_origin_serves_but_votes_only_after_the_blob_check() {
+    let mut cluster = Cluster::start_bootstrapped(3).await;
+    wait_for_voters(&cluster, &[1, 0, 2]).await;
+    let view = cluster.get_catalog(1).subscribe_cluster();
+    let old_view = view.borrow().clone();
+    cluster.has_blobs.store(false, Ordering::SeqCst);
+    cluster.stop_origins([0]).await;
+    cluster.write_key(1, "a").await;
+    cluster.start_origins([0]).await;
+    assert!(cluster.has_key(0, "a").await);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert!(cluster.get_catalog(0).check_ready().await.is_err());
+    assert_eq!(view.borrow().voters_version, old_view.voters_version);
+
+    cluster.has_blobs.store(true, Ordering::SeqCst);
+    cluster.wait_until_ready().await;
+    assert_ne!(
+        view.borrow().members[0].node_id,
+        old_view.members[0].node_id
+    );
+    let result = cluster
+        .get_catalog(2)
+        .propose_for_voters(create_write("b"), old_view.voters_version)
+        .await;
+    assert!(
+        matches!(result, Err(ProposeError::NotCommitted(_))),
+        "{result:?}"
+    );
+    assert!(!cluster.has_key(2, "b").await);
+}
+
+#[tokio::test]
+async fn learners_replace_removed_and_lost_voters() {
+    let mut cluster = Cluster::create(7, None).await;
+    cluster.config.voter_replacement_timeout = Duration::from_secs(4);
+    cluster.start_origins(0..7).await;
+    cluster.bootstrap().await;
+    wait_for_voters(&cluster, &[0, 1, 2, 3, 4]).await;
+    admin::remove_origin(&cluster.client, &cluster.endpoints, "origin-0")
+        .await
+        .unwrap();
+    cluster.stop_origins([1]).await;
+    wait_for_voters(&cluster, &[2, 3, 4, 5, 6]).await;
+    cluster.write_key(6, "a").await;
+    assert!(cluster.get_catalog(0).read_barrier().await.is_err());
+
+    cluster.stop_origins(cluster.list_running()).await;
+    cluster.start_origins(2..7).await;
+    cluster.assert_key_everywhere("a").await;
+}
+
+#[tokio::test]
+async fn cluster_shrinks_to_one_origin() {
+    let mut cluster = Cluster::start_bootstrapped(3).await;
+    cluster.stop_origins([2]).await;
+    for name in ["origin-2", "origin-0"] {
+        admin::remove_origin(&cluster.client, &cluster.endpoints, name)
+            .await
+            .unwrap();
+    }
+    cluster.stop_origins([0]).await;
+    let error = admin::remove_origin(&cluster.client, &cluster.endpoints, "origin-1")
+        .await
+        .unwrap_err();
+    assert_eq!(error.to_string(), "origin-1 is the only origin");
+    cluster.write_key(1, "a").await;
+    cluster.assert_key_everywhere("a").await;
+}
+
+#[tokio::test]
+async fn rolling_restart_needs_no_recovery() {
+    let mut cluster = Cluster::start_bootstrapped(3).await;
+    for _ in 0..4 {
+        let leader = cluster.find_leader().await;
+        cluster.get_catalog(leader).drain().await;
+        wait_until("another origin leads", async || {
+            cluster.find_leader().await != leader
+        })
+        .await;
+        cluster.stop_origins([leader]).await;
+        cluster.write_key((leader + 1) % 3, "a").await;
+        cluster.start_origins([leader]).await;
+        let catalog = cluster.get_catalog(leader);
+        wait_until("the origin is ready", async || {
+            catalog.check_ready().await.is_ok()
+        })
+        .await;
+    }
+    let term = cluster.get_catalog(0).subscribe_cluster().borrow().term;
+    assert_eq!(term / 1_000_000_000, 1, "the epoch changed");
+}

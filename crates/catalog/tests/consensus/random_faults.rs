@@ -1,0 +1,155 @@
+//! Checks linearizability and durability under seeded random faults.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use splitkey_catalog::{Catalog, ProposeError};
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::{
+    cluster::{Cluster, create_write},
+    restarts::corrupt_file,
+};
+
+#[derive(Default)]
+struct History {
+    proposed_count: usize,
+    /// Keys whose write was confirmed or seen by a read. Every later read must see them.
+    visible: Vec<String>,
+    /// Keys whose write is in progress or had an unknown outcome.
+    undecided: Vec<String>,
+    not_committed: Vec<String>,
+}
+
+async fn write_forever(catalog: Catalog, history: Arc<Mutex<History>>) {
+    loop {
+        let key = {
+            let mut history = history.lock();
+            history.proposed_count += 1;
+            let key = history.proposed_count.to_string();
+            history.undecided.push(key.clone());
+            key
+        };
+        match catalog.propose(create_write(&key)).await {
+            Ok(_) => history.lock().visible.push(key),
+            Err(ProposeError::NotCommitted(_)) => history.lock().not_committed.push(key),
+            Err(ProposeError::Unknown(_)) => {}
+        }
+        // Makes snapshots frequent.
+        let _ = catalog.propose(create_write(&"x".repeat(20_000))).await;
+        sleep(Duration::from_millis(15)).await;
+    }
+}
+
+/// Returns whether the read barrier succeeded.
+async fn check_read(catalog: &Catalog, history: &Mutex<History>, checked_count: usize) -> bool {
+    let required_count = history.lock().visible.len();
+    let Ok(state) = catalog.read_barrier().await else {
+        return false;
+    };
+    let History {
+        visible,
+        undecided,
+        not_committed,
+        ..
+    } = &mut *history.lock();
+    for key in visible[..required_count].iter().rev().take(checked_count) {
+        assert!(state.is_revoked(key), "stale read: key {key} is missing");
+    }
+    assert_eq!(not_committed.iter().find(|key| state.is_revoked(key)), None);
+    visible.extend(undecided.extract_if(.., |key| state.is_revoked(key)));
+    true
+}
+
+fn start_clients(catalog: &Catalog, history: &Arc<Mutex<History>>) -> JoinSet<()> {
+    let mut clients = JoinSet::new();
+    clients.spawn(write_forever(catalog.clone(), history.clone()));
+    for _ in 0..2 {
+        let (catalog, history) = (catalog.clone(), history.clone());
+        clients.spawn(async move {
+            loop {
+                check_read(&catalog, &history, 32).await;
+                sleep(Duration::from_millis(2)).await;
+            }
+        });
+    }
+    clients
+}
+
+async fn stop_clients(clients: &mut JoinSet<()>) {
+    clients.abort_all();
+    while let Some(result) = clients.join_next().await {
+        assert!(
+            result.is_err_and(|error| error.is_cancelled()),
+            "a client failed"
+        );
+    }
+}
+
+async fn run_random_faults(count: usize, seed: u64, period_count: usize) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::create(count, Some(Duration::from_millis(2))).await;
+    cluster.config.election_timeout = Duration::from_millis(200);
+    cluster.start_origins(0..count).await;
+    cluster.bootstrap().await;
+    (0..count).for_each(|index| cluster.back_up_disk(index));
+    let history = Arc::default();
+    let mut clients =
+        Vec::from_iter((0..count).map(|index| start_clients(cluster.get_catalog(index), &history)));
+
+    for _ in 0..period_count {
+        // One disk may lose data in each period between two moments when all origins are ready.
+        let unreliable_index = random.random_range(0..count);
+        for is_last_step in [false, false, false, false, false, false, true] {
+            let links = (0..count * count).map(|link| (link / count, link % count));
+            let blocked_share = [0.0, 0.0, 0.1, 0.4][random.random_range(0..4)];
+            cluster
+                .block_links(links.filter(|_| !is_last_step && random.random_bool(blocked_share)));
+            let stopped_share = [0.1, 0.1, 0.3, 0.9][random.random_range(0..4)];
+            for (index, clients) in clients.iter_mut().enumerate() {
+                if cluster.list_running().contains(&index) && random.random_bool(stopped_share) {
+                    stop_clients(clients).await;
+                    cluster.stop_origins([index]).await;
+                    let has_file = |name| cluster.get_directory(index).join(name).exists();
+                    match random.random_range(0..6) {
+                        0 => cluster.back_up_disk(index),
+                        _ if index != unreliable_index => {}
+                        1 => cluster.erase_disk(index),
+                        2 if has_file("log") => corrupt_file(&cluster, index, "log"),
+                        3 if has_file("snapshot") => corrupt_file(&cluster, index, "snapshot"),
+                        _ => cluster.restore_disk(index),
+                    }
+                }
+                if !cluster.list_running().contains(&index)
+                    && (is_last_step || random.random_bool(0.8))
+                {
+                    cluster.start_origins([index]).await;
+                    *clients = start_clients(cluster.get_catalog(index), &history);
+                }
+            }
+            sleep(Duration::from_millis(1 << random.random_range(2..10))).await;
+        }
+        cluster.wait_until_ready().await;
+    }
+    for (index, clients) in clients.iter_mut().enumerate() {
+        stop_clients(clients).await;
+        let catalog = cluster.get_catalog(index);
+        crate::cluster::wait_until("a read succeeds", async || {
+            check_read(catalog, &history, usize::MAX).await
+        })
+        .await;
+    }
+    assert!(!history.lock().visible.is_empty());
+}
+
+/// `CONSENSUS_TEST_SEED` selects other fault schedules.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_are_linearizable_and_writes_durable_under_random_faults() {
+    let seed = std::env::var("CONSENSUS_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
+    tokio::join!(
+        run_random_faults(2, seed, 6),
+        run_random_faults(3, seed, 8),
+        run_random_faults(6, seed, 6)
+    );
+}
