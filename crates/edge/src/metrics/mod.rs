@@ -1,1 +1,75 @@
-//! Prometheus metrics.
+//! Prometheus metrics of the data path.
+
+use std::sync::LazyLock;
+
+use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, core::Collector};
+
+pub static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register(IntCounter::new(
+        "splitkey_edge_sent_bytes_total",
+        "Bytes written to client sockets",
+    ))
+});
+
+pub(crate) static OPEN_CONNECTIONS: LazyLock<IntGauge> = LazyLock::new(|| {
+    register(IntGauge::new(
+        "splitkey_edge_connections",
+        "Open client connections",
+    ))
+});
+
+pub(crate) static ORIGIN_LINKS: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+    let options = Opts::new("splitkey_edge_links", "Established relay links");
+    register(IntGaugeVec::new(options, &["origin"]))
+});
+
+static CLOSED_CONNECTIONS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let options = Opts::new(
+        "splitkey_edge_closed_connections_total",
+        "Client connections that the relay closed or refused",
+    );
+    register(IntCounterVec::new(options, &["outcome"]))
+});
+
+/// How a client connection ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Finished,
+    /// The edge is full, or no origin has handshake capacity.
+    Refused,
+    ClientLimit,
+    ClientAborted,
+    OriginAborted,
+    BadRecordMac,
+    ContentUnavailable,
+    TimedOut,
+}
+
+impl Outcome {
+    pub fn get_counter(self) -> IntCounter {
+        CLOSED_CONNECTIONS.with_label_values(&[match self {
+            Self::Finished => "finished",
+            Self::Refused => "refused",
+            Self::ClientLimit => "client_limit",
+            Self::ClientAborted => "client_aborted",
+            Self::OriginAborted => "origin_aborted",
+            Self::BadRecordMac => "bad_record_mac",
+            Self::ContentUnavailable => "content_unavailable",
+            Self::TimedOut => "timed_out",
+        }])
+    }
+}
+
+/// Registers the metrics without labels, so that they are exported before their first change.
+pub(crate) fn initialize() {
+    LazyLock::force(&SENT_BYTES);
+    LazyLock::force(&OPEN_CONNECTIONS);
+}
+
+pub(crate) fn register<Metric: Collector + Clone + 'static>(
+    metric: prometheus::Result<Metric>,
+) -> Metric {
+    let metric = metric.expect("the metric's name and labels are valid");
+    prometheus::register(Box::new(metric.clone())).expect("the metric's name is unique");
+    metric
+}

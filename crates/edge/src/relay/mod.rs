@@ -1,1 +1,129 @@
-//! Data-path workers.
+//! The data path: accepts clients, relays their bytes to origins, and assembles the origins'
+//! instructions into TLS records.
+
+mod config;
+mod connection;
+mod connector;
+mod engine;
+mod io;
+mod limits;
+mod link;
+mod listener;
+mod queue;
+mod worker;
+
+use std::{
+    net::{SocketAddr, TcpStream},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use anyhow::Context;
+use bytes::Bytes;
+use splitkey_link::{Credentials, Endpoint, fleet::EdgeLoad};
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+
+pub use self::{
+    config::RelayConfig,
+    engine::Engine,
+    io::{ClientSocket, ContentSource},
+    limits::ClientPermit,
+    link::LinkHealth,
+};
+use self::{limits::ConnectionLimits, worker::WorkerHandle};
+use crate::metrics::{self, Outcome};
+
+pub struct RelayInputs<Source> {
+    pub listen_address: SocketAddr,
+    pub credentials: Credentials,
+    pub origins: watch::Receiver<Vec<Endpoint>>,
+    pub cache: Source,
+    /// Clients are reset while this channel is full.
+    pub digest_clients: mpsc::Sender<DigestClient>,
+}
+
+/// A client that asked for the edge's own TLS identity.
+pub struct DigestClient {
+    /// Non-blocking.
+    pub socket: TcpStream,
+    /// The bytes already read from `socket`.
+    pub received: Bytes,
+    pub permit: ClientPermit,
+}
+
+#[derive(Clone)]
+pub struct Relay {
+    workers: Arc<[Arc<WorkerHandle>]>,
+    limits: Arc<ConnectionLimits>,
+    drain_signal: CancellationToken,
+}
+
+/// Starts the worker threads, and the listener and link tasks on the current tokio runtime.
+pub fn start(
+    config: RelayConfig,
+    inputs: RelayInputs<impl ContentSource + Clone + Send + 'static>,
+) -> anyhow::Result<Relay> {
+    metrics::initialize();
+    let listener = listener::bind_listener(inputs.listen_address)
+        .with_context(|| format!("cannot listen for clients on {}", inputs.listen_address))?;
+    let workers = (0..config.workers.get()).map(|index| {
+        WorkerHandle::spawn(
+            index,
+            config.clone(),
+            inputs.cache.clone(),
+            inputs.digest_clients.clone(),
+        )
+    });
+    let relay = Relay {
+        workers: workers
+            .collect::<Result<_, _>>()
+            .context("cannot start a relay worker")?,
+        limits: Arc::new(ConnectionLimits::new(&config)),
+        drain_signal: CancellationToken::new(),
+    };
+    tokio::spawn(connector::maintain_links(
+        Arc::clone(&relay.workers),
+        inputs.credentials,
+        inputs.origins,
+    ));
+    let task_relay = relay.clone();
+    tokio::spawn(async move {
+        listener::accept_clients(listener, &task_relay).await;
+        task_relay
+            .workers
+            .iter()
+            .for_each(|worker| worker.start_drain());
+        task_relay.limits.tracker.close();
+    });
+    Ok(relay)
+}
+
+impl Relay {
+    /// Returns whether a new connection would reach an origin that accepts it.
+    pub fn is_ready(&self) -> bool {
+        let mut healths = self
+            .workers
+            .iter()
+            .map(|worker| worker.health.load(Relaxed));
+        !self.drain_signal.is_cancelled()
+            && healths.any(|health| health == LinkHealth::Accepting as u8)
+    }
+
+    /// Returns the load, with the cache's fields set to zero.
+    pub fn get_load(&self) -> EdgeLoad {
+        EdgeLoad {
+            is_draining: self.drain_signal.is_cancelled(),
+            connection_count: self.limits.tracker.len() as u64,
+            connection_limit: self.limits.max_connections as u64,
+            refused_connection_count: Outcome::Refused.get_counter().get(),
+            sent_bytes: metrics::SENT_BYTES.get(),
+            ..EdgeLoad::default()
+        }
+    }
+
+    /// Closes the listener, and returns when every response in progress has finished.
+    pub async fn drain(&self) {
+        self.drain_signal.cancel();
+        self.limits.tracker.wait().await;
+    }
+}

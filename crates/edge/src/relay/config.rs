@@ -1,0 +1,43 @@
+//! The `[relay]` table of an edge's configuration.
+
+use std::{num::NonZeroUsize, thread, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RelayConfig {
+    /// Number of data-path threads. The default is the number of cores.
+    pub workers: NonZeroUsize,
+    /// Client connections above this count are reset. The limit on open files may lower it.
+    pub max_connections: usize,
+    /// Connections allowed from one IPv4 address or IPv6 /64 prefix. 0 disables the limit.
+    pub max_connections_per_client: usize,
+    /// Time allowed from accepting a connection to the origin's first handshake byte.
+    #[serde(with = "humantime_serde")]
+    pub handshake_timeout: Duration,
+    /// A connection with pending output is reset after this long without progress.
+    #[serde(with = "humantime_serde")]
+    pub send_timeout: Duration,
+    /// An origin that leaves a ping unanswered for this long, plus two round trips, gets no new
+    /// connections until it answers.
+    #[serde(with = "humantime_serde")]
+    pub failover_timeout: Duration,
+    /// A link whose ping is unanswered for this long is closed, along with its connections.
+    #[serde(with = "humantime_serde")]
+    pub link_timeout: Duration,
+}
+
+impl Default for RelayConfig {
+    fn default() -> Self {
+        Self {
+            workers: thread::available_parallelism().unwrap_or(NonZeroUsize::MIN),
+            max_connections: 100_000,
+            max_connections_per_client: 1024,
+            handshake_timeout: Duration::from_secs(10),
+            send_timeout: Duration::from_secs(60),
+            failover_timeout: Duration::from_millis(250),
+            link_timeout: Duration::from_secs(10),
+        }
+    }
+}

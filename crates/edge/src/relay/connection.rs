@@ -1,0 +1,232 @@
+//! State of one client connection, and its client-to-origin direction.
+
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+use rustls::server::Acceptor;
+use slab::Slab;
+use splitkey_link::{
+    digest::BLOB_ALPN,
+    frame::{ConnectionId, EdgeFrame, INPUT_WINDOW},
+};
+
+use super::{ClientSocket, ContentSource, RelayConfig, link::Link, queue::SendQueue};
+
+/// Time for which input is discarded after the last byte of output. Closing a socket with unread
+/// input would reset it, and the client would lose the end of its response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_URGENT_CREDIT: u64 = 128 << 10;
+/// Time assumed from sending a credit to receiving more tags.
+const REFILL_TIME: Duration = Duration::from_millis(400);
+
+pub(super) struct Connection<Socket, Source: ContentSource> {
+    pub socket: Socket,
+    address: SocketAddr,
+    /// Reports the socket as writable. The cache wakes it after a miss.
+    pub waker: Waker,
+    pub phase: Phase,
+    pub route: Option<Route>,
+    pub queue: SendQueue<Source>,
+    /// Start of the current timeout.
+    pub progress_time: Instant,
+    pub is_readable: bool,
+    /// The socket will return end-of-file or an error after its buffered input.
+    pub is_hung_up: bool,
+    has_read_eof: bool,
+    received_length: u64,
+    pub input_limit: u64,
+    /// The socket is full or the cache missed.
+    pub is_blocked: bool,
+    pub is_scheduled: bool,
+    credited_length: u64,
+    credit_time: Instant,
+    /// The queue's `drained_length` when the client last sent data.
+    pub drained_at_request: u64,
+}
+
+pub(super) enum Phase {
+    ReadingHello {
+        parser: Box<Acceptor>,
+        input: Vec<u8>,
+    },
+    /// No origin has answered, so `input` can still be replayed to another one.
+    Opening {
+        input: Vec<u8>,
+        was_refused: bool,
+    },
+    Relaying,
+    /// The origin is done or lost, and the queue is being written.
+    Flushing,
+    Lingering,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Route {
+    pub link_index: usize,
+    pub id: ConnectionId,
+}
+
+pub(super) enum InputEvent {
+    /// The ClientHello is complete, or so malformed that the origin should answer with an alert.
+    Hello,
+    DigestHello(Vec<u8>),
+    /// The client closed a connection that has nothing left to relay.
+    Closed,
+}
+
+impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
+    pub fn new(socket: Socket, address: SocketAddr, waker: Waker, now: Instant) -> Self {
+        Self {
+            socket,
+            address,
+            waker,
+            phase: Phase::ReadingHello {
+                parser: Box::default(),
+                input: Vec::new(),
+            },
+            route: None,
+            queue: SendQueue::new(),
+            progress_time: now,
+            is_readable: false,
+            is_hung_up: false,
+            has_read_eof: false,
+            received_length: 0,
+            input_limit: INPUT_WINDOW,
+            is_blocked: false,
+            is_scheduled: false,
+            credited_length: 0,
+            credit_time: now,
+            drained_at_request: 0,
+        }
+    }
+
+    /// Relays the client's bytes until the socket is empty, the input window is full or an event
+    /// occurs.
+    pub fn read_input(
+        &mut self,
+        links: &mut Slab<Link>,
+        buffer: &mut [u8],
+        now: Instant,
+    ) -> io::Result<Option<InputEvent>> {
+        while self.is_readable && !self.has_read_eof && self.received_length < self.input_limit {
+            let capacity = (self.input_limit - self.received_length).min(INPUT_WINDOW) as usize;
+            let data = match self.socket.read(&mut buffer[..capacity]) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.is_readable = false;
+                    break;
+                }
+                result => &buffer[..result?],
+            };
+            // A short read empties the socket, which saves the system call that would confirm it.
+            self.is_readable = data.len() == capacity || self.is_hung_up;
+            self.has_read_eof = data.is_empty();
+            self.received_length += data.len() as u64;
+            self.drained_at_request = self.queue.drained_length;
+            match self.route {
+                Some(Route { link_index, id }) if data.is_empty() => {
+                    links[link_index].send(id, EdgeFrame::ClientEof);
+                }
+                Some(Route { link_index, id }) => links[link_index].send_client_data(id, data, now),
+                None => {}
+            }
+            match &mut self.phase {
+                Phase::ReadingHello { .. } if data.is_empty() => {
+                    return Ok(Some(InputEvent::Closed));
+                }
+                Phase::ReadingHello { parser, input } => {
+                    input.extend_from_slice(data);
+                    let is_digest = detect_digest_hello(parser, data);
+                    if is_digest.is_none() && self.received_length < self.input_limit {
+                        continue;
+                    }
+                    let input = std::mem::take(input);
+                    if is_digest == Some(true) {
+                        return Ok(Some(InputEvent::DigestHello(input)));
+                    }
+                    self.phase = Phase::Opening {
+                        input,
+                        was_refused: false,
+                    };
+                    return Ok(Some(InputEvent::Hello));
+                }
+                Phase::Opening { input, .. } => input.extend_from_slice(data),
+                _ => {}
+            }
+        }
+        let is_closed = self.has_read_eof && matches!(self.phase, Phase::Lingering);
+        Ok(is_closed.then_some(InputEvent::Closed))
+    }
+
+    /// Sends all input so far on `route`, and abandons any earlier route.
+    pub fn open_route(&mut self, route: Route, links: &mut Slab<Link>, now: Instant) {
+        self.close_route(links);
+        let Phase::Opening { input, .. } = &self.phase else {
+            unreachable!("a connection that an origin has answered never migrates");
+        };
+        let link = &mut links[route.link_index];
+        let client_address = self.address;
+        link.send(route.id, EdgeFrame::Open { client_address });
+        link.send_client_data(route.id, input, now);
+        if self.has_read_eof {
+            link.send(route.id, EdgeFrame::ClientEof);
+        }
+        self.route = Some(route);
+    }
+
+    pub fn close_route(&mut self, links: &mut Slab<Link>) {
+        if let Some(Route { link_index, id }) = self.route.take() {
+            links[link_index].send(id, EdgeFrame::Close);
+        }
+    }
+
+    /// Returns whether credit must be sent before `sweep_time`, when all connections send theirs in
+    /// one link write. A write of its own costs the origin more than tagging 128 KiB does.
+    pub fn is_credit_urgent(&self, sweep_time: Instant, now: Instant) -> bool {
+        let unreported_length = self.queue.drained_length - self.credited_length;
+        let queued_length = self.queue.pushed_length - self.queue.drained_length;
+        unreported_length >= MIN_URGENT_CREDIT.max(queued_length / 4) && {
+            let ratio = queued_length as f64 / unreported_length as f64;
+            let empty_time = now + (now - self.credit_time).mul_f64(ratio);
+            empty_time < sweep_time + REFILL_TIME
+        }
+    }
+
+    pub fn send_credit(&mut self, links: &mut Slab<Link>, now: Instant) {
+        let drained = self.queue.drained_length;
+        if let Some(Route { link_index, id }) = self.route
+            && drained > self.credited_length
+        {
+            links[link_index].send(id, EdgeFrame::Credit { drained });
+        }
+        (self.credited_length, self.credit_time) = (drained, now);
+    }
+
+    /// Returns how long the connection may stay without progress. The origin ends idle connections.
+    pub fn get_timeout(&self, config: &RelayConfig) -> Duration {
+        match self.phase {
+            Phase::ReadingHello { .. } | Phase::Opening { .. } => config.handshake_timeout,
+            Phase::Relaying if self.queue.is_empty() => Duration::MAX,
+            Phase::Relaying | Phase::Flushing => config.send_timeout,
+            Phase::Lingering => LINGER_TIMEOUT,
+        }
+    }
+}
+
+/// Feeds `data` to `parser`. Returns `None` while the ClientHello is incomplete.
+fn detect_digest_hello(parser: &mut Acceptor, mut data: &[u8]) -> Option<bool> {
+    while !data.is_empty() {
+        match parser.read_tls(&mut data).map(|_| parser.accept()) {
+            Ok(Ok(None)) => {}
+            Ok(Ok(Some(accepted))) => {
+                let mut protocols = accepted.client_hello().alpn().into_iter().flatten();
+                return Some(protocols.any(|protocol| protocol == BLOB_ALPN.as_bytes()));
+            }
+            Ok(Err(_)) | Err(_) => return Some(false),
+        }
+    }
+    None
+}

@@ -1,0 +1,345 @@
+//! One worker's state machine. It owns no clock, link socket or thread: the caller passes in the
+//! time, readiness events and link bytes.
+
+mod output;
+
+use std::{
+    net::SocketAddr,
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+use slab::Slab;
+use splitkey_link::frame::{
+    CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID, OriginFrame,
+};
+
+use super::{
+    ClientSocket, ContentSource, RelayConfig,
+    connection::{Connection, InputEvent, Phase, Route},
+    link::{Link, LinkHealth, LinkTimeout},
+};
+use crate::metrics::Outcome;
+
+/// The low bits of a connection ID are the connection's index, and the others count `Open` frames.
+pub(super) const INDEX_BITS: u32 = 22;
+/// Period of timeout checks and of credits that are not urgent.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Engine<Socket, Source: ContentSource> {
+    config: RelayConfig,
+    source: Source,
+    connections: Slab<Connection<Socket, Source>>,
+    links: Slab<Link>,
+    output: output::Output,
+    input_buffer: Box<[u8]>,
+    open_count: u64,
+    last_link_index: usize,
+    sweep_time: Instant,
+    is_draining: bool,
+}
+
+impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
+    pub fn new(config: RelayConfig, source: Source, now: Instant) -> Self {
+        Self {
+            config,
+            source,
+            connections: Slab::new(),
+            links: Slab::new(),
+            output: output::Output::default(),
+            input_buffer: vec![0; INPUT_WINDOW as usize].into(),
+            open_count: 0,
+            last_link_index: 0,
+            sweep_time: now,
+            is_draining: false,
+        }
+    }
+
+    /// Returns the index that the next call of [`Self::add_client`] assigns.
+    pub fn get_next_client_index(&self) -> usize {
+        self.connections.vacant_key()
+    }
+
+    /// `waker` must cause a call of [`Self::handle_writable`].
+    pub fn add_client(&mut self, socket: Socket, address: SocketAddr, waker: Waker, now: Instant) {
+        self.connections
+            .insert(Connection::new(socket, address, waker, now));
+    }
+
+    /// Handles an edge-triggered event. Spurious events are harmless.
+    pub fn handle_readable(&mut self, index: usize, is_hung_up: bool, now: Instant) {
+        if let Some(connection) = self.connections.get_mut(index) {
+            connection.is_readable = true;
+            connection.is_hung_up |= is_hung_up;
+            self.read_client(index, now);
+        }
+    }
+
+    /// Handles an edge-triggered event. Spurious events are harmless.
+    pub fn handle_writable(&mut self, index: usize) {
+        if let Some(connection) = self.connections.get_mut(index)
+            && connection.is_blocked
+        {
+            connection.is_blocked = false;
+            self.output.schedule(index, connection);
+        }
+    }
+
+    /// Returns the link's index.
+    pub fn add_link(&mut self, now: Instant) -> usize {
+        let mut link = Link::new(now);
+        if self.is_draining {
+            link.send(LINK_ID, EdgeFrame::Drain);
+        }
+        self.links.insert(link)
+    }
+
+    /// Moves the link's unanswered connections to other links. The rest finish their queues.
+    pub fn remove_link(&mut self, link_index: usize, now: Instant) {
+        self.links.remove(link_index);
+        for index in self.find_connections(link_index) {
+            self.connections[index].route = None;
+            if !matches!(self.connections[index].phase, Phase::Opening { .. }) {
+                self.finish_connection(index, now);
+            } else if !self.open_route(index, LinkHealth::Unresponsive, None, now) {
+                self.close_connection(index, Outcome::Refused);
+            }
+        }
+    }
+
+    /// Returns the frames to send on a link. The caller removes what it takes.
+    pub fn get_link_output(&mut self, link_index: usize) -> &mut Vec<u8> {
+        &mut self.links[link_index].output
+    }
+
+    /// Handles the complete frames in `input` and advances it past them. Call it only when new bytes
+    /// have arrived. After an error the caller removes the link.
+    pub fn handle_link_input(
+        &mut self,
+        link_index: usize,
+        input: &mut &[u8],
+        now: Instant,
+    ) -> Result<(), FrameError> {
+        self.links[link_index].handle_input(now);
+        while let Some((id, frame)) = OriginFrame::decode(input)? {
+            self.handle_frame(link_index, id, frame, now)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the health of the best link.
+    pub fn get_health(&self) -> LinkHealth {
+        let healths = self.links.iter().map(|(_, link)| link.get_health());
+        healths.max().unwrap_or(LinkHealth::Unavailable)
+    }
+
+    /// Asks the origins to close each connection after its current response.
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
+        for (_, link) in &mut self.links {
+            link.send(LINK_ID, EdgeFrame::Drain);
+        }
+    }
+
+    /// Returns the time by which [`Self::handle_timeouts`] must be called.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.links
+            .iter()
+            .map(|(_, link)| link.get_deadline(&self.config))
+            .chain((!self.connections.is_empty()).then_some(self.sweep_time))
+            .min()
+    }
+
+    /// Returns the index of a link that timed out, which the caller removes.
+    pub fn handle_timeouts(&mut self, now: Instant) -> Option<usize> {
+        if now >= self.sweep_time {
+            self.sweep_time = now + SWEEP_INTERVAL;
+            self.sweep_connections(now);
+        }
+        loop {
+            let mut links = self.links.iter_mut();
+            let (link_index, link) =
+                links.find(|(_, link)| link.get_deadline(&self.config) <= now)?;
+            match link.handle_timeout(now) {
+                LinkTimeout::PingSent => {}
+                LinkTimeout::Unresponsive => self.sweep_connections(now),
+                LinkTimeout::Expired => return Some(link_index),
+            }
+        }
+    }
+
+    /// Applies timeouts, reports remaining credit and moves unanswered connections away from
+    /// unresponsive links.
+    fn sweep_connections(&mut self, now: Instant) {
+        for index in 0..self.connections.capacity() {
+            let Some(connection) = self.connections.get_mut(index) else {
+                continue;
+            };
+            connection.send_credit(&mut self.links, now);
+            let is_expired = now - connection.progress_time >= connection.get_timeout(&self.config);
+            match (&connection.phase, connection.route) {
+                (Phase::Lingering, _) if is_expired => {
+                    self.close_connection(index, Outcome::Finished);
+                }
+                _ if is_expired => self.close_connection(index, Outcome::TimedOut),
+                (Phase::Opening { .. }, Some(route))
+                    if self.links[route.link_index].get_health() == LinkHealth::Unresponsive =>
+                {
+                    self.open_route(index, LinkHealth::NotAccepting, None, now);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_frame(
+        &mut self,
+        link_index: usize,
+        id: ConnectionId,
+        frame: OriginFrame,
+        now: Instant,
+    ) -> Result<(), FrameError> {
+        let index = (id % (1 << INDEX_BITS)) as usize;
+        let connection = self.connections.get_mut(index);
+        let route = Some(Route { link_index, id });
+        let Some(connection) = connection.filter(|connection| connection.route == route) else {
+            match frame {
+                OriginFrame::Status { accepting } => {
+                    self.links[link_index].handle_status(accepting)
+                }
+                OriginFrame::Pong(value) => self.links[link_index].handle_pong(value, now),
+                // The frame crossed this edge's `Close`.
+                _ => {}
+            }
+            return Ok(());
+        };
+        let queue = &mut connection.queue;
+        if queue.is_empty() {
+            connection.progress_time = now;
+        }
+        match frame {
+            OriginFrame::Raw(bytes) => queue.push_raw(bytes),
+            OriginFrame::KeyGrant {
+                key, tag_length, ..
+            } => queue.install_key(key, tag_length)?,
+            OriginFrame::Literal {
+                content_type,
+                tag,
+                plaintext,
+            } => queue.push_literal(content_type, tag, plaintext)?,
+            OriginFrame::Splice(splice) => queue.push_splice(splice)?,
+            OriginFrame::InputCredit { consumed } => {
+                connection.input_limit = consumed.saturating_add(INPUT_WINDOW);
+            }
+            OriginFrame::Close(reason) => {
+                self.handle_close(index, link_index, reason, now);
+                return Ok(());
+            }
+            OriginFrame::Status { .. } | OriginFrame::Pong(_) => return Err(FrameError::Malformed),
+        }
+        connection.phase = Phase::Relaying;
+        self.output.schedule(index, connection);
+        if connection.is_readable {
+            self.read_client(index, now);
+        }
+        Ok(())
+    }
+
+    fn handle_close(&mut self, index: usize, link_index: usize, reason: CloseReason, now: Instant) {
+        let connection = &mut self.connections[index];
+        connection.route = None;
+        let outcome = match reason {
+            CloseReason::Finished => return self.finish_connection(index, now),
+            CloseReason::Aborted => Outcome::OriginAborted,
+            CloseReason::BadRecordMac => Outcome::BadRecordMac,
+            CloseReason::Refused => {
+                // A single retry limits what overload can add to the origins' work.
+                if let Phase::Opening { was_refused, .. } = &mut connection.phase
+                    && !std::mem::replace(was_refused, true)
+                    && self.open_route(index, LinkHealth::NotAccepting, Some(link_index), now)
+                {
+                    return;
+                }
+                Outcome::Refused
+            }
+        };
+        self.close_connection(index, outcome);
+    }
+
+    fn read_client(&mut self, index: usize, now: Instant) {
+        let connection = &mut self.connections[index];
+        match connection.read_input(&mut self.links, &mut self.input_buffer, now) {
+            Ok(None) => {}
+            Ok(Some(InputEvent::Hello)) => {
+                if self.open_route(index, LinkHealth::Unresponsive, None, now) {
+                    self.read_client(index, now);
+                } else {
+                    self.close_connection(index, Outcome::Refused);
+                }
+            }
+            Ok(Some(InputEvent::DigestHello(input))) => {
+                self.connections.remove(index).socket.hand_off(input.into());
+            }
+            Ok(Some(InputEvent::Closed)) => self.close_connection(index, Outcome::Finished),
+            Err(_) => self.close_connection(index, Outcome::ClientAborted),
+        }
+    }
+
+    /// Opens the connection on the healthiest link, with ties broken in rotation. Returns false if
+    /// no link has `min_health`.
+    fn open_route(
+        &mut self,
+        index: usize,
+        min_health: LinkHealth,
+        excluded_link: Option<usize>,
+        now: Instant,
+    ) -> bool {
+        let best_link = self
+            .links
+            .iter()
+            .map(|(link_index, link)| (link.get_health(), link_index))
+            .filter(|&(health, link_index)| {
+                health >= min_health && Some(link_index) != excluded_link
+            })
+            .max_by_key(|&(health, link_index)| (health, link_index < self.last_link_index));
+        let Some((_, link_index)) = best_link else {
+            return false;
+        };
+        self.last_link_index = link_index;
+        self.open_count += 1;
+        let id = self.open_count << INDEX_BITS | index as u64;
+        self.connections[index].open_route(Route { link_index, id }, &mut self.links, now);
+        true
+    }
+
+    /// Closes a connection that has no route, once its queue is written.
+    fn finish_connection(&mut self, index: usize, now: Instant) {
+        let connection = &mut self.connections[index];
+        if connection.queue.is_empty() {
+            connection.phase = Phase::Lingering;
+            connection.progress_time = now;
+            connection.socket.shut_down_output();
+            self.read_client(index, now);
+        } else {
+            connection.phase = Phase::Flushing;
+        }
+    }
+
+    fn close_connection(&mut self, index: usize, outcome: Outcome) {
+        let mut connection = self.connections.remove(index);
+        connection.close_route(&mut self.links);
+        outcome.get_counter().inc();
+        if outcome != Outcome::Finished {
+            connection.socket.reset();
+        }
+    }
+
+    fn find_connections(&self, link_index: usize) -> Vec<usize> {
+        let connections = self.connections.iter();
+        connections
+            .filter_map(|(index, connection)| {
+                (connection.route?.link_index == link_index).then_some(index)
+            })
+            .collect()
+    }
+}

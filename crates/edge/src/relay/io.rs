@@ -1,0 +1,36 @@
+//! The I/O that the [`Engine`](super::Engine) delegates, so that a simulation can replace it.
+
+use std::{
+    io,
+    ops::Range,
+    task::{Context, Poll},
+};
+
+use bytes::Bytes;
+use splitkey_store::BlobRef;
+
+/// A non-blocking connection to a client. Dropping it closes it gracefully.
+pub trait ClientSocket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize>;
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize>;
+    fn shut_down_output(&mut self);
+    /// Closes the connection and discards unsent bytes.
+    fn reset(self);
+    /// Passes a digest-mode client, and the bytes `received` from it, to the edge's own TLS server.
+    fn hand_off(self, received: Bytes);
+}
+
+/// The plaintext of blobs.
+pub trait ContentSource {
+    type Reader: Send;
+
+    /// `range` limits read-ahead.
+    fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Self::Reader;
+
+    /// Returns the bytes from `offset` to a later multiple of 16 KiB, or to the end of the blob.
+    fn poll_read(
+        reader: &mut Self::Reader,
+        context: &mut Context,
+        offset: u64,
+    ) -> Poll<io::Result<Bytes>>;
+}

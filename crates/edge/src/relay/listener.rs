@@ -1,0 +1,66 @@
+//! Accepts clients and distributes them over the workers.
+
+use std::{cmp::Reverse, io, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use tokio::net::{TcpListener, TcpSocket};
+
+use super::{Relay, worker::reset_stream};
+
+/// Pause after a failed `accept`, which usually means that no descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit the TCP options.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    // The kernel lowers the backlog to net.core.somaxconn.
+    socket.listen(i32::MAX as u32)
+}
+
+/// Returns when a drain has begun and the backlog is empty.
+pub(super) async fn accept_clients(listener: TcpListener, relay: &Relay) {
+    let mut last_worker_index = 0;
+    loop {
+        let result = tokio::select! {
+            biased;
+            result = listener.accept() => result,
+            () = relay.drain_signal.cancelled() => return,
+        };
+        let (socket, address) =
+            match result.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+        match relay.limits.acquire_permit(address.ip()) {
+            Ok(permit) => {
+                let workers = relay.workers.iter().enumerate();
+                let (worker_index, worker) = workers
+                    .max_by_key(|&(index, worker)| {
+                        let client_count = worker.client_count.load(Relaxed);
+                        (
+                            worker.health.load(Relaxed),
+                            Reverse(client_count),
+                            index < last_worker_index,
+                        )
+                    })
+                    .expect("there is at least one worker");
+                last_worker_index = worker_index;
+                worker.add_client(socket, address, permit);
+            }
+            Err(outcome) => {
+                outcome.get_counter().inc();
+                reset_stream(socket);
+            }
+        }
+    }
+}

@@ -1,0 +1,327 @@
+//! A data-path thread: an epoll loop around one [`Engine`].
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, SocketAddr, TcpStream},
+    os::fd::AsRawFd,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed},
+    },
+    task::Wake,
+    thread,
+    time::{Duration, Instant},
+};
+
+use bytes::{Buf, Bytes, BytesMut};
+use mio::{Events, Interest, Poll, Registry, Token, unix::SourceFd};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use splitkey_link::RelayStream;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
+};
+
+/// A client's token is its index, and a link's token is its index plus this value.
+const FIRST_LINK_TOKEN: usize = 1 << 30;
+const INBOX_TOKEN: usize = usize::MAX;
+
+/// The part of a worker that other threads use.
+pub(super) struct WorkerHandle {
+    inbox: Mutex<Vec<Message>>,
+    waker: mio::Waker,
+    registry: Registry,
+    digest_clients: mpsc::Sender<DigestClient>,
+    /// The [`LinkHealth`] of the best link.
+    pub health: AtomicU8,
+    pub client_count: AtomicUsize,
+}
+
+enum Message {
+    Client(Client, SocketAddr),
+    Link(Box<LinkSocket>),
+    Wake(usize),
+    Drain,
+}
+
+struct LinkSocket {
+    stream: RelayStream,
+    input: BytesMut,
+    error_sender: oneshot::Sender<io::Error>,
+}
+
+impl WorkerHandle {
+    pub fn spawn(
+        worker_index: usize,
+        config: RelayConfig,
+        cache: impl ContentSource + Send + 'static,
+        digest_clients: mpsc::Sender<DigestClient>,
+    ) -> io::Result<Arc<Self>> {
+        let poll = Poll::new()?;
+        let handle = Arc::new(Self {
+            inbox: Mutex::default(),
+            waker: mio::Waker::new(poll.registry(), Token(INBOX_TOKEN))?,
+            registry: poll.registry().try_clone()?,
+            digest_clients,
+            health: AtomicU8::new(LinkHealth::Unavailable as u8),
+            client_count: AtomicUsize::new(0),
+        });
+        let worker = Worker {
+            handle: Arc::clone(&handle),
+            engine: Engine::new(config, cache, Instant::now()),
+            links: FxHashMap::default(),
+            link_buffer: vec![0; 64 << 10].into(),
+        };
+        thread::Builder::new()
+            .name(format!("relay-{worker_index}"))
+            .spawn(move || worker.run(poll))?;
+        Ok(handle)
+    }
+
+    pub fn add_client(
+        self: &Arc<Self>,
+        stream: TcpStream,
+        address: SocketAddr,
+        permit: ClientPermit,
+    ) {
+        self.client_count.fetch_add(1, Relaxed);
+        let client = Client {
+            stream,
+            permit,
+            assignment: Assignment(Arc::clone(self)),
+        };
+        self.send(Message::Client(client, address));
+    }
+
+    /// Uses `stream` until it fails, and returns the cause.
+    pub async fn run_link(&self, stream: RelayStream) -> io::Error {
+        let (error_sender, error_receiver) = oneshot::channel();
+        self.send(Message::Link(Box::new(LinkSocket {
+            stream,
+            input: BytesMut::new(),
+            error_sender,
+        })));
+        error_receiver.await.unwrap_or_else(io::Error::other)
+    }
+
+    pub fn start_drain(&self) {
+        self.send(Message::Drain);
+    }
+
+    fn send(&self, message: Message) {
+        let mut inbox = self.inbox.lock();
+        inbox.push(message);
+        if inbox.len() == 1 {
+            drop(inbox);
+            self.waker.wake().expect("an eventfd is always writable");
+        }
+    }
+
+    fn register(&self, socket: &impl AsRawFd, token: usize) -> io::Result<()> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry
+            .register(&mut SourceFd(&socket.as_raw_fd()), Token(token), interest)
+    }
+}
+
+struct Worker<Source: ContentSource> {
+    handle: Arc<WorkerHandle>,
+    engine: Engine<Client, Source>,
+    links: FxHashMap<usize, LinkSocket>,
+    link_buffer: Box<[u8]>,
+}
+
+impl<Source: ContentSource> Worker<Source> {
+    fn run(mut self, mut poll: Poll) {
+        let mut events = Events::with_capacity(1024);
+        let mut messages = Vec::new();
+        let mut deadline: Option<Instant> = None;
+        loop {
+            match poll.poll(&mut events, deadline.map(|time| time - Instant::now())) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result.expect("epoll_wait has valid arguments"),
+            }
+            let now = Instant::now();
+            for event in &events {
+                let is_hung_up = event.is_read_closed() || event.is_error();
+                let is_readable = event.is_readable() || is_hung_up;
+                match event.token().0 {
+                    INBOX_TOKEN => std::mem::swap(&mut messages, &mut self.handle.inbox.lock()),
+                    token @ FIRST_LINK_TOKEN.. if is_readable => {
+                        self.read_link(token - FIRST_LINK_TOKEN, is_hung_up, now);
+                    }
+                    FIRST_LINK_TOKEN.. => {}
+                    index => {
+                        if event.is_writable() || event.is_error() {
+                            self.engine.handle_writable(index);
+                        }
+                        if is_readable {
+                            self.engine.handle_readable(index, is_hung_up, now);
+                        }
+                    }
+                }
+            }
+            for message in messages.drain(..) {
+                self.handle_message(message, now);
+            }
+            while let Some(link_index) = self.engine.handle_timeouts(now) {
+                self.close_link(link_index, ErrorKind::TimedOut.into(), now);
+            }
+            // Requests reach the origins before this turn's writes, and credits after them.
+            self.write_links(now);
+            let has_output = self.engine.write_clients(now);
+            self.write_links(now);
+            let health = self.engine.get_health();
+            self.handle.health.store(health as u8, Relaxed);
+            deadline = has_output
+                .then_some(now)
+                .or_else(|| self.engine.get_deadline());
+        }
+    }
+
+    fn handle_message(&mut self, message: Message, now: Instant) {
+        match message {
+            Message::Wake(index) => self.engine.handle_writable(index),
+            Message::Drain => self.engine.start_drain(),
+            Message::Client(client, address) => {
+                let index = self.engine.get_next_client_index();
+                if let Err(error) = self.handle.register(&client.stream, index) {
+                    return tracing::warn!(%error, "cannot register a client socket");
+                }
+                let handle = Arc::clone(&self.handle);
+                let waker = Arc::new(ClientWaker { handle, index });
+                self.engine.add_client(client, address, waker.into(), now);
+            }
+            Message::Link(link) => {
+                let link_index = self.engine.add_link(now);
+                let result = self
+                    .handle
+                    .register(&link.stream, FIRST_LINK_TOKEN + link_index);
+                self.links.insert(link_index, *link);
+                match result {
+                    Ok(()) => self.read_link(link_index, false, now),
+                    Err(error) => self.close_link(link_index, error, now),
+                }
+            }
+        }
+    }
+
+    fn read_link(&mut self, link_index: usize, is_hung_up: bool, now: Instant) {
+        let Some(link) = self.links.get_mut(&link_index) else {
+            return;
+        };
+        let error = loop {
+            let old_length = link.input.len();
+            let result = link.stream.receive(&mut self.link_buffer, &mut link.input);
+            if link.input.len() > old_length {
+                let mut input = &link.input[..];
+                if let Err(error) = self.engine.handle_link_input(link_index, &mut input, now) {
+                    break io::Error::other(error);
+                }
+                link.input.advance(link.input.len() - input.len());
+            }
+            match result {
+                Ok(false) if !is_hung_up => return,
+                Ok(_) => {}
+                Err(error) => break error,
+            }
+        };
+        self.close_link(link_index, error, now);
+    }
+
+    fn write_links(&mut self, now: Instant) {
+        // Closing a link moves connections to the other links, which are then written again.
+        while let Some((link_index, error)) = self.links.iter_mut().find_map(|(&index, link)| {
+            let result = link.write(self.engine.get_link_output(index));
+            result.err().map(|error| (index, error))
+        }) {
+            self.close_link(link_index, error, now);
+        }
+    }
+
+    fn close_link(&mut self, link_index: usize, error: io::Error, now: Instant) {
+        self.engine.remove_link(link_index, now);
+        if let Some(link) = self.links.remove(&link_index) {
+            link.error_sender.send(error).ok();
+        }
+    }
+}
+
+impl LinkSocket {
+    /// The connections' input windows bound what a full socket leaves buffered.
+    fn write(&mut self, frames: &mut Vec<u8>) -> io::Result<()> {
+        if !frames.is_empty() {
+            self.stream.enqueue(frames)?;
+            frames.clear();
+        }
+        self.stream.flush().map(drop)
+    }
+}
+
+struct ClientWaker {
+    handle: Arc<WorkerHandle>,
+    index: usize,
+}
+
+impl Wake for ClientWaker {
+    fn wake(self: Arc<Self>) {
+        self.handle.send(Message::Wake(self.index));
+    }
+}
+
+struct Client {
+    stream: TcpStream,
+    permit: ClientPermit,
+    assignment: Assignment,
+}
+
+/// One unit of a worker's `client_count`.
+struct Assignment(Arc<WorkerHandle>);
+
+impl Drop for Assignment {
+    fn drop(&mut self) {
+        self.0.client_count.fetch_sub(1, Relaxed);
+    }
+}
+
+impl ClientSocket for Client {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream.read(buffer)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.stream.write(bytes)
+    }
+
+    fn shut_down_output(&mut self) {
+        // It fails only after a reset, which the next read reports.
+        self.stream.shutdown(Shutdown::Write).ok();
+    }
+
+    fn reset(self) {
+        reset_stream(self.stream);
+    }
+
+    fn hand_off(self, received: Bytes) {
+        let handle = &self.assignment.0;
+        let descriptor = self.stream.as_raw_fd();
+        handle
+            .registry
+            .deregister(&mut SourceFd(&descriptor))
+            .expect("the socket is registered");
+        let client = DigestClient {
+            socket: self.stream,
+            received,
+            permit: self.permit,
+        };
+        if let Err(error) = handle.digest_clients.try_send(client) {
+            reset_stream(error.into_inner().socket);
+        }
+    }
+}
+
+pub(super) fn reset_stream(stream: TcpStream) {
+    rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).ok();
+}
