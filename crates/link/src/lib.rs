@@ -6,6 +6,7 @@
 mod authority;
 mod credentials;
 pub mod digest;
+pub mod fill;
 pub mod fleet;
 pub mod frame;
 mod identity;

@@ -3,7 +3,7 @@
 //! The range is extended to whole groups and split into *parts* at segment boundaries. Each part
 //! is sent as its [`Proof`] followed by its bytes. An empty range gives an empty stream.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{Stream, StreamExt};
@@ -37,7 +37,7 @@ pub fn get_encoded_size(blob: BlobRef, range: Range<u64>) -> u64 {
 pub struct Decoder {
     blob: BlobRef,
     remaining: Range<u64>,
-    proof: Option<Arc<Proof>>,
+    proof: Option<Proof>,
     /// The groups of the current part that have not been verified yet.
     part: Range<u64>,
     /// A proof or group that is split across inputs.
@@ -69,7 +69,7 @@ impl Decoder {
             else {
                 return Ok(None);
             };
-            self.proof = Some(Arc::new(Proof::decode(self.blob, &next_part, &encoded)?));
+            self.proof = Some(Proof::decode(self.blob, &next_part, &encoded)?);
             self.part = next_part;
         }
         let group_count = if self.partial.is_empty() {
@@ -101,11 +101,6 @@ impl Decoder {
     /// Blob offset of the next byte to be released.
     pub fn offset(&self) -> u64 {
         self.remaining.start
-    }
-
-    /// Proof of the most recent part.
-    pub fn proof(&self) -> Option<&Arc<Proof>> {
-        self.proof.as_ref()
     }
 
     fn take_bytes(&mut self, input: &mut Bytes, length: usize) -> Option<Bytes> {

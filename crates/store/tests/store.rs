@@ -280,10 +280,10 @@ fn pinned_blob_is_not_removed() {
 #[test]
 fn unknown_format_version_is_refused_by_name() {
     let directory = TempDir::new().unwrap();
-    fs::write(directory.path().join("FORMAT"), "splitkey-blob-store 9\n").unwrap();
+    fs::write(directory.path().join("FORMAT-splitkey-blob-store-9"), "").unwrap();
     let message = BlobStore::open(directory.path()).err().unwrap().to_string();
     assert!(
-        message.contains("splitkey-blob-store 9") && message.contains("splitkey-blob-store 1"),
+        message.contains("splitkey-blob-store-9") && message.contains("splitkey-blob-store-1"),
         "{message}"
     );
 }

@@ -1,1 +1,179 @@
-//! Segment cache.
+//! The edge's content cache: verified blocks in memory, segments on disk, and a [`Source`] for misses.
+//!
+//! Network threads read only the memory tier. Every byte is verified against its blob's hash on
+//! the way into that tier, so damage on disk is a miss and never reaches a client.
+
+mod disk;
+mod disk_index;
+mod load;
+mod memory;
+mod metrics;
+mod reader;
+mod server;
+
+use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use futures::{Stream, TryStreamExt, future::poll_fn, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use splitkey_store::{BlobRef, Segment, align_to_groups};
+use tokio::runtime::Handle;
+
+use self::{disk::DiskTier, memory::MemoryTier, reader::Requester};
+pub use self::{
+    load::{Load, ReceiveError, Source},
+    reader::Reader,
+};
+
+/// Unit of the memory tier, in bytes. A multiple of the record size and of the group size.
+pub const BLOCK_SIZE: u64 = 256 << 10;
+
+const MIN_MEMORY_SIZE: ByteSize = ByteSize::mib(4);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct CacheConfig {
+    /// Disk space for cached content.
+    pub disk_size: ByteSize,
+    /// Memory for verified content, allocated as it is used. Defaults to a quarter of the machine's memory.
+    pub memory_size: ByteSize,
+    /// Largest share of `disk_size` for rarely requested segments that this edge keeps for its region.
+    pub pooled_percent: u8,
+}
+
+impl Default for CacheConfig {
+    fn default() -> Self {
+        let system = rustix::system::sysinfo();
+        Self {
+            disk_size: ByteSize::gib(100),
+            memory_size: ByteSize::mib(
+                (system.totalram as u64 * u64::from(system.mem_unit) / 4) >> 20,
+            ),
+            pooled_percent: 80,
+        }
+    }
+}
+
+/// Content that could not be obtained, retries included.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CacheError {
+    #[error("offset {offset} is past the end of blob {} ({} bytes)", blob.hash, blob.size)]
+    OutOfRange { blob: BlobRef, offset: u64 },
+    #[error("cannot fill segment {} of blob {}: {cause}", segment.index, segment.blob.hash)]
+    Unavailable { segment: Segment, cause: Arc<str> },
+}
+
+/// `hit_bytes` and `miss_bytes` count client reads of the whole process since it started.
+#[derive(Clone, Copy, Debug)]
+pub struct CacheStatistics {
+    pub hit_bytes: u64,
+    pub miss_bytes: u64,
+    pub disk_used_bytes: u64,
+    pub memory_used_bytes: u64,
+}
+
+#[derive(Clone)]
+pub struct Cache(Arc<Shared>);
+
+struct Shared {
+    memory: Arc<MemoryTier>,
+    disk: Arc<DiskTier>,
+    source: Arc<dyn Source>,
+    loads: Mutex<HashMap<Segment, Arc<Load>>>,
+    runtime: Handle,
+}
+
+impl Cache {
+    /// Opens the cache on the current tokio runtime. Existing segments are served at once, while
+    /// a background thread indexes them for eviction.
+    pub fn open(
+        directory: impl Into<PathBuf>,
+        config: &CacheConfig,
+        source: impl Source,
+    ) -> io::Result<Self> {
+        let CacheConfig {
+            memory_size,
+            pooled_percent,
+            ..
+        } = *config;
+        let reject = |message| Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        if memory_size < MIN_MEMORY_SIZE {
+            return reject(format!(
+                "cache.memory_size is {memory_size}; expected at least {MIN_MEMORY_SIZE}"
+            ));
+        }
+        if pooled_percent > 95 {
+            return reject(format!(
+                "cache.pooled_percent is {pooled_percent}; expected at most 95"
+            ));
+        }
+        let source: Arc<dyn Source> = Arc::new(source);
+        Ok(Self(Arc::new(Shared {
+            memory: Arc::new(MemoryTier::new(memory_size.0)),
+            disk: DiskTier::open(directory.into(), config, source.clone())?,
+            source,
+            loads: Mutex::default(),
+            runtime: Handle::current(),
+        })))
+    }
+
+    /// Creates a reader without allocation or I/O. The end of `range` bounds its read-ahead.
+    pub fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Reader {
+        Reader::new(self.clone(), blob, range.end, Requester::Client)
+    }
+
+    /// Returns the verified stream of `range` for a client, without copying content.
+    pub fn serve_stream(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+    ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send + use<> {
+        self.encode_range(blob, range, Requester::Client)
+    }
+
+    pub fn get_statistics(&self) -> CacheStatistics {
+        let read_bytes = &metrics::METRICS.read_bytes;
+        CacheStatistics {
+            hit_bytes: read_bytes[metrics::Tier::Memory as usize].get()
+                + read_bytes[metrics::Tier::Disk as usize].get(),
+            miss_bytes: read_bytes[metrics::Tier::Fill as usize].get(),
+            disk_used_bytes: self.0.disk.get_used_bytes(),
+            memory_used_bytes: self.0.memory.get_used_bytes(),
+        }
+    }
+
+    fn encode_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+        requester: Requester,
+    ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send + use<> {
+        let is_empty = range.start >= range.end.min(blob.size);
+        let Range { start, end } = if is_empty {
+            0..0
+        } else {
+            align_to_groups(blob, &range)
+        };
+        let reader = Reader::new(self.clone(), blob, end, requester);
+        stream::try_unfold((reader, start), move |(mut reader, offset)| async move {
+            if offset == end {
+                return Ok(None);
+            }
+            let block = poll_fn(|context| reader.poll_block(context, offset)).await?;
+            let segment_range = Segment::from_offset(blob, offset).range();
+            let part = segment_range.start.max(start)..segment_range.end.min(end);
+            let proof = (offset == part.start).then(|| block.proof.encode(&part));
+            let mut data = block.slice_from(offset);
+            data.truncate((end - offset) as usize);
+            let next_offset = offset + data.len() as u64;
+            let chunks = proof
+                .filter(|proof| !proof.is_empty())
+                .into_iter()
+                .chain([data]);
+            Ok(Some((stream::iter(chunks.map(Ok)), (reader, next_offset))))
+        })
+        .try_flatten()
+    }
+}

@@ -1,0 +1,78 @@
+//! The cache's handlers on the link port: segments for peers, and prefetch for origins.
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{Path, State},
+    response::IntoResponse,
+    routing::{get, post},
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use http::{StatusCode, header::CONTENT_LENGTH};
+use splitkey_link::{
+    fill::{PREFETCH_PATH, SEGMENT_ROUTE, SegmentPath, is_bulk},
+    rpc::Postcard,
+};
+use splitkey_store::{Segment, stream::get_encoded_size};
+
+use super::{BLOCK_SIZE, Cache, reader::Requester};
+
+/// Concurrent prefetches use a fraction of the fill permits, so that clients keep theirs.
+const BULK_PREFETCH_CONCURRENCY: usize = 8;
+const SMALL_PREFETCH_CONCURRENCY: usize = 64;
+
+impl Cache {
+    pub fn router(&self) -> Router {
+        Router::new()
+            .route(SEGMENT_ROUTE, get(serve_segment))
+            .route(PREFETCH_PATH, post(prefetch_segments))
+            .with_state(self.clone())
+    }
+}
+
+async fn serve_segment(
+    State(cache): State<Cache>,
+    Path(path): Path<SegmentPath>,
+) -> Result<impl IntoResponse, (StatusCode, String)> {
+    let segment = path
+        .to_segment()
+        .ok_or_else(|| (StatusCode::NOT_FOUND, "no such segment".to_owned()))?;
+    let mut chunks = cache
+        .encode_range(segment.blob, segment.range(), Requester::Peer)
+        .boxed();
+    let first_chunk = chunks
+        .try_next()
+        .await
+        .map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))?;
+    let body = Body::from_stream(stream::iter(first_chunk.map(Ok)).chain(chunks));
+    Ok((
+        [(
+            CONTENT_LENGTH,
+            get_encoded_size(segment.blob, segment.range()),
+        )],
+        body,
+    ))
+}
+
+async fn prefetch_segments(
+    State(cache): State<Cache>,
+    Postcard(segments): Postcard<Vec<Segment>>,
+) -> Postcard<u64> {
+    let count_loaded = |segments: Vec<Segment>, concurrency| {
+        stream::iter(segments)
+            .map(|segment| cache.load_block((segment.blob, (segment.range().end - 1) / BLOCK_SIZE)))
+            .buffer_unordered(concurrency)
+            .fold(0, |count, result| {
+                std::future::ready(count + u64::from(result.is_ok()))
+            })
+    };
+    let (bulk, small) = segments
+        .into_iter()
+        .filter(|segment| segment.size() > 0)
+        .partition(is_bulk);
+    let counts = tokio::join!(
+        count_loaded(bulk, BULK_PREFETCH_CONCURRENCY),
+        count_loaded(small, SMALL_PREFETCH_CONCURRENCY)
+    );
+    Postcard(counts.0 + counts.1)
+}

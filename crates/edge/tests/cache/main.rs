@@ -1,0 +1,37 @@
+//! The cache over a local source, and peer fill over real links.
+
+mod peer_fill;
+mod tiers;
+
+use std::{future::poll_fn, ops::Range};
+
+use rand::prelude::*;
+use splitkey_edge::cache::{Cache, CacheError};
+use splitkey_store::BlobRef;
+
+fn generate_content(seed: u64, size: u64) -> Vec<u8> {
+    let mut content = vec![0; size as usize];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut content);
+    content
+}
+
+async fn read_range(
+    cache: &Cache,
+    blob: BlobRef,
+    range: Range<u64>,
+) -> Result<Vec<u8>, CacheError> {
+    let mut reader = cache.open_reader(blob, range.clone());
+    let mut content = Vec::new();
+    while range.start + (content.len() as u64) < range.end {
+        let data = poll_fn(|context| reader.poll_read(context, range.start + content.len() as u64))
+            .await?;
+        content.extend_from_slice(&data);
+    }
+    content.truncate((range.end - range.start) as usize);
+    Ok(content)
+}
+
+async fn assert_serves(cache: &Cache, content: &[u8]) {
+    let blob = BlobRef::from_content(content);
+    assert!(read_range(cache, blob, 0..blob.size).await.unwrap() == content);
+}

@@ -1,0 +1,336 @@
+//! Edges that fill from each other and from a minimal origin, over mutual TLS on loopback.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::Path,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream};
+use http::StatusCode;
+use splitkey_edge::{
+    cache::{Cache, CacheConfig},
+    fill::{FillConfig, Topology, Upstream},
+};
+use splitkey_link::{
+    Authority, Credentials, Endpoint, NodeListener, Role,
+    fill::{SEGMENT_ROUTE, SegmentPath, is_bulk},
+    fleet::Member,
+};
+use splitkey_store::{BlobRef, BlobStore, RendezvousSeed, SEGMENT_SIZE, Segment};
+use tempfile::TempDir;
+use tokio::sync::watch;
+
+use crate::{assert_serves, generate_content, read_range};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Behavior {
+    Honest,
+    Corrupting,
+    Truncating,
+    Refusing,
+    Unresponsive,
+    UnresponsiveToBulk,
+    Trickling,
+}
+
+struct Fleet {
+    directory: TempDir,
+    store: BlobStore,
+    authority: Authority,
+    members: watch::Sender<Arc<Vec<Member>>>,
+    origins: watch::Sender<Vec<Endpoint>>,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        Self {
+            store: BlobStore::open(directory.path().join("store")).unwrap(),
+            directory,
+            authority: Authority::generate().unwrap(),
+            members: Default::default(),
+            origins: Default::default(),
+        }
+    }
+
+    fn bind_node(&self, role: Role, name: &str) -> (Credentials, NodeListener, Endpoint) {
+        let issued = self
+            .authority
+            .issue_credential(role, name, Duration::from_secs(3600))
+            .unwrap();
+        let credentials = Credentials::from_pem(
+            self.authority.certificate_pem(),
+            &issued.certificate_pem,
+            &issued.private_key_pem,
+        )
+        .unwrap();
+        let listener = NodeListener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        (
+            credentials,
+            listener,
+            Endpoint {
+                name: name.into(),
+                address,
+            },
+        )
+    }
+
+    fn add_member(&self, endpoint: Endpoint, region: &str) {
+        self.members.send_modify(|members| {
+            Arc::make_mut(members).push(Member {
+                endpoint,
+                region: region.into(),
+            })
+        });
+    }
+
+    fn start_edge(&self, name: &str, region: &str, config: &FillConfig) -> Cache {
+        let (credentials, listener, endpoint) = self.bind_node(Role::Edge, name);
+        let upstream = Upstream::new(
+            config,
+            name,
+            region,
+            &credentials,
+            self.members.subscribe(),
+            self.origins.subscribe(),
+        );
+        let cache = Cache::open(
+            self.directory.path().join(name),
+            &CacheConfig::default(),
+            upstream,
+        )
+        .unwrap();
+        tokio::spawn(listener.serve(cache.router(), |_| false, |_, _, _| ()));
+        self.add_member(endpoint, region);
+        cache
+    }
+
+    /// Starts a node that answers from the store, and returns its request counter.
+    fn start_mock(&self, role: Role, name: &str, behavior: Behavior) -> Arc<AtomicU64> {
+        let (_, listener, endpoint) = self.bind_node(role, name);
+        let request_count = Arc::new(AtomicU64::new(0));
+        let (store, counter) = (self.store.clone(), request_count.clone());
+        let handler = move |Path(path): Path<SegmentPath>| {
+            counter.fetch_add(1, SeqCst);
+            create_response(store, path.to_segment().unwrap(), behavior)
+        };
+        tokio::spawn(listener.serve(
+            Router::new().route(SEGMENT_ROUTE, get(handler)),
+            |_| false,
+            |_, _, _| (),
+        ));
+        match role {
+            Role::Origin => self.origins.send_modify(|origins| origins.push(endpoint)),
+            _ => self.add_member(endpoint, "region"),
+        }
+        request_count
+    }
+
+    /// Stores blobs of one segment for which `preferred` has a higher score than `other`.
+    fn generate_owned_contents(
+        &self,
+        preferred: &str,
+        other: &str,
+    ) -> impl Iterator<Item = Vec<u8>> {
+        let [preferred, other] = [preferred, other].map(RendezvousSeed::from_name);
+        (0..)
+            .map(|seed| generate_content(seed, 600_000))
+            .filter(move |content| {
+                let segment_id =
+                    Segment::from_offset(BlobRef::from_content(content), 0).compute_id();
+                preferred.compute_score(segment_id) > other.compute_score(segment_id)
+            })
+            .inspect(|content| assert!(self.store.insert(content).is_ok()))
+    }
+}
+
+async fn create_response(store: BlobStore, segment: Segment, behavior: Behavior) -> Response {
+    if behavior == Behavior::Unresponsive
+        || behavior == Behavior::UnresponsiveToBulk && is_bulk(&segment)
+    {
+        return std::future::pending().await;
+    }
+    let mut encoded = store
+        .encode_range(segment.blob, segment.range())
+        .map(Result::unwrap)
+        .collect::<Vec<_>>()
+        .concat();
+    match behavior {
+        Behavior::Corrupting => *encoded.last_mut().unwrap() ^= 1,
+        Behavior::Truncating => encoded.truncate(encoded.len() / 2),
+        Behavior::Refusing => return StatusCode::BAD_GATEWAY.into_response(),
+        Behavior::Trickling => {
+            let send_slowly = async |byte| {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                io::Result::Ok(Bytes::from(vec![byte]))
+            };
+            return Body::from_stream(stream::iter(encoded).then(send_slowly)).into_response();
+        }
+        _ => {}
+    }
+    encoded.into_response()
+}
+
+/// A busy test machine must not trigger hedges.
+fn create_config_without_hedging() -> FillConfig {
+    FillConfig {
+        hedge_delay: Duration::from_secs(600),
+        ..Default::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn forty_cold_edges_take_one_copy_or_one_per_regional_parent() {
+    for (topology, expected_copies) in [(Topology::Rendezvous, 1), (Topology::RegionalParent, 4)] {
+        let fleet = Fleet::new();
+        let origin_requests = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+        // One permit per distance would expose a deadlock between edges.
+        let config = FillConfig {
+            topology,
+            concurrency: 1.try_into().unwrap(),
+            ..create_config_without_hedging()
+        };
+        let edges: Vec<_> = (0..40)
+            .map(|index| {
+                fleet.start_edge(
+                    &format!("edge-{index}"),
+                    &format!("region-{}", index / 10),
+                    &config,
+                )
+            })
+            .collect();
+        let content = generate_content(1, 3 * SEGMENT_SIZE + 1);
+        fleet.store.insert(&content).unwrap();
+        join_all(edges.iter().map(|edge| assert_serves(edge, &content))).await;
+        assert_eq!(origin_requests.load(SeqCst), 4 * expected_copies);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn faulty_peer_costs_one_request_and_is_then_avoided() {
+    use Behavior::*;
+    join_all(
+        [Corrupting, Truncating, Refusing, Unresponsive, Trickling].map(async |behavior| {
+            let fleet = Fleet::new();
+            let origin_requests = fleet.start_mock(Role::Origin, "origin", Honest);
+            let peer_requests = fleet.start_mock(Role::Edge, "faulty", behavior);
+            let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+            let contents: Vec<_> = fleet
+                .generate_owned_contents("faulty", "edge")
+                .take(3)
+                .collect();
+            assert_serves(&edge, &contents[0]).await;
+            // Longer than the longest grace period.
+            tokio::time::sleep(Duration::from_millis(2500)).await;
+            join_all(contents.iter().map(|content| assert_serves(&edge, content))).await;
+            assert_eq!(
+                (peer_requests.load(SeqCst), origin_requests.load(SeqCst)),
+                (1, 3),
+                "{behavior:?}"
+            );
+        }),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn dead_peers_in_the_membership_cost_no_extra_copy() {
+    let fleet = Fleet::new();
+    let origin_requests = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+    // Bound but not listening, so that connections are refused.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut edges = Vec::new();
+    for index in 0..6 {
+        let region = format!("region-{}", index % 2);
+        let address = socket.local_addr().unwrap().to_string();
+        fleet.add_member(
+            Endpoint {
+                name: format!("dead-{index}"),
+                address,
+            },
+            &region,
+        );
+        edges.push(fleet.start_edge(
+            &format!("edge-{index}"),
+            &region,
+            &create_config_without_hedging(),
+        ));
+    }
+    for content in (0..30).map(|seed| generate_content(seed, 1000)) {
+        fleet.store.insert(&content).unwrap();
+        join_all(edges.iter().map(|edge| assert_serves(edge, &content))).await;
+    }
+    assert_eq!(origin_requests.load(SeqCst), 30);
+}
+
+#[tokio::test]
+async fn failing_origin_is_bypassed() {
+    join_all(
+        [
+            Behavior::Refusing,
+            Behavior::Truncating,
+            Behavior::Unresponsive,
+        ]
+        .map(async |behavior| {
+            let fleet = Fleet::new();
+            let counters = [("failing", behavior), ("healthy", Behavior::Honest)]
+                .map(|(name, behavior)| fleet.start_mock(Role::Origin, name, behavior));
+            let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+            assert_serves(
+                &edge,
+                &fleet
+                    .generate_owned_contents("failing", "healthy")
+                    .next()
+                    .unwrap(),
+            )
+            .await;
+            assert_eq!(
+                counters.map(|counter| counter.load(SeqCst)),
+                [1, 1],
+                "{behavior:?}"
+            );
+        }),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn small_fill_does_not_wait_for_stalled_bulk_fills() {
+    let fleet = Fleet::new();
+    let origin_requests = fleet.start_mock(Role::Origin, "origin", Behavior::UnresponsiveToBulk);
+    let config = FillConfig::default();
+    let edge = fleet.start_edge("edge", "region", &config);
+    let image = BlobRef {
+        size: 5 << 30,
+        ..BlobRef::from_content(b"image")
+    };
+    let bulk_reads =
+        join_all((0..200).map(|index| read_range(&edge, image, index * SEGMENT_SIZE..image.size)));
+    let read_small_blob = async {
+        let permit_count = u64::from(config.concurrency.get());
+        while origin_requests.load(SeqCst) < permit_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fleet.store.insert(b"package").unwrap();
+        assert_serves(&edge, b"package").await;
+        assert_eq!(origin_requests.load(SeqCst), permit_count + 1);
+    };
+    tokio::select! {
+        _ = bulk_reads => panic!("the bulk fills ended before the small one"),
+        () = read_small_blob => {}
+    }
+}

@@ -1,0 +1,263 @@
+//! Single flight, eviction, restart and self-repair.
+
+use std::{
+    fs,
+    future::poll_fn,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use bytesize::ByteSize;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, join_all},
+};
+use splitkey_edge::cache::{BLOCK_SIZE, Cache, CacheConfig, CacheError, Load, Source};
+use splitkey_store::{BlobRef, BlobStore, SEGMENT_SIZE};
+use tempfile::TempDir;
+use tokio::sync::Semaphore;
+
+use crate::{assert_serves, generate_content, read_range};
+
+const FILL_PERMIT_COUNT: u32 = 3;
+
+struct Fixture {
+    directory: TempDir,
+    store: BlobStore,
+    fetch_count: AtomicU64,
+    /// Each chunk of a fill consumes one permit.
+    chunk_permits: Semaphore,
+    fill_permits: Semaphore,
+}
+
+struct CountingSource(Arc<Fixture>);
+
+impl Source for CountingSource {
+    fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, anyhow::Result<()>> {
+        self.0.fetch_count.fetch_add(1, SeqCst);
+        let chunks = self
+            .0
+            .store
+            .stream_range(load.segment().blob, load.segment().range());
+        let chunks = chunks.then(move |chunk| async move {
+            self.0.chunk_permits.acquire().await.unwrap().forget();
+            chunk
+        });
+        async move { Ok(load.receive_stream(chunks).await?) }.boxed()
+    }
+
+    fn get_fill_permits(&self, _: &Load) -> &Semaphore {
+        &self.0.fill_permits
+    }
+}
+
+impl Fixture {
+    fn new() -> Arc<Self> {
+        let directory = TempDir::new().unwrap();
+        Arc::new(Self {
+            store: BlobStore::open(directory.path().join("store")).unwrap(),
+            directory,
+            fetch_count: 0.into(),
+            chunk_permits: Semaphore::new(1 << 20),
+            fill_permits: Semaphore::new(FILL_PERMIT_COUNT as usize),
+        })
+    }
+
+    fn insert_content(&self, size: u64) -> (BlobRef, Vec<u8>) {
+        let content = generate_content(size, size);
+        (self.store.insert(&content).unwrap(), content)
+    }
+
+    fn open_cache(self: &Arc<Self>, disk_mebibytes: u64, memory_mebibytes: u64) -> Cache {
+        let config = CacheConfig {
+            disk_size: ByteSize::mib(disk_mebibytes),
+            memory_size: ByteSize::mib(memory_mebibytes),
+            ..Default::default()
+        };
+        Cache::open(
+            self.get_cache_directory(),
+            &config,
+            CountingSource(self.clone()),
+        )
+        .unwrap()
+    }
+
+    fn get_cache_directory(&self) -> PathBuf {
+        self.directory.path().join("cache")
+    }
+
+    /// Waits until no fill is running, and lists the segment files.
+    async fn list_files(&self) -> Vec<PathBuf> {
+        let _permits = self.fill_permits.acquire_many(FILL_PERMIT_COUNT).await;
+        let shards = fs::read_dir(self.get_cache_directory()).unwrap();
+        let entries = shards
+            .filter_map(|shard| fs::read_dir(shard.unwrap().path()).ok())
+            .flatten();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_readers_share_one_fill_and_receive_data_while_it_runs() {
+    let fixture = Fixture::new();
+    let (blob, content) = fixture.insert_content(4 * SEGMENT_SIZE + 1);
+    let cache = fixture.open_cache(64, 64);
+    fixture.chunk_permits.forget_permits((1 << 20) - 1);
+    for prefix in
+        join_all((0..1000).map(|_| read_range(&cache, blob, BLOCK_SIZE - 100..BLOCK_SIZE))).await
+    {
+        assert_eq!(prefix.unwrap(), content[BLOCK_SIZE as usize - 100..][..100]);
+    }
+    assert_eq!(
+        fixture.fetch_count.load(SeqCst),
+        1,
+        "read-ahead stays within the range"
+    );
+    fixture.chunk_permits.add_permits(1000);
+    join_all((0..20).map(|_| assert_serves(&cache, &content))).await;
+    assert_eq!(fixture.fetch_count.load(SeqCst), 5);
+}
+
+#[tokio::test]
+async fn restart_keeps_content_and_applies_a_smaller_limit() {
+    let fixture = Fixture::new();
+    let contents = [1, 70_000, 4 * SEGMENT_SIZE].map(|size| fixture.insert_content(size).1);
+    for _ in 0..2 {
+        let cache = fixture.open_cache(64, 64);
+        join_all(
+            contents
+                .iter()
+                .map(|content| assert_serves(&cache, content)),
+        )
+        .await;
+        assert_eq!(
+            (
+                fixture.list_files().await.len(),
+                fixture.fetch_count.load(SeqCst)
+            ),
+            (6, 6)
+        );
+    }
+    let _cache = fixture.open_cache(5, 64);
+    let wait_for_eviction = async {
+        while fixture.list_files().await.len() > 4 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_eviction)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blob_larger_than_both_tiers_is_served_within_their_limits() {
+    for disk_mebibytes in [0, 1, 9] {
+        let fixture = Fixture::new();
+        let (blob, content) = fixture.insert_content(30 << 20);
+        let cache = fixture.open_cache(disk_mebibytes, 4);
+        let starts = [0, 5_000_001, 20_000_002];
+        let outputs =
+            join_all(starts.map(|start| read_range(&cache, blob, start..blob.size))).await;
+        for (start, output) in starts.into_iter().zip(outputs) {
+            assert!(output.unwrap() == content[start as usize..]);
+        }
+        let file_bytes: u64 = fixture
+            .list_files()
+            .await
+            .iter()
+            .map(|path| path.metadata().unwrap().len())
+            .sum();
+        assert!(file_bytes <= disk_mebibytes << 20, "{file_bytes}");
+        assert!(cache.get_statistics().memory_used_bytes <= 4 << 20);
+    }
+}
+
+#[tokio::test]
+async fn damaged_segment_is_refetched_once_and_no_read_fails() {
+    let fixture = Fixture::new();
+    let (_, content) = fixture.insert_content(SEGMENT_SIZE);
+    assert_serves(&fixture.open_cache(64, 64), &content).await;
+    let damages: [fn(&mut Vec<u8>); 6] = [
+        |file| file.clear(),
+        |file| file.truncate(file.len() - 1),
+        |file| file[0] ^= 1,
+        |file| file[SEGMENT_SIZE as usize - 1] ^= 1,
+        |file| *file.last_mut().unwrap() ^= 1,
+        |file| file[1 << 20..][..4096].fill(0),
+    ];
+    for (index, apply_damage) in damages.into_iter().enumerate() {
+        let path = fixture.list_files().await.pop().unwrap();
+        let cache = fixture.open_cache(64, 64);
+        let intact_file = fs::read(&path).unwrap();
+        let mut file = intact_file.clone();
+        apply_damage(&mut file);
+        fs::write(&path, file).unwrap();
+        assert_serves(&cache, &content).await;
+        assert_eq!(fixture.fetch_count.load(SeqCst), index as u64 + 2);
+        assert!(fs::read(&fixture.list_files().await[0]).unwrap() == intact_file);
+    }
+}
+
+#[tokio::test]
+async fn content_is_served_when_the_directory_is_deleted_or_unwritable() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(64, 4);
+    fs::remove_dir_all(fixture.get_cache_directory()).unwrap();
+    assert_serves(&cache, &fixture.insert_content(1000).1).await;
+    assert_eq!(fixture.list_files().await.len(), 1);
+    fs::remove_dir_all(fixture.get_cache_directory()).unwrap();
+    fs::write(fixture.get_cache_directory(), "not a directory").unwrap();
+    assert_serves(&cache, &fixture.insert_content(5 * SEGMENT_SIZE).1).await;
+}
+
+#[tokio::test]
+async fn served_stream_equals_the_stream_of_the_origin() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(64, 64);
+    for size in [0, 1, 65_537, 2 * SEGMENT_SIZE + 70_000] {
+        let (blob, _) = fixture.insert_content(size);
+        for range in [
+            0..size,
+            5..5,
+            size / 3..size / 3 + 1,
+            size / 3..size / 2,
+            size / 2..u64::MAX,
+            size..u64::MAX,
+        ] {
+            let served: Vec<_> = cache
+                .serve_stream(blob, range.clone())
+                .try_collect()
+                .await
+                .unwrap();
+            let expected: Vec<_> = fixture
+                .store
+                .encode_range(blob, range.clone())
+                .map(Result::unwrap)
+                .collect();
+            assert!(
+                served.concat() == expected.concat(),
+                "size {size}, range {range:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn unavailable_blob_fails_and_the_failure_is_not_cached() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(64, 64);
+    let blob = BlobRef::from_content(b"content");
+    assert!(matches!(
+        read_range(&cache, blob, 0..1).await,
+        Err(CacheError::Unavailable { .. })
+    ));
+    fixture.store.insert(b"content").unwrap();
+    assert_serves(&cache, b"content").await;
+    let mut reader = cache.open_reader(blob, 0..u64::MAX);
+    let result = poll_fn(|context| reader.poll_read(context, blob.size)).await;
+    assert!(matches!(result, Err(CacheError::OutOfRange { .. })));
+}
