@@ -66,12 +66,12 @@ pub enum CloseReason {
     Aborted = 1,
     /// The origin sent nothing on this connection, so another origin may take it.
     Refused = 2,
-    /// The client reported `bad_record_mac`: reset the connection and verify the cached bytes again.
+    /// The client reported `bad_record_mac`: reset the connection.
     BadRecordMac = 3,
 }
 
 /// Consecutive application-data records whose plaintext is `offset..offset + length` of `blob`,
-/// cut at each file offset that is a multiple of the connection's `record_size`.
+/// cut at each file offset that is a multiple of 16 KiB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Splice<'a> {
     pub blob: BlobRef,
@@ -92,7 +92,6 @@ pub enum OriginFrame<'a> {
     KeyGrant {
         key: &'a [u8; 16],
         tag_length: u8,
-        record_size: u16,
     },
     /// One record with its plaintext.
     Literal {
@@ -184,14 +183,9 @@ impl<'a> OriginFrame<'a> {
                     payload.put_slice(bytes);
                     0x81
                 }
-                Self::KeyGrant {
-                    key,
-                    tag_length,
-                    record_size,
-                } => {
+                Self::KeyGrant { key, tag_length } => {
                     payload.put_slice(key);
                     payload.put_u8(tag_length);
-                    payload.put_u16(record_size);
                     0x82
                 }
                 Self::Literal {
@@ -242,7 +236,6 @@ impl<'a> OriginFrame<'a> {
                 0x82 => Self::KeyGrant {
                     key: take_array(payload)?,
                     tag_length: payload.try_get_u8()?,
-                    record_size: payload.try_get_u16()?,
                 },
                 0x83 => {
                     let &[content_type, tag_length] = take_array(payload)?;

@@ -82,7 +82,11 @@ impl Link {
     /// Any input proves liveness, because a pong may be queued behind other frames.
     pub fn handle_input(&mut self, now: Instant) {
         self.is_unresponsive = false;
-        self.probe = Probe::ScheduledAt(now + ACTIVE_PING_DELAY);
+        self.probe = Probe::ScheduledAt(if self.has_unconfirmed_data {
+            now + ACTIVE_PING_DELAY
+        } else {
+            self.last_ping.1 + IDLE_PING_DELAY
+        });
     }
 
     pub fn handle_status(&mut self, is_accepting: bool) {
@@ -94,9 +98,6 @@ impl Link {
         if value == expected_value {
             let sample = now - sent_at;
             self.min_round_trip = Some(self.min_round_trip.map_or(sample, |min| min.min(sample)));
-            if !self.has_unconfirmed_data {
-                self.probe = Probe::ScheduledAt(now + IDLE_PING_DELAY);
-            }
         }
     }
 

@@ -219,9 +219,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         match frame {
             OriginFrame::Raw(bytes) => queue.push_raw(bytes),
-            OriginFrame::KeyGrant {
-                key, tag_length, ..
-            } => queue.install_key(key, tag_length)?,
+            OriginFrame::KeyGrant { key, tag_length } => queue.install_key(key, tag_length)?,
             OriginFrame::Literal {
                 content_type,
                 tag,
