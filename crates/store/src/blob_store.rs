@@ -263,6 +263,11 @@ impl BlobStore {
         self.0.damage_sender.subscribe()
     }
 
+    /// Tells the subscribers that `blob` is needed and is missing or corrupt.
+    pub fn report_damage(&self, blob: BlobRef) {
+        let _ = self.0.damage_sender.send(blob);
+    }
+
     /// Returns the path of the blob's file, which starts with its content.
     pub fn get_path(&self, blob: BlobRef) -> PathBuf {
         self.get_shard_directory(blob.hash.0[0])
@@ -301,7 +306,7 @@ impl BlobStore {
             self.0.unreliable.write().insert(blob);
         }
         if let Err(ReadError::Corrupt(_) | ReadError::Missing(_)) = result {
-            let _ = self.0.damage_sender.send(blob);
+            self.report_damage(blob);
         }
         result
     }

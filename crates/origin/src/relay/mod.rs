@@ -1,1 +1,116 @@
-//! Data-path workers.
+//! The origin's end of the relay links: worker threads that each own their links and connections.
+
+mod engine;
+mod link;
+mod sink;
+mod worker;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, mpsc},
+    task::Waker,
+};
+
+use parking_lot::Mutex;
+use splitkey_catalog::Catalog;
+use splitkey_link::{PeerIdentity, RelayStream, ServerStream, digest::TokenSigner};
+use splitkey_store::BlobStore;
+use tokio::sync::oneshot;
+
+use self::worker::{Command, Worker};
+pub use self::{
+    engine::{BarrierBatch, Engine, LinkIndex},
+    link::LinkError,
+};
+use crate::{
+    access_log::AccessLog, admission::Admission, http::HttpConfig, tagging::Tagging,
+    tls::SiteCertificates,
+};
+
+/// What every worker uses.
+#[derive(Clone)]
+pub struct Dependencies {
+    pub certificates: SiteCertificates,
+    pub http: HttpConfig,
+    pub admission: Admission,
+    pub access_log: AccessLog,
+    pub store: BlobStore,
+    pub tagging: Tagging,
+    pub token_signer: Arc<TokenSigner>,
+}
+
+/// The handle of the workers, which end when its last clone is dropped.
+#[derive(Clone)]
+pub struct Relay(Arc<Workers>);
+
+struct Workers {
+    mailboxes: Vec<(mpsc::Sender<Command>, Waker)>,
+    /// An edge's links go to consecutive workers, and each edge starts at a different one.
+    next_worker_by_edge: Mutex<HashMap<Arc<str>, usize>>,
+    access_log: AccessLog,
+}
+
+/// Starts `worker_count` threads.
+pub fn start(
+    dependencies: Dependencies,
+    catalog: Catalog,
+    worker_count: usize,
+) -> anyhow::Result<Relay> {
+    anyhow::ensure!(worker_count > 0, "worker_count must be at least 1");
+    let mut mailboxes = Vec::new();
+    for _ in 0..worker_count {
+        let (sender, receiver) = mpsc::channel();
+        let worker = Worker::new(&dependencies, catalog.clone(), receiver)?;
+        mailboxes.push((sender, worker.get_waker()));
+        std::thread::Builder::new()
+            .name("origin-relay".into())
+            .spawn(|| worker.run())?;
+    }
+    Ok(Relay(Arc::new(Workers {
+        mailboxes,
+        next_worker_by_edge: Mutex::default(),
+        access_log: dependencies.access_log,
+    })))
+}
+
+impl Relay {
+    /// Hands an edge's authenticated link to a worker.
+    pub fn accept_link(&self, identity: PeerIdentity, stream: ServerStream) {
+        let worker_index = {
+            let mut next_workers = self.0.next_worker_by_edge.lock();
+            let edge_count = next_workers.len();
+            let next_worker = next_workers
+                .entry(identity.name.clone())
+                .or_insert(edge_count);
+            *next_worker += 1;
+            *next_worker % self.0.mailboxes.len()
+        };
+        match RelayStream::from_server(stream) {
+            Ok(stream) => {
+                self.send_command(worker_index, Command::AddLink(identity, Box::new(stream)))
+            }
+            Err(error) => tracing::warn!(edge = &*identity.name, %error, "cannot take over a link"),
+        }
+    }
+
+    /// Sends new connections to other origins, and returns when the edges hold all that they need
+    /// to finish the responses in progress. The workers have then ended.
+    pub async fn drain(&self) {
+        let signals = (0..self.0.mailboxes.len()).map(|worker_index| {
+            let (sender, receiver) = oneshot::channel();
+            self.send_command(worker_index, Command::Drain(sender));
+            receiver
+        });
+        futures::future::join_all(signals).await;
+        let access_log = self.0.access_log.clone();
+        let _ = tokio::task::spawn_blocking(move || access_log.wait_until_written()).await;
+    }
+
+    fn send_command(&self, worker_index: usize, command: Command) {
+        let (sender, waker) = &self.0.mailboxes[worker_index];
+        // A worker that has ended drops the command, which closes its link or ends its wait.
+        if sender.send(command).is_ok() {
+            waker.wake_by_ref();
+        }
+    }
+}

@@ -1,1 +1,58 @@
-//! Client-facing TLS.
+//! The client-facing TLS library, behind a sans-I/O interface. No other module names the library.
+
+mod certificates;
+mod client_hello;
+mod ffi;
+mod session;
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::certificates::{CertificateSummary, KeyType, SiteCertificates};
+pub use self::session::{
+    Established, Handshake, HandshakeProgress, OrdinarySession, ReadError, RecordReader,
+};
+
+/// The `[tls]` table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The site's certificates. Each serves the host names in its subject alternative names, and
+    /// the first one's first name is the default. Give each host an ECDSA and an RSA certificate:
+    /// browsers offer the suites of `split` mode only with RSA.
+    pub certificates: Vec<CertificateFiles>,
+}
+
+/// One certificate in PEM files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    /// The leaf certificate followed by its intermediates, such as certbot's `fullchain.pem`.
+    pub certificate_chain: PathBuf,
+    /// The unencrypted private key, in PKCS #8, PKCS #1 or SEC 1 form.
+    pub private_key: PathBuf,
+}
+
+/// How a connection's responses reach the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// The origin tags records and the edge encrypts them.
+    Split,
+    /// The origin sends whole records and the edge relays them.
+    Passthrough,
+    /// The origin sends manifests and the client reads the blobs from the edge.
+    Digest,
+}
+
+impl Mode {
+    pub const ALL: [Self; 3] = [Self::Split, Self::Passthrough, Self::Digest];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Split => "split",
+            Self::Passthrough => "passthrough",
+            Self::Digest => "digest",
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! The access log. Workers format lines, and one thread writes them.
+
+use std::{
+    fs::File,
+    io::Write,
+    net::IpAddr,
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    time::SystemTime,
+};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::metrics::METRICS;
+
+/// A worker hands its lines to the writer when they reach this size, and on each timer tick.
+const BATCH_LENGTH: usize = 64 * 1024;
+
+/// Batches that may wait for a slow disk (64 MiB). Further batches are dropped and counted.
+const QUEUE_CAPACITY: usize = 1024;
+
+/// The `[access_log]` table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AccessLogConfig {
+    /// The file to append to, reopened on SIGHUP. Without it there is no access log.
+    pub path: Option<PathBuf>,
+    /// `combined` (as nginx and Apache write it) or `json` (one object per line).
+    pub format: AccessLogFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AccessLogFormat {
+    #[default]
+    Combined,
+    Json,
+}
+
+enum Message {
+    Lines(Vec<u8>),
+    Flush(mpsc::Sender<()>),
+}
+
+struct Destination {
+    path: PathBuf,
+    format: AccessLogFormat,
+    file: Arc<Mutex<File>>,
+    sender: mpsc::SyncSender<Message>,
+}
+
+/// The default value is a disabled log.
+#[derive(Clone, Default)]
+pub struct AccessLog(Option<Arc<Destination>>);
+
+impl AccessLog {
+    pub fn open(config: &AccessLogConfig) -> anyhow::Result<Self> {
+        let Some(path) = config.path.clone() else {
+            return Ok(Self(None));
+        };
+        let file = Arc::new(Mutex::new(open_file(&path)?));
+        let (sender, receiver) = mpsc::sync_channel(QUEUE_CAPACITY);
+        let writer_file = file.clone();
+        std::thread::Builder::new()
+            .name("access-log".into())
+            .spawn(move || write_messages(&receiver, &writer_file))?;
+        Ok(Self(Some(Arc::new(Destination {
+            path,
+            format: config.format,
+            file,
+            sender,
+        }))))
+    }
+
+    /// Opens the path again, after log rotation.
+    pub fn reopen(&self) -> anyhow::Result<()> {
+        if let Some(destination) = &self.0 {
+            *destination.file.lock() = open_file(&destination.path)?;
+        }
+        Ok(())
+    }
+
+    /// Blocks until the batches that workers have handed over are written.
+    pub(crate) fn wait_until_written(&self) {
+        let (sender, receiver) = mpsc::channel();
+        if let Some(destination) = &self.0
+            && destination.sender.send(Message::Flush(sender)).is_ok()
+        {
+            let _ = receiver.recv();
+        }
+    }
+}
+
+fn open_file(path: &Path) -> anyhow::Result<File> {
+    let file = File::options().create(true).append(true).open(path);
+    file.with_context(|| format!("cannot open access_log.path {path:?}"))
+}
+
+fn write_messages(receiver: &mpsc::Receiver<Message>, file: &Mutex<File>) {
+    let mut is_failing = false;
+    for message in receiver {
+        match message {
+            Message::Flush(sender) => drop(sender),
+            Message::Lines(lines) => {
+                let result = file.lock().write_all(&lines);
+                if let Err(error) = &result {
+                    METRICS.dropped_log_bytes.inc_by(lines.len() as u64);
+                    if !is_failing {
+                        tracing::warn!(%error, "cannot write the access log");
+                    }
+                }
+                is_failing = result.is_err();
+            }
+        }
+    }
+}
+
+/// A response at the time that it starts. An origin cannot know how much of it the client receives.
+#[derive(Serialize)]
+pub(crate) struct Entry<'a> {
+    /// As reported by the edge, which is not trusted.
+    pub client_address: IpAddr,
+    pub edge: &'a str,
+    pub mode: &'static str,
+    pub method: &'a str,
+    pub target: &'a str,
+    pub protocol: &'static str,
+    pub status: u16,
+    pub body_length: u64,
+    #[serde(serialize_with = "serialize_header")]
+    pub referer: Option<&'a [u8]>,
+    #[serde(serialize_with = "serialize_header")]
+    pub user_agent: Option<&'a [u8]>,
+}
+
+fn serialize_header<S: Serializer>(
+    value: &Option<&[u8]>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    value.map(String::from_utf8_lossy).serialize(serializer)
+}
+
+impl Entry<'_> {
+    fn write_combined(&self, time: SystemTime, output: &mut Vec<u8>) -> std::io::Result<()> {
+        // An HTTP date has the fixed layout "Sun, 06 Nov 1994 08:49:37 GMT".
+        let date = httpdate::fmt_http_date(time);
+        let (day, month, year, clock) = (&date[5..7], &date[8..11], &date[12..16], &date[17..25]);
+        write!(
+            output,
+            "{} - - [{day}/{month}/{year}:{clock} +0000] \"",
+            self.client_address
+        )?;
+        for field in [self.method, " ", self.target, " ", self.protocol] {
+            write_escaped(field.as_bytes(), output)?;
+        }
+        write!(output, "\" {} {} \"", self.status, self.body_length)?;
+        write_escaped(self.referer.unwrap_or(b"-"), output)?;
+        output.write_all(b"\" \"")?;
+        write_escaped(self.user_agent.unwrap_or(b"-"), output)?;
+        output.write_all(b"\"\n")
+    }
+
+    fn write_json(&self, time: SystemTime, output: &mut Vec<u8>) -> std::io::Result<()> {
+        #[derive(Serialize)]
+        struct Line<'a> {
+            time: String,
+            #[serde(flatten)]
+            entry: &'a Entry<'a>,
+        }
+        let time = humantime::format_rfc3339_millis(time).to_string();
+        serde_json::to_writer(&mut *output, &Line { time, entry: self })?;
+        output.write_all(b"\n")
+    }
+}
+
+/// Escapes as nginx does: quotes, backslashes and all but printable ASCII become `\xNN`.
+fn write_escaped(text: &[u8], output: &mut Vec<u8>) -> std::io::Result<()> {
+    text.iter().try_for_each(|&byte| match byte {
+        b'"' | b'\\' | ..b' ' | 0x7f.. => write!(output, "\\x{byte:02X}"),
+        _ => output.write_all(&[byte]),
+    })
+}
+
+/// One worker's unwritten lines.
+pub(crate) struct LogBuffer {
+    destination: Arc<Destination>,
+    lines: Vec<u8>,
+}
+
+impl LogBuffer {
+    /// Returns `None` if the log is disabled.
+    pub fn new(log: &AccessLog) -> Option<Self> {
+        Some(Self {
+            destination: log.0.clone()?,
+            lines: Vec::new(),
+        })
+    }
+
+    pub fn append(&mut self, entry: &Entry) {
+        let result = match self.destination.format {
+            AccessLogFormat::Combined => entry.write_combined(SystemTime::now(), &mut self.lines),
+            AccessLogFormat::Json => entry.write_json(SystemTime::now(), &mut self.lines),
+        };
+        result.expect("writing to a Vec cannot fail");
+        if self.lines.len() >= BATCH_LENGTH {
+            self.flush();
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let length = self.lines.len();
+        let message = Message::Lines(std::mem::take(&mut self.lines));
+        if length > 0 && self.destination.sender.try_send(message).is_err() {
+            METRICS.dropped_log_bytes.inc_by(length as u64);
+        }
+    }
+}
+
+impl Drop for LogBuffer {
+    fn drop(&mut self) {
+        self.flush();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ENTRY: Entry = Entry {
+        client_address: IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 7)),
+        edge: "edge-0",
+        mode: "split",
+        method: "GET",
+        target: "/a\"b",
+        protocol: "HTTP/1.1",
+        status: 200,
+        body_length: 12,
+        referer: None,
+        user_agent: Some(b"x\" \"\n\x1b\xff"),
+    };
+
+    #[test]
+    fn combined_format_escapes_client_text() {
+        let mut line = Vec::new();
+        ENTRY
+            .write_combined(SystemTime::UNIX_EPOCH, &mut line)
+            .unwrap();
+        let expected = r#"192.0.2.7 - - [01/Jan/1970:00:00:00 +0000] "GET /a\x22b HTTP/1.1" 200 12 "-" "x\x22 \x22\x0A\x1B\xFF""#;
+        assert_eq!(String::from_utf8(line).unwrap(), format!("{expected}\n"));
+    }
+
+    #[test]
+    fn json_format_is_one_line_that_keeps_client_text() {
+        let mut line = Vec::new();
+        ENTRY.write_json(SystemTime::UNIX_EPOCH, &mut line).unwrap();
+        assert_eq!(
+            line.iter().position(|&byte| byte == b'\n'),
+            Some(line.len() - 1)
+        );
+        let object: serde_json::Value = serde_json::from_slice(&line).unwrap();
+        assert_eq!(object["time"], "1970-01-01T00:00:00.000Z");
+        assert_eq!(object["client_address"], "192.0.2.7");
+        assert_eq!(object["user_agent"], "x\" \"\n\x1b\u{fffd}");
+    }
+}

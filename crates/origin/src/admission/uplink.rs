@@ -1,0 +1,132 @@
+//! The hard cap on the bytes that an origin sends to edges.
+
+use std::time::{Duration, Instant};
+
+use super::budget::{Budget, EdgeIndex};
+
+/// A token bucket emits at most its rate plus its burst in any second. The two fractions leave 1% of
+/// the cap for heartbeat replies and for one fill chunk whose tokens were collected earlier.
+const RATE_FRACTION: f64 = 0.96;
+const BURST_FRACTION: f64 = 0.03;
+
+/// New work is refused when relay traffic stays above this fraction of the cap.
+const RELAY_FRACTION: f64 = 0.8;
+
+/// Passthrough bodies and listings are paced to this fraction of the cap.
+const BODY_FRACTION: f64 = 0.5;
+
+struct TokenBucket {
+    rate: f64,
+    burst: f64,
+    tokens: f64,
+    refilled_at: Option<Instant>,
+}
+
+impl TokenBucket {
+    fn new(cap: f64) -> Self {
+        Self {
+            rate: cap * RATE_FRACTION,
+            burst: cap * BURST_FRACTION,
+            tokens: cap * BURST_FRACTION,
+            refilled_at: None,
+        }
+    }
+
+    fn advance_to(&mut self, now: Instant) {
+        // Threads read the clock before they take the lock, so `now` can be behind `refilled_at`.
+        let refilled_at = self.refilled_at.get_or_insert(now);
+        let elapsed = now.saturating_duration_since(*refilled_at);
+        *refilled_at += elapsed;
+        self.tokens = (self.tokens + self.rate * elapsed.as_secs_f64()).min(self.burst);
+    }
+
+    /// Takes up to `limit` tokens. Without priority, a third of the burst stays in the bucket.
+    fn take(&mut self, limit: usize, has_priority: bool, now: Instant) -> usize {
+        self.advance_to(now);
+        let reserve = if has_priority { 0.0 } else { self.burst / 3.0 };
+        let granted = limit.min((self.tokens - reserve) as usize);
+        self.tokens -= granted as f64;
+        granted
+    }
+}
+
+/// Divides the cap between relay traffic (handshakes, headers, tags), which has priority, and fill.
+pub(super) struct Uplink {
+    bucket: TokenBucket,
+    body_bucket: TokenBucket,
+    relay_budget: Budget,
+}
+
+impl Uplink {
+    pub fn new(bytes_per_second: f64) -> Self {
+        Self {
+            bucket: TokenBucket::new(bytes_per_second),
+            body_bucket: TokenBucket::new(bytes_per_second * BODY_FRACTION),
+            relay_budget: Budget::new(
+                bytes_per_second * 2.0 * BURST_FRACTION,
+                bytes_per_second * RELAY_FRACTION,
+            ),
+        }
+    }
+
+    /// Returns how many of `length` relay bytes may be sent now. A flooding edge has no priority.
+    pub fn take_for_relay(&mut self, edge: EdgeIndex, length: usize, now: Instant) -> usize {
+        let has_priority = !self.is_overdrawn_by(edge, now);
+        let granted = self.bucket.take(length, has_priority, now);
+        self.relay_budget.add_usage(edge, granted as f64);
+        granted
+    }
+
+    /// Reduces `remaining` by the fill bytes that may be sent now, and returns the time until the
+    /// next call is useful.
+    pub fn take_for_fill(&mut self, remaining: &mut usize, now: Instant) -> Duration {
+        *remaining -= self.bucket.take(*remaining, false, now);
+        let next_length = (*remaining as f64).min(self.bucket.burst / 6.0);
+        Duration::from_secs_f64(next_length / self.bucket.rate)
+    }
+
+    pub fn may_send_body(&mut self, now: Instant) -> bool {
+        self.body_bucket.advance_to(now);
+        self.body_bucket.tokens > 0.0
+    }
+
+    pub fn charge_body(&mut self, length: usize) {
+        self.body_bucket.tokens -= length as f64;
+    }
+
+    pub fn is_overdrawn_by(&mut self, edge: EdgeIndex, now: Instant) -> bool {
+        self.relay_budget.advance_to(now).is_overdrawn_by(edge)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_second_exceeds_the_cap_and_a_light_edge_is_never_delayed() {
+        const CAP: usize = 1_000_000;
+        let start = Instant::now();
+        let mut uplink = Uplink::new(CAP as f64);
+        let sent_by_millisecond: Vec<usize> = (0..6000)
+            .map(|millisecond| {
+                if (2000..3500).contains(&millisecond) {
+                    return 0;
+                }
+                let now = start + Duration::from_millis(millisecond);
+                let flood_length = uplink.take_for_relay(0, 2000, now);
+                let mut remaining = CAP;
+                uplink.take_for_fill(&mut remaining, now);
+                let light_length = uplink.take_for_relay(1, 50, now);
+                if (1000..2000).contains(&millisecond) {
+                    assert_eq!(light_length, 50, "at {millisecond} ms");
+                    assert!(uplink.is_overdrawn_by(0, now) && !uplink.is_overdrawn_by(1, now));
+                }
+                flood_length + light_length + CAP - remaining
+            })
+            .collect();
+        let windows = sent_by_millisecond.windows(1000);
+        let peak: usize = windows.map(|window| window.iter().sum()).max().unwrap();
+        assert!((CAP * 95 / 100..=CAP).contains(&peak), "{peak}");
+    }
+}

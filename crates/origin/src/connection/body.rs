@@ -1,0 +1,149 @@
+//! Bodies that the origin sends itself, a slice per turn: passthrough content and listings.
+
+use std::{collections::VecDeque, mem};
+
+use bytes::Bytes;
+use splitkey_link::digest::Part;
+use splitkey_store::BlobPin;
+
+use super::{Connection, Context, Phase, transport::Transport};
+use crate::{admission::BodyPermit, http::ListingBody, tagging::TagPort};
+
+const SLICE_LENGTH: u64 = 64 * 1024;
+
+/// The undrained bytes that an edge may have to buffer. The window grows with the client's progress.
+const MIN_WINDOW: u64 = 512 << 10;
+const MAX_WINDOW: u64 = 4 << 20;
+
+enum Source {
+    Listing(Box<ListingBody>),
+    Blob {
+        pin: BlobPin,
+        parts: VecDeque<Part>,
+        /// Verified bytes from the first part's offset on.
+        content: Bytes,
+    },
+}
+
+pub(super) struct OriginBody {
+    source: Source,
+    is_loading: bool,
+    permit: Option<BodyPermit>,
+}
+
+impl OriginBody {
+    pub fn from_blob(pin: BlobPin, parts: Vec<Part>, permit: Option<BodyPermit>) -> Self {
+        let source = Source::Blob {
+            pin,
+            parts: parts.into(),
+            content: Bytes::new(),
+        };
+        Self {
+            source,
+            is_loading: false,
+            permit,
+        }
+    }
+
+    pub fn from_listing(listing: Box<ListingBody>, permit: Option<BodyPermit>) -> Self {
+        Self {
+            source: Source::Listing(listing),
+            is_loading: false,
+            permit,
+        }
+    }
+
+    pub fn is_ready(&self, transport: &Transport) -> bool {
+        let window = (transport.get_drained_length() / 2).clamp(MIN_WINDOW, MAX_WINDOW);
+        !self.is_loading && transport.get_undrained_length() < window
+    }
+
+    fn is_finished(&self) -> bool {
+        match &self.source {
+            Source::Listing(listing) => listing.is_finished(),
+            Source::Blob { parts, .. } => parts.is_empty(),
+        }
+    }
+
+    /// Returns `None` if the content has to be loaded first.
+    fn take_slice(&mut self, token: u64, port: &mut TagPort) -> Option<Bytes> {
+        let (pin, parts, content) = match &mut self.source {
+            Source::Listing(listing) => return Some(listing.render_slice().into()),
+            Source::Blob {
+                pin,
+                parts,
+                content,
+            } => (pin, parts, content),
+        };
+        let slice = match &mut parts[0] {
+            Part::Text { text } => mem::take(text).into(),
+            Part::Range { offset, length } => {
+                if content.is_empty() {
+                    *content = port.read_content(token, pin, *offset)?;
+                }
+                let slice_length = SLICE_LENGTH.min(*length).min(content.len() as u64);
+                let slice = content.split_to(slice_length as usize);
+                (*offset, *length) = (*offset + slice_length, *length - slice_length);
+                if *length > 0 {
+                    return Some(slice);
+                }
+                slice
+            }
+        };
+        parts.pop_front();
+        *content = Bytes::new();
+        Some(slice)
+    }
+
+    fn set_content(&mut self, new_content: Bytes) {
+        if let Source::Blob { content, .. } = &mut self.source {
+            *content = new_content;
+        }
+    }
+}
+
+impl Connection {
+    /// Measures or sends one slice, and returns the length that it sent.
+    pub fn run_body(&mut self, token: u64, context: &mut Context) -> usize {
+        self.is_scheduled = false;
+        match mem::replace(&mut self.phase, Phase::Reading) {
+            Phase::Measuring(response) => self.continue_measuring(*response, context),
+            Phase::Sending(body) => return self.send_slice(body, token, context),
+            phase => self.phase = phase,
+        }
+        0
+    }
+
+    fn send_slice(
+        &mut self,
+        mut body: Box<OriginBody>,
+        token: u64,
+        context: &mut Context,
+    ) -> usize {
+        let slice = body.take_slice(token, &mut context.environment.port);
+        let length = slice.as_ref().map_or(0, Bytes::len);
+        match slice {
+            Some(slice) => self.transport.write(slice, context),
+            None => body.is_loading = true,
+        }
+        if let Some(permit) = &mut body.permit {
+            permit.record_sent(length as u64);
+        }
+        if !body.is_ready(&self.transport) {
+            // A slow client must not keep content in memory after the cache has evicted it.
+            body.set_content(Bytes::new());
+        }
+        if !body.is_finished() {
+            self.phase = Phase::Sending(body);
+        }
+        length
+    }
+
+    /// Receives the content that `run_body` found missing from memory.
+    pub fn handle_content(&mut self, content: Bytes) {
+        if let Phase::Sending(body) = &mut self.phase {
+            body.is_loading = false;
+            body.set_content(content);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What the connections of one link, and of one worker, share.
+
+use std::{sync::Arc, time::Instant};
+
+use rustc_hash::FxHashSet;
+use splitkey_link::{PeerIdentity, digest::TokenSigner};
+use splitkey_store::{BlobRef, BlobStore};
+
+use super::FrameQueue;
+use crate::{
+    access_log::LogBuffer,
+    admission::{EdgeShare, Refusal},
+    http::Site,
+    metrics::{METRICS, ResponseCounts},
+    tagging::{LinkId, TagPort},
+    tls::SiteCertificates,
+};
+
+/// Bounds a worker's record of the blobs that it has found in the store, at about 5 MB.
+const MAX_PRESENT_BLOB_COUNT: usize = 100_000;
+
+/// The edge at the other end of a link.
+pub(crate) struct Peer {
+    pub identity: PeerIdentity,
+    pub share: EdgeShare,
+    pub tag_link: LinkId,
+    pub output: FrameQueue,
+    /// The edge or this origin is shutting down.
+    pub is_draining: bool,
+    /// Whether the edge was over its share of the uplink when its last frames arrived.
+    pub overdraws_uplink: bool,
+    /// Responses and spliced bytes that have not been reported to `share` yet.
+    pub response_count: u64,
+    pub offloaded_length: u64,
+}
+
+impl Peer {
+    pub fn count_refusal(&self, refusal: Refusal) {
+        METRICS.refusals[refusal as usize].inc();
+        self.share
+            .update_statistics(|statistics| statistics.refusals += 1);
+    }
+
+    pub fn report_counts(&mut self) {
+        let response_count = std::mem::take(&mut self.response_count);
+        if response_count > 0 {
+            self.share
+                .update_statistics(|statistics| statistics.responses += response_count);
+        }
+        if self.offloaded_length > 0 {
+            self.share
+                .refill_passthrough(std::mem::take(&mut self.offloaded_length));
+        }
+    }
+}
+
+/// One worker's services.
+pub(crate) struct Environment {
+    pub site: Site,
+    pub certificates: SiteCertificates,
+    pub store: BlobStore,
+    pub port: TagPort,
+    pub token_signer: Arc<TokenSigner>,
+    pub log: Option<LogBuffer>,
+    pub response_counts: ResponseCounts,
+    pub present_blobs: FxHashSet<BlobRef>,
+    /// The value of the `Date` field.
+    pub date: String,
+}
+
+impl Environment {
+    /// A publish is confirmed by a majority of the origins, so this one may not have its blobs yet.
+    pub fn has_blob(&mut self, blob: BlobRef) -> bool {
+        if self.present_blobs.contains(&blob) {
+            return true;
+        }
+        if self.present_blobs.len() == MAX_PRESENT_BLOB_COUNT {
+            self.present_blobs.clear();
+        }
+        self.store.contains(blob) && self.present_blobs.insert(blob)
+    }
+}
+
+/// The arguments of every transition of a connection.
+pub(crate) struct Context<'a> {
+    pub now: Instant,
+    pub peer: &'a mut Peer,
+    pub environment: &'a mut Environment,
+}

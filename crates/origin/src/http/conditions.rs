@@ -1,0 +1,88 @@
+//! Conditional requests (RFC 9110, section 13). Dates match exactly, never by order.
+
+use std::time::{Duration, SystemTime};
+
+use http::StatusCode;
+use httpdate::HttpDate;
+
+use super::request::{Request, split_list};
+
+/// The last second that an HTTP date can express.
+const MAX_DATE_SECONDS: u64 = 253_402_300_799;
+
+pub fn to_http_date(unix_seconds: u64) -> HttpDate {
+    (SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.min(MAX_DATE_SECONDS))).into()
+}
+
+/// What identifies the current version of a path.
+pub(super) struct Validators<'a> {
+    /// Without quotes.
+    pub etag: &'a [u8],
+    pub last_modified: HttpDate,
+}
+
+/// What a request's conditions say about the version to which its ranges refer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RangeVersion {
+    Current,
+    Other,
+    Unknown,
+}
+
+impl Validators<'_> {
+    /// Returns the status 304 or 412 if a precondition is false. `version` is the query parameter.
+    pub fn evaluate(
+        &self,
+        request: &Request,
+        version: Option<&[u8]>,
+    ) -> Result<RangeVersion, StatusCode> {
+        let version_matches =
+            version.map(|version| version == self.etag || self.is_same_etag(version));
+        let precondition_matches = match request.if_match[..] {
+            [] => request
+                .if_unmodified_since
+                .and_then(|date| self.is_same_date(date)),
+            [b"*"] => None,
+            _ => Some(iterate_etags(&request.if_match).any(|etag| self.is_same_etag(etag))),
+        };
+        let results = [version_matches, precondition_matches];
+        if results.contains(&Some(false)) {
+            return Err(StatusCode::PRECONDITION_FAILED);
+        }
+        let is_not_modified = if request.if_none_match.is_empty() {
+            request
+                .if_modified_since
+                .and_then(|date| self.is_same_date(date))
+                == Some(true)
+        } else {
+            iterate_etags(&request.if_none_match).any(|etag| {
+                etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag))
+            })
+        };
+        if is_not_modified {
+            return Err(StatusCode::NOT_MODIFIED);
+        }
+        Ok(match request.if_range {
+            Some(value) if self.is_same_etag(value) || self.is_same_date(value) == Some(true) => {
+                RangeVersion::Current
+            }
+            Some(_) => RangeVersion::Other,
+            None if results.contains(&Some(true)) => RangeVersion::Current,
+            None => RangeVersion::Unknown,
+        })
+    }
+
+    fn is_same_etag(&self, quoted_etag: &[u8]) -> bool {
+        matches!(quoted_etag, [b'"', etag @ .., b'"'] if etag == self.etag)
+    }
+
+    /// Returns `None` if `value` is not a date.
+    fn is_same_date(&self, value: &[u8]) -> Option<bool> {
+        let date: HttpDate = str::from_utf8(value).ok()?.parse().ok()?;
+        Some(date == self.last_modified)
+    }
+}
+
+fn iterate_etags<'a>(field_lines: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
+    field_lines.iter().flat_map(|line| split_list(line))
+}

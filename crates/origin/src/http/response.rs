@@ -1,0 +1,112 @@
+//! Response heads and descriptions of bodies.
+
+use std::{fmt::Display, io::Write};
+
+use http::StatusCode;
+use splitkey_link::digest::Part;
+use splitkey_store::BlobRef;
+
+use super::{ListingBody, Request};
+
+pub enum Body {
+    /// A 304 response, which has no `Content-Length` either.
+    None,
+    Text(Vec<u8>),
+    /// Non-empty ranges of one blob, and the multipart text around them.
+    Blob(BlobRef, Vec<Part>),
+    Listing(Box<ListingBody>),
+}
+
+impl Body {
+    /// A listing must have been measured.
+    pub fn get_length(&self) -> u64 {
+        match self {
+            Self::None => 0,
+            Self::Text(text) => text.len() as u64,
+            Self::Listing(listing) => listing.get_length(),
+            Self::Blob(_, parts) => (parts.iter())
+                .map(|part| match part {
+                    Part::Range { length, .. } => *length,
+                    Part::Text { text } => text.len() as u64,
+                })
+                .sum(),
+        }
+    }
+}
+
+/// A response whose head can only be obtained from [`Response::finish`], with its `Content-Length`.
+pub struct Response {
+    pub status: StatusCode,
+    pub body: Body,
+    head: Vec<u8>,
+}
+
+impl Response {
+    pub(super) fn new(status: StatusCode, body: Body) -> Self {
+        let mut head = Vec::with_capacity(384);
+        let reason = status.canonical_reason().unwrap_or_default();
+        for text in ["HTTP/1.1 ", status.as_str(), " ", reason, "\r\n"] {
+            head.extend_from_slice(text.as_bytes());
+        }
+        Self { status, body, head }
+    }
+
+    /// Creates a response with a plain-text body. apt does not retry a 503 that has no body.
+    pub fn with_message(status: StatusCode, message: &str) -> Self {
+        let mut response = Self::new(status, Body::Text(format!("{status}\n{message}\n").into()));
+        response.add_field("Content-Type", &[b"text/plain"]);
+        response.add_field("Cache-Control", &[b"no-cache"]);
+        response
+    }
+
+    /// Creates a 503 response. The random delay keeps refused clients from returning together.
+    pub fn with_refusal(reason: &str) -> Self {
+        let delay_seconds = rand::random_range(1..=5);
+        let message = format!("The request was refused ({reason}). Retry in {delay_seconds} s.");
+        let mut response = Self::with_message(StatusCode::SERVICE_UNAVAILABLE, &message);
+        response.add_formatted_field("Retry-After", delay_seconds);
+        response
+    }
+
+    /// Adds a field whose value is the concatenation of `value_parts`.
+    #[inline]
+    pub fn add_field(&mut self, name: &str, value_parts: &[&[u8]]) {
+        self.head.extend_from_slice(name.as_bytes());
+        self.head.extend_from_slice(b": ");
+        for part in value_parts {
+            self.head.extend_from_slice(part);
+        }
+        self.head.extend_from_slice(b"\r\n");
+    }
+
+    pub(super) fn add_formatted_field(&mut self, name: &str, value: impl Display) {
+        write!(self.head, "{name}: {value}\r\n").expect("writing to a Vec cannot fail");
+    }
+
+    /// Returns the head and the body to send. A text body is appended to the head.
+    pub fn finish(mut self, request: &Request, date: &str) -> (Vec<u8>, Body) {
+        self.add_field("Date", &[date.as_bytes()]);
+        if !matches!(self.body, Body::None) {
+            let length = self.body.get_length();
+            self.add_field(
+                "Content-Length",
+                &[itoa::Buffer::new().format(length).as_bytes()],
+            );
+        }
+        if !request.keep_alive {
+            self.add_field("Connection", &[b"close"]);
+        } else if request.is_http_1_0 {
+            self.add_field("Connection", &[b"keep-alive"]);
+        }
+        self.head.extend_from_slice(b"\r\n");
+        let body = match self.body {
+            _ if request.method == "HEAD" => Body::None,
+            Body::Text(text) => {
+                self.head.extend(text);
+                Body::None
+            }
+            body => body,
+        };
+        (self.head, body)
+    }
+}

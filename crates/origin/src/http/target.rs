@@ -1,0 +1,70 @@
+//! Normalization of request targets.
+
+use std::borrow::Cow;
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str};
+
+/// Everything but unreserved characters and the slash is escaped in the URLs that an origin writes.
+pub(super) const URL_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'-')
+    .remove(b'.')
+    .remove(b'_')
+    .remove(b'~')
+    .remove(b'/');
+
+pub(super) struct Target<'a> {
+    /// Decoded and absolute, with no empty, `.` or `..` segment. A trailing slash is kept.
+    pub path: Vec<u8>,
+    pub query: Option<&'a str>,
+}
+
+impl<'a> Target<'a> {
+    /// Returns the message of a 400 response if `target` is invalid.
+    pub fn parse(target: &'a str) -> Result<Self, &'static str> {
+        let (mut path, query) = match target.split_once('?') {
+            Some((path, query)) => (path, Some(query)),
+            None => (target, None),
+        };
+        if !path.starts_with('/') {
+            let (_, authority_and_path) = (path.split_once("://"))
+                .ok_or("The request target is neither an absolute path nor a URL.")?;
+            path = (authority_and_path.find('/')).map_or("/", |index| &authority_and_path[index..]);
+        }
+        let has_valid_escapes = path.split('%').skip(1).all(|rest| {
+            matches!(rest.as_bytes(), [high, low, ..] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit())
+        });
+        let decoded: Cow<[u8]> = percent_decode_str(path).into();
+        if !has_valid_escapes || decoded.contains(&0) {
+            return Err("The path contains an invalid percent escape.");
+        }
+        Ok(Self {
+            path: remove_dot_segments(&decoded).ok_or("The path leads outside the root.")?,
+            query,
+        })
+    }
+
+    /// Returns the decoded `version` query parameter.
+    pub fn get_version(&self) -> Option<Cow<'a, [u8]>> {
+        let mut parameters = self.query?.split('&');
+        let version = parameters.find_map(|parameter| parameter.strip_prefix("version="))?;
+        Some(percent_decode_str(version).into())
+    }
+}
+
+fn remove_dot_segments(decoded: &[u8]) -> Option<Vec<u8>> {
+    let mut path = Vec::with_capacity(decoded.len());
+    let mut names_directory = true;
+    for segment in decoded.split(|&byte| byte == b'/') {
+        names_directory = matches!(segment, b"" | b"." | b"..");
+        if segment == b".." {
+            path.truncate(path.iter().rposition(|&byte| byte == b'/')?);
+        } else if !names_directory {
+            path.push(b'/');
+            path.extend_from_slice(segment);
+        }
+    }
+    if names_directory {
+        path.push(b'/');
+    }
+    Some(path)
+}

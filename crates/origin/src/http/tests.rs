@@ -1,0 +1,349 @@
+use proptest::prelude::*;
+use splitkey_catalog::state::{CatalogPath, CatalogState, Change, Command, Content, PublicationId};
+use splitkey_link::digest::Part;
+use splitkey_store::BlobRef;
+
+use super::{range::parse_ranges, *};
+
+const CONTENT: &[u8] = b"0123456789abcdefghij";
+
+fn publish<P: AsRef<[u8]>>(state: &mut CatalogState, paths: &[P], content: &[u8]) {
+    let id = PublicationId {
+        base_generation: state.generation(),
+        nonce: 1,
+    };
+    let file = Content::File(BlobRef::from_content(content));
+    let changes = (paths.iter())
+        .map(|path| Change::Put(CatalogPath::parse(path).unwrap(), file.clone().into()))
+        .collect();
+    let time = 1_700_000_000;
+    state.apply(Command::Begin { id, time }).unwrap();
+    state
+        .apply(Command::Stage {
+            id,
+            batch_index: 0,
+            changes,
+        })
+        .unwrap();
+    let commit = Command::Commit {
+        id,
+        batch_count: 1,
+        durability_epoch: state.get_durability_epoch(),
+        time,
+        description: String::new(),
+    };
+    state.apply(commit).unwrap();
+}
+
+/// Every file holds `CONTENT`, and `/replaced` has held something else.
+fn create_state() -> CatalogState {
+    let mut state = CatalogState::default();
+    publish(&mut state, &["replaced"], b"earlier content");
+    let paths = [
+        "replaced",
+        "file",
+        "pool/a_1+b~rc1.deb",
+        "pool/primary.xml.gz",
+        "a b/c",
+    ];
+    publish(&mut state, &paths, CONTENT);
+    state
+}
+
+struct Reply {
+    status: u16,
+    head: String,
+    body: String,
+}
+
+impl Reply {
+    fn get_field(&self, name: &str) -> Option<&str> {
+        (self.head.lines()).find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+    }
+}
+
+fn send(state: &CatalogState, method: &str, target: &str, fields: &[&str]) -> Reply {
+    let fields: String = fields.iter().flat_map(|field| [field, "\r\n"]).collect();
+    let input = format!("{method} {target} HTTP/1.1\r\nHost: h\r\n{fields}\r\n");
+    let request = Request::parse(input.as_bytes()).unwrap().unwrap();
+    let mut response = Site::new(&HttpConfig::default())
+        .unwrap()
+        .create_response(&request, state);
+    if let Body::Listing(listing) = &mut response.body {
+        while !listing.measure_slice() {}
+    }
+    let status = response.status.as_u16();
+    let (mut output, body) = response.finish(&request, "date");
+    match body {
+        Body::Blob(_, parts) => parts.iter().for_each(|part| match part {
+            Part::Text { text } => output.extend(text.as_bytes()),
+            Part::Range { offset, length } => {
+                output.extend(&CONTENT[*offset as usize..][..*length as usize])
+            }
+        }),
+        Body::Listing(mut listing) => {
+            while !listing.is_finished() {
+                output.extend(listing.render_slice());
+            }
+        }
+        _ => {}
+    }
+    let (head, body) = str::from_utf8(&output)
+        .unwrap()
+        .split_once("\r\n\r\n")
+        .unwrap();
+    let reply = Reply {
+        status,
+        head: head.into(),
+        body: body.into(),
+    };
+    if method == "HEAD" || status == 304 {
+        assert_eq!(reply.body, "");
+    } else {
+        assert_eq!(
+            reply.get_field("Content-Length").unwrap(),
+            body.len().to_string()
+        );
+    }
+    reply
+}
+
+fn get(target: &str, fields: &[&str]) -> Reply {
+    send(&create_state(), "GET", target, fields)
+}
+
+#[test]
+fn targets_are_normalized() {
+    for (target, expected_status) in [
+        ("/pool/a_1+b~rc1.deb", 200),
+        ("/pool/a_1%2bb%7Erc1.deb", 200),
+        ("//pool/.//x/../a_1+b~rc1.deb?ignored", 200),
+        ("https://h/file", 200),
+        ("/a+b/c", 404),
+        ("/file/", 404),
+        ("/../file", 400),
+        ("/pool/%2e%2e/%2e%2e/file", 400),
+        ("/file%00", 400),
+        ("/file%2", 400),
+        ("file", 400),
+    ] {
+        assert_eq!(get(target, &[]).status, expected_status, "{target}");
+    }
+    assert_eq!(
+        get("//a%20b?C=N", &[]).get_field("Location"),
+        Some("/a%20b/?C=N")
+    );
+}
+
+#[test]
+fn head_has_the_fields_of_get_and_compressed_files_have_no_encoding() {
+    let reply = get("/pool/primary.xml.gz", &["Accept-Encoding: gzip"]);
+    assert_eq!(reply.get_field("Content-Type"), Some("application/gzip"));
+    assert_eq!(reply.get_field("Content-Encoding"), None);
+    assert_eq!(
+        send(&create_state(), "HEAD", "/pool/primary.xml.gz", &[]).head,
+        reply.head
+    );
+    assert_eq!(
+        send(&create_state(), "PUT", "/file", &[]).get_field("Allow"),
+        Some("GET, HEAD")
+    );
+}
+
+#[test]
+fn conditions_and_the_resume_guard_select_the_status() {
+    let reply = get("/replaced", &[]);
+    let (etag, date) = (
+        reply.get_field("ETag").unwrap(),
+        reply.get_field("Last-Modified").unwrap(),
+    );
+    for (fields, expected_status) in [
+        ("If-None-Match: \"x\", W/ETAG", 304),
+        ("If-None-Match: \"x\"|If-None-Match: ETAG", 304),
+        ("If-None-Match: *", 304),
+        ("If-None-Match: \"x\"|If-Modified-Since: DATE", 200),
+        ("If-Modified-Since: DATE", 304),
+        ("If-Modified-Since: LATER", 200),
+        ("If-Match: W/ETAG", 412),
+        ("If-Unmodified-Since: LATER", 412),
+        ("Range: bytes=5-", 412),
+        ("Range: bytes=0-4", 412),
+        ("Range: bytes=-5", 412),
+        ("Range: bytes=0-9,10-19", 412),
+        ("Range: bytes=20-", 412),
+        ("Range: bytes=0-", 206),
+        ("Range: bytes=5-|If-Match: *", 412),
+        ("Range: bytes=5-|If-None-Match: \"x\"", 412),
+        ("Range: bytes=5-|If-Unmodified-Since: not a date", 412),
+        ("Range: bytes=5-|User-Agent: Wget/1.21 (not pacman)", 412),
+        ("Range: bytes=5-|User-Agent: pacman/7.1.0", 206),
+        ("Range: bytes=5-|If-Match: ETAG", 206),
+        ("Range: bytes=5-|If-Unmodified-Since: DATE", 206),
+        ("Range: bytes=5-|If-Range: ETAG", 206),
+        ("Range: bytes=5-|If-Range: DATE", 206),
+        ("Range: bytes=20-|If-Range: DATE", 416),
+        ("Range: bytes=5-|If-Range: W/ETAG", 200),
+        ("Range: bytes=5-|If-Range: LATER", 200),
+    ] {
+        let text = (fields.replace("ETAG", etag).replace("DATE", date))
+            .replace("LATER", "Fri, 01 Jan 2100 00:00:00 GMT");
+        let reply = get("/replaced", &text.split('|').collect::<Vec<_>>());
+        assert_eq!(reply.status, expected_status, "{fields}");
+    }
+    for version in [etag.replace('"', ""), etag.replace('"', "%22")] {
+        assert_eq!(
+            get(
+                &format!("/replaced?a&version={version}"),
+                &["Range: bytes=5-"]
+            )
+            .status,
+            206
+        );
+    }
+    assert_eq!(get("/file?version=other", &[]).status, 412);
+}
+
+#[test]
+fn ranges_select_bytes() {
+    for (field, expected_status, expected_range) in [
+        ("bytes=2-4", 206, Some("bytes 2-4/20")),
+        ("bytes=-300", 206, Some("bytes 0-19/20")),
+        (
+            "bytes=18-99999999999999999999999",
+            206,
+            Some("bytes 18-19/20"),
+        ),
+        ("bytes=50-60, 3-3", 206, Some("bytes 3-3/20")),
+        ("bytes=20-", 416, Some("bytes */20")),
+        ("bytes=-0", 416, Some("bytes */20")),
+        ("bytes=4-2", 200, None),
+        ("bytes=0-,0-", 200, None),
+        ("lines=1-2", 200, None),
+    ] {
+        let reply = get("/file", &[&format!("Range: {field}")]);
+        assert_eq!(
+            (reply.status, reply.get_field("Content-Range")),
+            (expected_status, expected_range),
+            "{field}"
+        );
+    }
+    let reply = get("/file", &["Range: bytes=10-12,0-1"]);
+    let (_, boundary) = reply
+        .get_field("Content-Type")
+        .unwrap()
+        .split_once("boundary=")
+        .unwrap();
+    let expected_body = "\r\n--B\r\nContent-Type: application/octet-stream\r\nContent-Range: bytes 10-12/20\r\n\r\nabc\
+        \r\n--B\r\nContent-Type: application/octet-stream\r\nContent-Range: bytes 0-1/20\r\n\r\n01\r\n--B--\r\n";
+    assert_eq!(reply.body.replace(boundary, "B"), expected_body);
+
+    let repeat_range = |count| format!("bytes={}", "1-1,".repeat(count)).into_bytes();
+    assert_eq!(
+        parse_ranges(&repeat_range(512), 1 << 40).unwrap().len(),
+        512
+    );
+    assert_eq!(parse_ranges(&repeat_range(513), 1 << 40), None);
+}
+
+#[test]
+fn listing_escapes_names_and_spans_slices() {
+    let mut state = CatalogState::default();
+    let mut paths: Vec<Vec<u8>> = (0..3000)
+        .map(|index| format!("<d>/{index:05}").into())
+        .collect();
+    paths.extend(
+        [
+            &b"<d>/\"><script>&"[..],
+            b"<d>/javascript:x/y",
+            b"<d>/caf\xe9",
+        ]
+        .map(Vec::from),
+    );
+    publish(&mut state, &paths, CONTENT);
+    let body = send(&state, "GET", "/%3Cd%3E/", &[]).body;
+    assert_eq!(body.matches("<a href").count(), 3004);
+    for expected in [
+        "<h1>Index of /&lt;d&gt;/</h1>",
+        "<a href=\"%22%3E%3Cscript%3E%26\">&quot;&gt;&lt;script&gt;&amp;</a>",
+        "<a href=\"javascript%3Ax/\">",
+        "<a href=\"caf%E9\">",
+        " 14-Nov-2023 22:13             20\n",
+    ] {
+        assert!(body.contains(expected), "{expected}");
+    }
+    assert_eq!(send(&state, "GET", "/", &["Range: bytes=9-"]).status, 412);
+}
+
+#[test]
+fn invalid_heads_are_rejected() {
+    let long_text = "a".repeat(MAX_HEAD_LENGTH);
+    for (input, expected_status) in [
+        ("\x16\x03\x01".into(), 400),
+        ("GET / HTTP/1.1\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost : a\r\n\r\n".into(), 400),
+        (
+            "GET / HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\n\r\n".into(),
+            400,
+        ),
+        (
+            "GET / HTTP/1.1\r\nHost: a\r\nContent-Length: +0\r\n\r\n".into(),
+            400,
+        ),
+        (
+            "GET / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n".into(),
+            400,
+        ),
+        ("GET /a b HTTP/1.1\r\n".into(), 400),
+        ("PRI * HTTP/2.0\r\n\r\n".into(), 505),
+        (format!("GET /{long_text}"), 414),
+        (
+            format!("GET / HTTP/1.1\r\nCookie: {long_text}\r\n\r\n"),
+            431,
+        ),
+        (format!("GET / HTTP/1.1\r\n{}", "A: b\r\n".repeat(200)), 431),
+    ] {
+        let error = Request::parse(input.as_bytes()).unwrap().unwrap_err();
+        assert_eq!(error.status, expected_status, "{input:.80}");
+    }
+}
+
+#[test]
+fn persistence_follows_the_version_options_and_body() {
+    for (input, expected_keep_alive) in [
+        (
+            "GET / HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n",
+            true,
+        ),
+        (
+            "GET / HTTP/1.1\r\nHost: a\r\nConnection: TE, Close\r\n\r\n",
+            false,
+        ),
+        ("GET / HTTP/1.0\r\n\r\n", false),
+        ("\r\nGET / HTTP/1.0\nConnection: Keep-Alive\n\n", true),
+        (
+            "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\n\r\n",
+            false,
+        ),
+    ] {
+        let request = Request::parse(input.as_bytes()).unwrap().unwrap();
+        assert_eq!(
+            (request.keep_alive, request.length),
+            (expected_keep_alive, input.len()),
+            "{input}"
+        );
+        assert!(Request::parse(&input.as_bytes()[..input.len() - 1]).is_none());
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
+
+    #[test]
+    fn replaced_file_is_never_served_in_part_without_a_validator(specifiers in "([0-9]{0,2}-[0-9]{0,2} ?,?){1,3}") {
+        let field = format!("Range: bytes={specifiers}");
+        let reply = get("/replaced", &[&field]);
+        prop_assert!(reply.status == 412 || reply.body.as_bytes() == CONTENT);
+        prop_assert!(matches!(get("/file", &[&field]).status, 200 | 206 | 416));
+    }
+}

@@ -1,0 +1,506 @@
+//! Everything that a worker does apart from I/O: frames and time go in, frames come out.
+
+use std::{
+    collections::VecDeque,
+    mem,
+    net::SocketAddr,
+    task::Waker,
+    time::{Duration, Instant, SystemTime},
+};
+
+use slab::Slab;
+use slotmap::{Key, SlotMap};
+use splitkey_catalog::FreshState;
+use splitkey_link::{
+    PeerIdentity,
+    frame::{CloseReason, ConnectionId, EdgeFrame, LINK_ID, OriginFrame},
+};
+
+use super::{
+    Dependencies,
+    link::{HandshakeBacklog, Link, LinkError},
+    sink::FrameSink,
+};
+use crate::{
+    access_log::LogBuffer,
+    admission::Admission,
+    connection::{Connection, Context, Environment, Need, Peer},
+    http::Site,
+    metrics::{METRICS, SentKind, add_link_overhead},
+};
+
+/// Rounds of one handshake step and one body slice in a call of `run`: at most about 1 ms.
+const TURNS_PER_RUN: usize = 8;
+
+/// The period of the timeouts and of the reports to shared counters.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The delay before another attempt at a missing blob or a paced body.
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+slotmap::new_key_type! {
+    pub(super) struct ConnectionKey;
+}
+
+/// Valid from [`Engine::add_link`] until [`Engine::remove_link`].
+pub type LinkIndex = usize;
+
+/// The connections that wait for one read barrier.
+#[must_use]
+pub struct BarrierBatch(Vec<ConnectionKey>);
+
+/// The sans-I/O core of a worker.
+pub struct Engine {
+    environment: Environment,
+    admission: Admission,
+    links: Slab<Link>,
+    connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
+    next_batch: Vec<ConnectionKey>,
+    /// Links with queued handshakes or bodies, which take turns.
+    runnable_links: VecDeque<LinkIndex>,
+    handshake_backlog: HandshakeBacklog,
+    /// Links that may have new output.
+    dirty_links: Vec<LinkIndex>,
+    delayed_connections: Vec<ConnectionKey>,
+    delayed_links: Vec<LinkIndex>,
+    retry_at: Option<Instant>,
+    tick_at: Instant,
+    date_seconds: u64,
+    has_quorum: bool,
+    is_draining: bool,
+}
+
+impl Engine {
+    /// `waker` asks for a call of [`Self::run`].
+    pub fn new(dependencies: &Dependencies, waker: Waker, now: Instant) -> anyhow::Result<Self> {
+        Ok(Self {
+            environment: Environment {
+                site: Site::new(&dependencies.http)?,
+                certificates: dependencies.certificates.clone(),
+                store: dependencies.store.clone(),
+                port: dependencies.tagging.create_port(waker),
+                token_signer: dependencies.token_signer.clone(),
+                log: LogBuffer::new(&dependencies.access_log),
+                response_counts: Default::default(),
+                present_blobs: Default::default(),
+                date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
+            },
+            admission: dependencies.admission.clone(),
+            links: Slab::new(),
+            connections: SlotMap::with_key(),
+            next_batch: Vec::new(),
+            runnable_links: VecDeque::new(),
+            handshake_backlog: HandshakeBacklog::default(),
+            dirty_links: Vec::new(),
+            delayed_connections: Vec::new(),
+            delayed_links: Vec::new(),
+            retry_at: None,
+            tick_at: now,
+            date_seconds: 0,
+            has_quorum: true,
+            is_draining: false,
+        })
+    }
+
+    /// Sets the time of the `Date` field.
+    pub fn set_date(&mut self, time: SystemTime) {
+        let seconds = time
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs();
+        if mem::replace(&mut self.date_seconds, seconds) != seconds {
+            self.environment.date = crate::http::to_http_date(seconds).to_string();
+        }
+    }
+
+    pub fn add_link(&mut self, identity: PeerIdentity, now: Instant) -> LinkIndex {
+        let peer = Peer {
+            share: self.admission.get_edge_share(&identity.name),
+            tag_link: self.environment.port.open_link(&identity.name),
+            identity,
+            output: Default::default(),
+            is_draining: false,
+            overdraws_uplink: false,
+            response_count: 0,
+            offloaded_length: 0,
+        };
+        METRICS.open_links.inc();
+        let index = self.links.insert(Link::new(peer, now));
+        self.send_status(index);
+        index
+    }
+
+    /// Drops the link's connections and their keys. They never move to another link.
+    pub fn remove_link(&mut self, index: LinkIndex) {
+        let link = self.links.remove(index);
+        self.connections
+            .retain(|_, (link_index, _)| *link_index != index);
+        self.environment.port.close_link(link.peer.tag_link);
+        if !link.handshake_queue.is_empty() {
+            self.handshake_backlog.remove_link();
+        }
+        self.runnable_links.retain(|other| *other != index);
+        self.dirty_links.retain(|other| *other != index);
+        self.delayed_links.retain(|other| *other != index);
+        METRICS.open_connections.sub(link.connections.len() as i64);
+        METRICS.open_links.dec();
+    }
+
+    pub fn get_edge_name(&self, index: LinkIndex) -> &str {
+        &self.links[index].peer.identity.name
+    }
+
+    /// Whether the link may be read. It may not while its edge leaves a large backlog unread.
+    pub fn accepts_input(&self, index: LinkIndex) -> bool {
+        self.links[index].has_room_for_input()
+    }
+
+    /// Handles the complete frames at the start of `input` and returns their length.
+    pub fn receive(
+        &mut self,
+        index: LinkIndex,
+        input: &[u8],
+        now: Instant,
+    ) -> Result<usize, LinkError> {
+        let link = &mut self.links[index];
+        link.received_at = now;
+        link.peer.overdraws_uplink = link.peer.share.overdraws_uplink(now);
+        self.mark_dirty(index);
+        let mut rest = input;
+        while let Some((id, frame)) = EdgeFrame::decode(&mut rest)? {
+            let link = &mut self.links[index];
+            match (frame, link.connections.get(&id).copied()) {
+                (EdgeFrame::Ping(value), _) => {
+                    link.peer
+                        .output
+                        .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value))
+                }
+                (EdgeFrame::Drain, _) => link.peer.is_draining = true,
+                (EdgeFrame::Open { client_address }, _) => {
+                    self.open_connection(index, id, client_address, now)?
+                }
+                // The frame crossed this origin's Close.
+                (_, None) => {}
+                (EdgeFrame::Close, Some(key)) => self.remove_connection(key),
+                (EdgeFrame::ClientEof, Some(key)) => {
+                    self.update(key, now, |connection, _| connection.handle_client_eof())
+                }
+                (EdgeFrame::ClientData(bytes), Some(key)) => {
+                    self.update(key, now, |connection, context| {
+                        connection.handle_client_data(bytes, context)
+                    });
+                }
+                (EdgeFrame::Credit { drained }, Some(key)) => {
+                    self.update(key, now, |connection, context| {
+                        connection.handle_credit(drained, context)
+                    });
+                }
+            }
+        }
+        Ok(input.len() - rest.len())
+    }
+
+    fn open_connection(
+        &mut self,
+        index: LinkIndex,
+        id: ConnectionId,
+        client_address: SocketAddr,
+        now: Instant,
+    ) -> Result<(), LinkError> {
+        let link = &mut self.links[index];
+        if id <= mem::replace(&mut link.last_id, id) {
+            return Err(LinkError::ReusedConnectionId(id));
+        }
+        match link.admit_connection(&self.handshake_backlog, now) {
+            Ok(permit) => {
+                let connection = Connection::new(id, client_address.ip(), permit, now);
+                link.connections
+                    .insert(id, self.connections.insert((index, connection)));
+                METRICS.open_connections.inc();
+            }
+            Err(refusal) => {
+                link.peer.count_refusal(refusal);
+                link.peer.output.push(
+                    SentKind::Control,
+                    id,
+                    OriginFrame::Close(CloseReason::Refused),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_connection(&mut self, key: ConnectionKey) {
+        if let Some((index, connection)) = self.connections.remove(key) {
+            self.links[index]
+                .connections
+                .remove(&connection.transport.id);
+            connection.transport.close(&mut self.environment.port);
+            METRICS.open_connections.dec();
+        }
+    }
+
+    /// Applies `transition` if the connection still exists, and then arranges what it needs.
+    #[inline]
+    fn update(
+        &mut self,
+        key: ConnectionKey,
+        now: Instant,
+        transition: impl FnOnce(&mut Connection, &mut Context),
+    ) {
+        let Some((index, connection)) = self.connections.get_mut(key) else {
+            return;
+        };
+        let (index, id) = (*index, connection.transport.id);
+        let context = &mut Context {
+            now,
+            peer: &mut self.links[index].peer,
+            environment: &mut self.environment,
+        };
+        transition(connection, context);
+        let need = connection.poll_need(context);
+        self.mark_dirty(index);
+        let link = &mut self.links[index];
+        match need {
+            Need::Event => {}
+            Need::Barrier => self.next_batch.push(key),
+            Need::HandshakeTurn { is_first } => {
+                if link.handshake_queue.is_empty() {
+                    self.handshake_backlog.add_link(now);
+                }
+                if is_first {
+                    link.handshake_queue.push_back(key)
+                } else {
+                    link.handshake_queue.push_front(key)
+                }
+                self.mark_runnable(index);
+            }
+            Need::BodyTurn => {
+                link.body_queue.push_back(key);
+                self.mark_runnable(index);
+            }
+            Need::Delay => {
+                self.delayed_connections.push(key);
+                self.retry_at.get_or_insert(now + RETRY_DELAY);
+            }
+            Need::Close(reason) => {
+                link.peer
+                    .output
+                    .push(SentKind::Control, id, OriginFrame::Close(reason));
+                self.remove_connection(key);
+            }
+        }
+    }
+
+    fn mark_dirty(&mut self, index: LinkIndex) {
+        if !mem::replace(&mut self.links[index].is_dirty, true) {
+            self.dirty_links.push(index);
+        }
+    }
+
+    fn mark_runnable(&mut self, index: LinkIndex) {
+        if !mem::replace(&mut self.links[index].is_runnable, true) {
+            self.runnable_links.push_back(index);
+        }
+    }
+
+    /// Takes the requests that need a read barrier. The barrier must begin after this call.
+    pub fn take_barrier_batch(&mut self) -> Option<BarrierBatch> {
+        (!self.next_batch.is_empty()).then(|| BarrierBatch(mem::take(&mut self.next_batch)))
+    }
+
+    /// Starts the batch's responses, or refuses them if the barrier failed and `state` is `None`.
+    pub fn complete_barrier(
+        &mut self,
+        batch: BarrierBatch,
+        state: Option<&FreshState>,
+        now: Instant,
+    ) {
+        for key in batch.0 {
+            self.update(key, now, |connection, context| {
+                connection.complete_barrier(state, context)
+            });
+        }
+        self.environment.response_counts.flush();
+    }
+
+    /// Tells the edges whether this origin can answer requests.
+    pub fn set_has_quorum(&mut self, has_quorum: bool) {
+        if mem::replace(&mut self.has_quorum, has_quorum) != has_quorum {
+            self.broadcast_status();
+        }
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.has_quorum
+    }
+
+    /// Asks the edges to use other origins, and closes each connection after its responses.
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
+        self.broadcast_status();
+    }
+
+    pub fn get_connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    fn broadcast_status(&mut self) {
+        let indexes: Vec<_> = self.links.iter().map(|(index, _)| index).collect();
+        indexes
+            .into_iter()
+            .for_each(|index| self.send_status(index));
+    }
+
+    fn send_status(&mut self, index: LinkIndex) {
+        let accepting = self.has_quorum && !self.is_draining;
+        let peer = &mut self.links[index].peer;
+        peer.is_draining |= self.is_draining;
+        peer.output.push(
+            SentKind::Control,
+            LINK_ID,
+            OriginFrame::Status { accepting },
+        );
+        self.mark_dirty(index);
+    }
+
+    /// Does about 1 ms of the queued work at most. Returns whether more is ready.
+    pub fn run(&mut self, now: Instant) -> bool {
+        for _ in 0..TURNS_PER_RUN {
+            let Some(index) = self.runnable_links.pop_front() else {
+                break;
+            };
+            self.run_turn(index, now);
+        }
+        let mut sink = FrameSink {
+            links: &mut self.links,
+            connections: &mut self.connections,
+            dirty_links: &mut self.dirty_links,
+            changed_connections: Vec::new(),
+            has_failure: false,
+        };
+        let has_tag_work = self.environment.port.run(now, &mut sink);
+        if sink.has_failure {
+            self.environment.present_blobs.clear();
+        }
+        for key in sink.changed_connections {
+            self.update(key, now, |_, _| {});
+        }
+        has_tag_work || !self.runnable_links.is_empty()
+    }
+
+    fn run_turn(&mut self, index: LinkIndex, now: Instant) {
+        let link = &mut self.links[index];
+        link.is_runnable = false;
+        if let Some(key) = link.handshake_queue.pop_front() {
+            if link.handshake_queue.is_empty() {
+                self.handshake_backlog.remove_link()
+            } else {
+                self.mark_runnable(index)
+            }
+            self.update(key, now, |connection, context| {
+                connection.run_handshake(key.data().as_ffi(), context)
+            });
+        }
+        let link = &mut self.links[index];
+        // `send_output` makes the link runnable again when its backlog has shrunk.
+        let Some(&key) = link.body_queue.front().filter(|_| link.has_room_for_bulk()) else {
+            return;
+        };
+        if link.peer.share.may_send_body(now) {
+            link.body_queue.pop_front();
+            self.mark_runnable(index);
+            self.update(key, now, |connection, context| {
+                let length = connection.run_body(key.data().as_ffi(), context);
+                context.peer.share.charge_body(length);
+            });
+        } else if !self.delayed_links.contains(&index) {
+            self.delayed_links.push(index);
+            self.retry_at.get_or_insert(now + RETRY_DELAY);
+        }
+    }
+
+    /// Returns when [`Self::handle_timeout`] next has work.
+    pub fn get_deadline(&self) -> Instant {
+        self.retry_at
+            .map_or(self.tick_at, |retry_at| retry_at.min(self.tick_at))
+    }
+
+    /// Applies the timers that are due, and returns the links that must be removed.
+    pub fn handle_timeout(&mut self, now: Instant) -> Vec<(LinkIndex, LinkError)> {
+        if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            for key in mem::take(&mut self.delayed_connections) {
+                self.update(key, now, |connection, _| connection.resume());
+            }
+            for index in mem::take(&mut self.delayed_links) {
+                self.mark_runnable(index);
+            }
+        }
+        if now < self.tick_at {
+            return Vec::new();
+        }
+        self.tick_at = now + TICK_INTERVAL;
+        let mut buffered_lengths = vec![0; self.links.capacity()];
+        for key in self.connections.keys().collect::<Vec<_>>() {
+            let index = self.connections[key].0;
+            self.update(key, now, |connection, context| {
+                connection.handle_tick(context);
+                buffered_lengths[index] += connection.get_buffered_length();
+            });
+        }
+        self.environment.response_counts.flush();
+        self.environment.log.iter_mut().for_each(LogBuffer::flush);
+        (self.links.iter_mut())
+            .filter_map(|(index, link)| {
+                Some((
+                    index,
+                    link.check_limits(buffered_lengths[index], now).err()?,
+                ))
+            })
+            .collect()
+    }
+
+    /// Returns a link that may have gained output since it was last returned.
+    pub fn pop_dirty_link(&mut self) -> Option<LinkIndex> {
+        let index = self.dirty_links.pop()?;
+        self.links[index].is_dirty = false;
+        Some(index)
+    }
+
+    /// Passes `send` as much of the link's backlog as `max_length` and the uplink cap allow, and
+    /// returns the length that remains.
+    pub fn send_output(
+        &mut self,
+        index: LinkIndex,
+        max_length: usize,
+        now: Instant,
+        send: impl FnOnce(&[u8]),
+    ) -> usize {
+        let link = &mut self.links[index];
+        let length = link.peer.output.get_unsent().len().min(max_length);
+        if length > 0 {
+            let wire_length = add_link_overhead(length);
+            let length =
+                length.saturating_sub(wire_length - link.peer.share.take_uplink(wire_length, now));
+            send(&link.peer.output.get_unsent()[..length]);
+            link.peer.output.consume(length);
+            link.sent_at = now;
+        }
+        let (has_room, remaining_length) = (
+            link.has_room_for_bulk(),
+            link.peer.output.get_unsent().len(),
+        );
+        self.environment
+            .port
+            .set_link_paused(link.peer.tag_link, !has_room);
+        if has_room && !link.body_queue.is_empty() {
+            self.mark_runnable(index);
+        }
+        remaining_length
+    }
+
+    /// Whether [`Self::run`] or [`Self::take_barrier_batch`] has work that needs no outside event.
+    pub fn has_ready_work(&self) -> bool {
+        !self.runnable_links.is_empty() || !self.next_batch.is_empty()
+    }
+}

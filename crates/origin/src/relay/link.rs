@@ -1,0 +1,155 @@
+//! One link's connections, work queues and backpressure.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use splitkey_link::frame::{ConnectionId, FrameError};
+
+use super::engine::ConnectionKey;
+use crate::{
+    admission::{ConnectionPermit, Refusal},
+    connection::Peer,
+};
+
+/// With more unsent bytes than this, a link gets no more bulk tags or body slices, so that small
+/// responses never queue behind much.
+const BULK_BACKLOG: usize = 128 << 10;
+
+/// With more unsent bytes than this, a link is not read, so its edge can cause no more output.
+const READ_BACKLOG: usize = 4 << 20;
+
+/// A link is closed when it has been silent, or has accepted none of its backlog, for this long.
+const LINK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Handshakes may queue for this long, which absorbs the clients of a failed edge.
+const HANDSHAKE_BURST: Duration = Duration::from_secs(3);
+
+/// When the queue has not been empty for `HANDSHAKE_BURST`, it is overloaded and may not grow past
+/// this length, which is about 50 ms of work.
+const OVERLOADED_QUEUE_LENGTH: usize = 256;
+
+/// Why a link must be closed.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("connection ID {0} is not greater than the previous one")]
+    ReusedConnectionId(ConnectionId),
+    #[error("the edge has sent nothing, or read nothing, for {LINK_TIMEOUT:?}")]
+    Timeout,
+    #[error("the edge's buffers exceed its share of admission.connection_memory")]
+    MemoryExceeded,
+    #[error("the edge is revoked")]
+    Revoked,
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+pub(super) struct Link {
+    pub peer: Peer,
+    /// The edge chooses the IDs, so the hash function must be keyed.
+    pub connections: HashMap<ConnectionId, ConnectionKey>,
+    pub last_id: ConnectionId,
+    pub handshake_queue: VecDeque<ConnectionKey>,
+    pub body_queue: VecDeque<ConnectionKey>,
+    pub is_runnable: bool,
+    pub is_dirty: bool,
+    pub received_at: Instant,
+    /// When the backlog last was empty or shrank.
+    pub sent_at: Instant,
+    accounted_memory: usize,
+}
+
+impl Link {
+    pub fn new(peer: Peer, now: Instant) -> Self {
+        Self {
+            peer,
+            connections: HashMap::new(),
+            last_id: 0,
+            handshake_queue: VecDeque::new(),
+            body_queue: VecDeque::new(),
+            is_runnable: false,
+            is_dirty: false,
+            received_at: now,
+            sent_at: now,
+            accounted_memory: 0,
+        }
+    }
+
+    pub fn has_room_for_bulk(&self) -> bool {
+        self.peer.output.get_unsent().len() < BULK_BACKLOG
+    }
+
+    pub fn has_room_for_input(&self) -> bool {
+        self.peer.output.get_unsent().len() < READ_BACKLOG
+    }
+
+    /// `backlog` describes the handshake queues of all the worker's links.
+    pub fn admit_connection(
+        &self,
+        backlog: &HandshakeBacklog,
+        now: Instant,
+    ) -> Result<ConnectionPermit, Refusal> {
+        let is_overloaded = backlog
+            .started_at
+            .is_some_and(|start| now >= start + HANDSHAKE_BURST);
+        if is_overloaded
+            && self.handshake_queue.len() * backlog.link_count >= OVERLOADED_QUEUE_LENGTH
+        {
+            return Err(Refusal::Handshakes);
+        }
+        self.peer.share.admit_connection(now)
+    }
+
+    /// Checks the timeouts, and charges the backlog and `buffered_length` of input to the edge.
+    pub fn check_limits(&mut self, buffered_length: usize, now: Instant) -> Result<(), LinkError> {
+        self.peer.report_counts();
+        self.peer.output.release_idle_capacity();
+        let backlog_length = self.peer.output.get_unsent().len();
+        if backlog_length == 0 {
+            self.sent_at = now;
+        }
+        if now >= self.received_at.min(self.sent_at) + LINK_TIMEOUT {
+            return Err(LinkError::Timeout);
+        }
+        let memory = buffered_length + backlog_length;
+        let change = memory as i64 - std::mem::replace(&mut self.accounted_memory, memory) as i64;
+        if (change, memory) != (0, 0)
+            && self.peer.share.account_buffers(change)
+            && memory > READ_BACKLOG
+        {
+            return Err(LinkError::MemoryExceeded);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.peer.report_counts();
+        self.peer
+            .share
+            .account_buffers(-(self.accounted_memory as i64));
+    }
+}
+
+/// The links of one worker that have queued handshakes, and since when there has been one.
+#[derive(Default)]
+pub(super) struct HandshakeBacklog {
+    link_count: usize,
+    started_at: Option<Instant>,
+}
+
+impl HandshakeBacklog {
+    pub fn add_link(&mut self, now: Instant) {
+        self.link_count += 1;
+        self.started_at.get_or_insert(now);
+    }
+
+    pub fn remove_link(&mut self) {
+        self.link_count -= 1;
+        self.started_at.take_if(|_| self.link_count == 0);
+    }
+}

@@ -1,0 +1,362 @@
+//! A worker thread: the sockets, timers and barrier futures around an [`Engine`].
+
+use std::{
+    collections::VecDeque,
+    io,
+    os::fd::AsRawFd,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+        mpsc,
+    },
+    task::{Context, Poll, Wake, Waker},
+    time::{Duration, Instant, SystemTime},
+};
+
+use bytes::{Buf, BytesMut};
+use futures::{FutureExt, future::BoxFuture};
+use mio::{Interest, Token, unix::SourceFd};
+use rustc_hash::FxHashMap;
+use splitkey_catalog::{Catalog, CatalogState, FreshState};
+use splitkey_link::{PeerIdentity, RelayStream};
+use tokio::sync::{oneshot, watch};
+
+use super::{BarrierBatch, Dependencies, Engine, LinkError, LinkIndex};
+
+const WAKE_TOKEN: Token = Token(usize::MAX);
+
+/// The most that one link is read, or written, in a turn of the loop.
+const READ_LENGTH: usize = 32 << 10;
+const WRITE_LENGTH: usize = 256 << 10;
+
+/// The wait of a link that the uplink cap holds back.
+const THROTTLE_DELAY: Duration = Duration::from_millis(1);
+
+/// The period of the barriers that detect the return of the quorum.
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// After its last connection, a draining worker keeps its links open for this long, so that the
+/// edges receive the final frames and connections that they had already opened are still served.
+const DRAIN_LINGER: Duration = Duration::from_millis(500);
+
+pub(super) enum Command {
+    AddLink(PeerIdentity, Box<RelayStream>),
+    /// The worker drops the sender when it ends.
+    Drain(oneshot::Sender<()>),
+}
+
+/// Wakes the worker, with a system call only if it is asleep.
+struct WorkerWaker {
+    event: mio::Waker,
+    is_notified: AtomicBool,
+    is_asleep: AtomicBool,
+}
+
+impl Wake for WorkerWaker {
+    fn wake(self: Arc<Self>) {
+        if !self.is_notified.swap(true, SeqCst) && self.is_asleep.load(SeqCst) {
+            self.event.wake().expect("the eventfd is open");
+        }
+    }
+}
+
+struct Socket {
+    stream: RelayStream,
+    /// The start of a frame.
+    partial_input: Vec<u8>,
+    is_readable: bool,
+    is_writable: bool,
+    /// The edge has closed its side, so reading continues until the end of the stream.
+    is_read_closed: bool,
+    is_active: bool,
+}
+
+pub(super) struct Worker {
+    engine: Engine,
+    catalog: Catalog,
+    catalog_state: watch::Receiver<Arc<CatalogState>>,
+    poll: mio::Poll,
+    waker: Arc<WorkerWaker>,
+    commands: mpsc::Receiver<Command>,
+    sockets: FxHashMap<LinkIndex, Socket>,
+    /// The links to read or write in this turn.
+    active_links: Vec<LinkIndex>,
+    /// In the order in which they began. A barrier without a batch only tests the quorum.
+    barriers: VecDeque<(BoxFuture<'static, Option<FreshState>>, Option<BarrierBatch>)>,
+    probe_at: Instant,
+    drain_signals: Vec<oneshot::Sender<()>>,
+    /// When the drain began or a connection was last open.
+    busy_at: Instant,
+    ciphertext: Box<[u8]>,
+    plaintext: BytesMut,
+}
+
+impl Worker {
+    pub fn new(
+        dependencies: &Dependencies,
+        catalog: Catalog,
+        commands: mpsc::Receiver<Command>,
+    ) -> anyhow::Result<Self> {
+        let poll = mio::Poll::new()?;
+        let waker = Arc::new(WorkerWaker {
+            event: mio::Waker::new(poll.registry(), WAKE_TOKEN)?,
+            is_notified: AtomicBool::new(false),
+            is_asleep: AtomicBool::new(false),
+        });
+        let now = Instant::now();
+        let mut engine = Engine::new(dependencies, waker.clone().into(), now)?;
+        engine.set_has_quorum(false);
+        Ok(Self {
+            engine,
+            catalog_state: catalog.subscribe(),
+            catalog,
+            poll,
+            waker,
+            commands,
+            sockets: FxHashMap::default(),
+            active_links: Vec::new(),
+            barriers: VecDeque::new(),
+            probe_at: now,
+            drain_signals: Vec::new(),
+            busy_at: now,
+            ciphertext: vec![0; READ_LENGTH].into(),
+            plaintext: BytesMut::new(),
+        })
+    }
+
+    pub fn get_waker(&self) -> Waker {
+        self.waker.clone().into()
+    }
+
+    /// Runs until a drain is complete or the relay is dropped.
+    pub fn run(mut self) {
+        let mut events = mio::Events::with_capacity(1024);
+        let waker = self.get_waker();
+        loop {
+            let now = Instant::now();
+            if !self.handle_commands(now) {
+                return;
+            }
+            self.engine.set_date(SystemTime::now());
+            self.disconnect_revoked_edges();
+            self.read_links(now);
+            self.drive_barriers(&waker, now);
+            for (index, error) in self.engine.handle_timeout(now) {
+                self.remove_link(index, &error);
+            }
+            let has_tag_work = self.engine.run(now);
+            let mut timeout = self.write_links(now).min(self.engine.get_deadline() - now);
+            if has_tag_work || self.engine.has_ready_work() {
+                timeout = Duration::ZERO;
+            } else if !self.engine.has_quorum() && self.barriers.is_empty() {
+                timeout = timeout.min(PROBE_INTERVAL);
+            }
+            if self.drain_signals.is_empty()
+                || self.engine.get_connection_count() > 0
+                || self.has_unsent_output()
+            {
+                self.busy_at = now;
+            } else if self.sockets.is_empty() || now >= self.busy_at + DRAIN_LINGER {
+                return;
+            }
+            self.wait_for_events(&mut events, timeout);
+        }
+    }
+
+    fn has_unsent_output(&self) -> bool {
+        self.sockets
+            .values()
+            .any(|socket| socket.is_active || !socket.is_writable)
+    }
+
+    fn wait_for_events(&mut self, events: &mut mio::Events, mut timeout: Duration) {
+        self.waker.is_asleep.store(!timeout.is_zero(), SeqCst);
+        if self.waker.is_notified.load(SeqCst) {
+            timeout = Duration::ZERO;
+        }
+        match self.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                panic!("epoll_wait failed: {error}")
+            }
+            _ => {}
+        }
+        self.waker.is_asleep.store(false, SeqCst);
+        self.waker.is_notified.swap(false, SeqCst);
+        for event in events.iter() {
+            if let Some(socket) = self.activate_link(event.token().0) {
+                socket.is_read_closed |= event.is_read_closed() || event.is_error();
+                socket.is_readable |= event.is_readable() || socket.is_read_closed;
+                socket.is_writable |= event.is_writable();
+            }
+        }
+    }
+
+    fn activate_link(&mut self, index: LinkIndex) -> Option<&mut Socket> {
+        let socket = self.sockets.get_mut(&index)?;
+        if !std::mem::replace(&mut socket.is_active, true) {
+            self.active_links.push(index);
+        }
+        Some(socket)
+    }
+
+    /// Returns false if the relay was dropped.
+    fn handle_commands(&mut self, now: Instant) -> bool {
+        loop {
+            match self.commands.try_recv() {
+                Ok(Command::AddLink(identity, stream)) => self.add_link(identity, *stream, now),
+                Ok(Command::Drain(signal)) => {
+                    self.engine.start_drain();
+                    self.drain_signals.push(signal);
+                    self.busy_at = now;
+                }
+                Err(error) => return error == mpsc::TryRecvError::Empty,
+            }
+        }
+    }
+
+    fn add_link(&mut self, identity: PeerIdentity, stream: RelayStream, now: Instant) {
+        let index = self.engine.add_link(identity, now);
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let registration = self.poll.registry().register(
+            &mut SourceFd(&stream.as_raw_fd()),
+            Token(index),
+            interest,
+        );
+        let socket = Socket {
+            stream,
+            partial_input: Vec::new(),
+            is_readable: true,
+            is_writable: true,
+            is_read_closed: false,
+            is_active: false,
+        };
+        self.sockets.insert(index, socket);
+        self.activate_link(index);
+        // The edge may have been revoked since the listener accepted it.
+        self.catalog_state.mark_changed();
+        if let Err(error) = registration {
+            self.remove_link(index, &error.into());
+        }
+    }
+
+    fn remove_link(&mut self, index: LinkIndex, error: &LinkError) {
+        let edge = self.engine.get_edge_name(index);
+        match error {
+            LinkError::Io(_) => tracing::debug!(edge, %error, "link closed"),
+            _ => tracing::warn!(edge, %error, "closing a link"),
+        }
+        self.engine.remove_link(index);
+        self.sockets.remove(&index);
+        self.active_links.retain(|other| *other != index);
+    }
+
+    fn disconnect_revoked_edges(&mut self) {
+        if self.catalog_state.has_changed().unwrap_or(false) {
+            let state = self.catalog_state.borrow_and_update().clone();
+            for index in self.sockets.keys().copied().collect::<Vec<_>>() {
+                if state.is_revoked(self.engine.get_edge_name(index)) {
+                    self.remove_link(index, &LinkError::Revoked);
+                }
+            }
+        }
+    }
+
+    fn read_links(&mut self, now: Instant) {
+        for position in (0..self.active_links.len()).rev() {
+            let index = self.active_links[position];
+            if let Err(error) = self.read_link(index, now) {
+                self.remove_link(index, &error);
+            }
+        }
+    }
+
+    fn read_link(&mut self, index: LinkIndex, now: Instant) -> Result<(), LinkError> {
+        let socket = self
+            .sockets
+            .get_mut(&index)
+            .expect("an active link has a socket");
+        if socket.is_readable && self.engine.accepts_input(index) {
+            self.plaintext.clear();
+            self.plaintext.extend_from_slice(&socket.partial_input);
+            socket.is_readable = socket
+                .stream
+                .receive(&mut self.ciphertext, &mut self.plaintext)?
+                || socket.is_read_closed;
+            let consumed_length = self.engine.receive(index, &self.plaintext, now)?;
+            socket.partial_input = self.plaintext.chunk()[consumed_length..].to_vec();
+        }
+        Ok(())
+    }
+
+    fn drive_barriers(&mut self, waker: &Waker, now: Instant) {
+        let batch = self.engine.take_barrier_batch();
+        if batch.is_some()
+            || (!self.engine.has_quorum() && self.barriers.is_empty() && now >= self.probe_at)
+        {
+            self.probe_at = now + PROBE_INTERVAL;
+            self.barriers
+                .push_back((self.catalog.read_barrier().map(Result::ok).boxed(), batch));
+        }
+        while let Some((barrier, batch)) = self.barriers.front_mut()
+            && let Poll::Ready(state) = barrier.poll_unpin(&mut Context::from_waker(waker))
+        {
+            self.engine.set_has_quorum(state.is_some());
+            let batch = batch.take();
+            self.barriers.pop_front();
+            self.disconnect_revoked_edges();
+            if let Some(batch) = batch {
+                self.engine.complete_barrier(batch, state.as_ref(), now);
+            }
+        }
+    }
+
+    /// Returns how long the links can wait for their next turn if no event arrives.
+    fn write_links(&mut self, now: Instant) -> Duration {
+        while let Some(index) = self.engine.pop_dirty_link() {
+            self.activate_link(index);
+        }
+        let mut timeout = Duration::MAX;
+        // The link that is first in line for a saturated uplink changes on each turn.
+        if !self.active_links.is_empty() {
+            self.active_links.rotate_right(1);
+        }
+        for position in (0..self.active_links.len()).rev() {
+            let index = self.active_links[position];
+            match self.write_link(index, now) {
+                Ok(Some(delay)) => timeout = timeout.min(delay),
+                Ok(None) => drop(self.active_links.remove(position)),
+                Err(error) => self.remove_link(index, &error.into()),
+            }
+        }
+        timeout
+    }
+
+    /// Returns the delay until the link needs another turn, or `None` if it waits for an event.
+    fn write_link(&mut self, index: LinkIndex, now: Instant) -> io::Result<Option<Duration>> {
+        let socket = self
+            .sockets
+            .get_mut(&index)
+            .expect("an active link has a socket");
+        socket.is_writable = socket.is_writable && socket.stream.flush()?;
+        let max_length = if socket.is_writable { WRITE_LENGTH } else { 0 };
+        let mut result = Ok(0);
+        let remaining_length = self.engine.send_output(index, max_length, now, |frames| {
+            result = socket.stream.enqueue(frames)
+        });
+        let is_throttled = result? < WRITE_LENGTH;
+        socket.is_writable = socket.is_writable && socket.stream.flush()?;
+        let delay = if socket.is_readable && self.engine.accepts_input(index) {
+            Some(Duration::ZERO)
+        } else if socket.is_writable && remaining_length > 0 {
+            Some(if is_throttled {
+                THROTTLE_DELAY
+            } else {
+                Duration::ZERO
+            })
+        } else {
+            None
+        };
+        socket.is_active = delay.is_some();
+        Ok(delay)
+    }
+}

@@ -1,0 +1,252 @@
+//! The site's certificates, and the library contexts that serve them.
+
+use std::{
+    collections::HashMap,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, bail, ensure};
+use arc_swap::ArcSwap;
+use openssl::{
+    asn1::Asn1Time,
+    error::ErrorStack,
+    pkey::{Id, PKey, Private},
+    ssl::{
+        AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMethod, SslMode,
+        SslOptions, SslRef, SslSessionCacheMode, SslVersion,
+    },
+    x509::X509,
+};
+use serde::{Deserialize, Serialize};
+use splitkey_link::{digest::MANIFEST_ALPN, read_pem};
+use zeroize::Zeroizing;
+
+use super::{
+    CertificateFiles, Mode, TlsConfig,
+    client_hello::{CIPHER_LIST, ClientOffer, iterate_protocols},
+    ffi,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeyType {
+    Ecdsa,
+    Rsa,
+}
+
+/// The public facts of a loaded certificate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertificateSummary {
+    pub path: PathBuf,
+    pub host_names: Vec<String>,
+    pub key_type: KeyType,
+    pub expires_at: SystemTime,
+}
+
+/// The certificates that new handshakes use. A connection keeps those that it started with.
+#[derive(Clone)]
+pub struct SiteCertificates(Arc<ArcSwap<Acceptor>>);
+
+impl SiteCertificates {
+    pub fn load(config: &TlsConfig) -> anyhow::Result<Self> {
+        let acceptor = Acceptor::load(config)?;
+        Ok(Self(Arc::new(ArcSwap::from_pointee(acceptor))))
+    }
+
+    /// Replaces all certificates, or none if any of them fails to load.
+    pub fn reload(&self, config: &TlsConfig) -> anyhow::Result<()> {
+        self.0.store(Arc::new(Acceptor::load(config)?));
+        Ok(())
+    }
+
+    pub fn describe(&self) -> Vec<CertificateSummary> {
+        self.0.load().summaries.clone()
+    }
+
+    pub(super) fn create_ssl(&self) -> Result<Ssl, ErrorStack> {
+        Ssl::new(&self.0.load().context)
+    }
+}
+
+struct Certificate {
+    chain: Vec<X509>,
+    private_key: PKey<Private>,
+    summary: CertificateSummary,
+}
+
+impl Certificate {
+    fn load(files: &CertificateFiles) -> anyhow::Result<Self> {
+        let (chain_path, key_path) = (&files.certificate_chain, &files.private_key);
+        let pem = read_pem(chain_path).context("certificate_chain")?;
+        let chain = X509::stack_from_pem(pem.as_bytes())
+            .with_context(|| format!("certificate_chain {chain_path:?} is not valid PEM"))?;
+        let Some(leaf) = chain.first() else {
+            bail!("certificate_chain {chain_path:?} contains no PEM certificate");
+        };
+        let pem = read_pem(key_path)
+            .map(Zeroizing::new)
+            .context("private_key")?;
+        // The empty passphrase keeps the library from prompting on the terminal.
+        let private_key = PKey::private_key_from_pem_passphrase(pem.as_bytes(), b"")
+            .with_context(|| format!("private_key {key_path:?} is not an unencrypted PEM key"))?;
+        ensure!(
+            leaf.public_key()?.public_eq(&private_key),
+            "private_key {key_path:?} does not match the first certificate in {chain_path:?}"
+        );
+        let key_type = match private_key.id() {
+            Id::EC => KeyType::Ecdsa,
+            Id::RSA => KeyType::Rsa,
+            _ => bail!("private_key {key_path:?} is neither an ECDSA nor an RSA key"),
+        };
+        let host_names = (leaf.subject_alt_names().iter().flatten())
+            .filter_map(|name| Some(name.dnsname()?.to_ascii_lowercase()))
+            .collect();
+        let expiry = Asn1Time::from_unix(0)?.diff(leaf.not_after())?;
+        let expiry_seconds = i64::from(expiry.days) * 86_400 + i64::from(expiry.secs);
+        let summary = CertificateSummary {
+            path: chain_path.clone(),
+            host_names,
+            key_type,
+            expires_at: SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_seconds.max(0) as u64),
+        };
+        Ok(Self {
+            chain,
+            private_key,
+            summary,
+        })
+    }
+}
+
+/// Returns the certificate names that match `host_name`, most specific first.
+fn get_matching_names(host_name: &str) -> impl Iterator<Item = String> {
+    let wildcard = (host_name.split_once('.').into_iter()).map(|(_, parent)| format!("*.{parent}"));
+    std::iter::once(host_name.to_owned()).chain(wildcard)
+}
+
+/// A context with at most one certificate of each key type.
+struct Host {
+    context: SslContext,
+    key_types: Vec<KeyType>,
+}
+
+impl Host {
+    /// Builds the host `host_name`. `None` selects the certificates without a DNS name.
+    fn build(certificates: &[Certificate], host_name: Option<&String>) -> anyhow::Result<Self> {
+        let mut builder = create_context_builder()?;
+        let mut key_types = Vec::new();
+        for key_type in [KeyType::Ecdsa, KeyType::Rsa] {
+            let find_certificate = |matches: &dyn Fn(&[String]) -> bool| {
+                certificates.iter().find(|Certificate { summary, .. }| {
+                    summary.key_type == key_type && matches(&summary.host_names)
+                })
+            };
+            let certificate = match host_name {
+                Some(host_name) => get_matching_names(host_name)
+                    .find_map(|name| find_certificate(&|names| names.contains(&name))),
+                None => find_certificate(&<[String]>::is_empty),
+            };
+            let Some(certificate) = certificate else {
+                continue;
+            };
+            (builder.set_certificate(&certificate.chain[0])).with_context(|| {
+                format!(
+                    "cannot use certificate_chain {:?}",
+                    certificate.summary.path
+                )
+            })?;
+            builder.set_private_key(&certificate.private_key)?;
+            for intermediate in &certificate.chain[1..] {
+                ffi::add_chain_certificate(&mut builder, intermediate)?;
+            }
+            key_types.push(key_type);
+        }
+        Ok(Self {
+            context: builder.build(),
+            key_types,
+        })
+    }
+}
+
+/// The context in which every handshake starts, and which moves it to its host's context.
+struct Acceptor {
+    context: SslContext,
+    summaries: Vec<CertificateSummary>,
+}
+
+impl Acceptor {
+    fn load(config: &TlsConfig) -> anyhow::Result<Self> {
+        let certificates = (config.certificates.iter().map(Certificate::load))
+            .collect::<anyhow::Result<Vec<_>>>()
+            .context("invalid tls.certificates")?;
+        let summaries: Vec<_> = (certificates.iter())
+            .map(|certificate| certificate.summary.clone())
+            .collect();
+        let first_summary = summaries.first().context("tls.certificates is empty")?;
+        let default_host = Host::build(&certificates, first_summary.host_names.first())?;
+        let mut hosts = HashMap::new();
+        for name in summaries.iter().flat_map(|summary| &summary.host_names) {
+            hosts.insert(name.clone(), Host::build(&certificates, Some(name))?);
+        }
+        let mut builder = create_context_builder()?;
+        builder.set_client_hello_callback(move |ssl, _alert| {
+            configure_handshake(ssl, &hosts, &default_host).map(|()| ClientHelloResponse::SUCCESS)
+        });
+        Ok(Self {
+            context: builder.build(),
+            summaries,
+        })
+    }
+}
+
+fn configure_handshake(
+    ssl: &mut SslRef,
+    hosts: &HashMap<String, Host>,
+    default_host: &Host,
+) -> Result<(), ErrorStack> {
+    let offer = ClientOffer {
+        cipher_suites: ssl.client_hello_ciphers().unwrap_or_default(),
+        server_name: ffi::get_extension(ssl, ffi::SERVER_NAME),
+        alpn: ffi::get_extension(ssl, ffi::ALPN),
+        supported_versions: ffi::get_extension(ssl, ffi::SUPPORTED_VERSIONS),
+    };
+    let host = (offer.get_host_name())
+        .and_then(|host_name| get_matching_names(&host_name).find_map(|name| hosts.get(&name)))
+        .unwrap_or(default_host);
+    let mode = offer.select_mode(&host.key_types);
+    ssl.set_ssl_context(&host.context)?;
+    match mode {
+        // With TLS 1.2 as its highest version, the library sends no downgrade sentinel.
+        Mode::Split => ssl.set_max_proto_version(Some(SslVersion::TLS1_2)),
+        Mode::Digest => ssl.set_min_proto_version(Some(SslVersion::TLS1_3)),
+        Mode::Passthrough => Ok(()),
+    }
+}
+
+fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
+    const NO_ENCRYPT_THEN_MAC: SslOptions = SslOptions::from_bits_retain(1 << 19);
+    let mut builder = SslContext::builder(SslMethod::tls_server())?;
+    builder.set_options(
+        SslOptions::NO_RENEGOTIATION
+            | SslOptions::NO_COMPRESSION
+            | SslOptions::NO_TICKET
+            | SslOptions::CIPHER_SERVER_PREFERENCE
+            | NO_ENCRYPT_THEN_MAC,
+    );
+    builder.set_mode(SslMode::RELEASE_BUFFERS | SslMode::NO_AUTO_CHAIN);
+    builder.set_session_cache_mode(SslSessionCacheMode::OFF);
+    builder.set_num_tickets(0)?;
+    builder.set_min_proto_version(Some(SslVersion::TLS1_2))?;
+    builder.set_cipher_list(CIPHER_LIST)?;
+    builder.set_ciphersuites(
+        "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256",
+    )?;
+    builder.set_alpn_select_callback(|_, offered| {
+        [MANIFEST_ALPN.as_bytes(), b"http/1.1", b"http/1.0"]
+            .into_iter()
+            .find(|name| iterate_protocols(offered).any(|offered_name| offered_name == *name))
+            .ok_or(AlpnError::ALERT_FATAL)
+    });
+    Ok(builder)
+}

@@ -1,0 +1,187 @@
+//! One client's TLS session, as a sequence of types.
+//!
+//! A [`Handshake`] yields keys only by being consumed, after the library has verified the client's
+//! Finished message. In `split` mode it leaves a [`RecordReader`], which has no way to return what
+//! the library writes, so the `RecordTagger` is the only source of server-direction records.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Read, Write},
+    mem,
+};
+
+use openssl::ssl::{ErrorCode, SslStream};
+use splitkey_crypto::MasterSecret;
+use splitkey_link::digest::MANIFEST_ALPN;
+use splitkey_record::{EncryptionKey, RecordTagger, derive_server_keys};
+use zeroize::Zeroizing;
+
+use super::{Mode, SiteCertificates, client_hello::get_mac_algorithm, ffi};
+
+/// The library's reason code for a received `bad_record_mac` alert.
+const RECEIVED_BAD_RECORD_MAC: i32 = 1020;
+/// The library's reason code for a record that failed verification.
+const DECRYPTION_FAILED_OR_BAD_RECORD_MAC: i32 = 281;
+
+/// The library's transport. Both buffers are unallocated between calls.
+#[derive(Default)]
+struct Buffers {
+    input: VecDeque<u8>,
+    output: Vec<u8>,
+}
+
+impl Read for Buffers {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.input.is_empty() {
+            self.input = VecDeque::new();
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.input.read(buffer)
+    }
+}
+
+impl Write for Buffers {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.output.write(data)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub struct Handshake(SslStream<Buffers>);
+
+pub enum HandshakeProgress {
+    Incomplete(Handshake),
+    Complete(Established),
+    Failed(String),
+}
+
+pub enum Established {
+    Split(RecordReader, RecordTagger, EncryptionKey),
+    Ordinary(OrdinarySession, Mode),
+}
+
+impl Handshake {
+    pub fn new(certificates: &SiteCertificates) -> Self {
+        let stream =
+            (certificates.create_ssl()).and_then(|ssl| SslStream::new(ssl, Buffers::default()));
+        Self(stream.expect("creating a TLS session fails only when memory is exhausted"))
+    }
+
+    /// Consumes client bytes and returns the bytes to send, which end with an alert on failure.
+    pub fn advance(mut self, ciphertext: &[u8]) -> (Vec<u8>, HandshakeProgress) {
+        self.0.get_mut().input.extend(ciphertext);
+        let result = self.0.accept();
+        let output = mem::take(&mut self.0.get_mut().output);
+        let progress = match result {
+            Ok(()) => HandshakeProgress::Complete(self.into_established()),
+            Err(error) if error.code() == ErrorCode::WANT_READ => {
+                HandshakeProgress::Incomplete(self)
+            }
+            Err(error) => HandshakeProgress::Failed(error.to_string()),
+        };
+        (output, progress)
+    }
+
+    fn into_established(self) -> Established {
+        let ssl = self.0.ssl();
+        let cipher = ssl.current_cipher().expect("the handshake is complete");
+        let session = ssl.session().expect("the handshake is complete");
+        // What was negotiated decides whether a key is granted. Split records are always 16 KiB.
+        let algorithm = get_mac_algorithm(cipher.protocol_id());
+        let Some(algorithm) = algorithm.filter(|_| !ffi::has_max_fragment_length(session)) else {
+            let mode = match ssl.selected_alpn_protocol() {
+                Some(name) if name == MANIFEST_ALPN.as_bytes() => Mode::Digest,
+                _ => Mode::Passthrough,
+            };
+            return Established::Ordinary(OrdinarySession(RecordReader(self.0)), mode);
+        };
+        let mut master_secret = Zeroizing::new([0; 48]);
+        let (mut client_random, mut server_random) = ([0; 32], [0; 32]);
+        session.master_key(&mut *master_secret);
+        ssl.client_random(&mut client_random);
+        ssl.server_random(&mut server_random);
+        let (tagger, key) = derive_server_keys(
+            MasterSecret::new(&master_secret),
+            &client_random,
+            &server_random,
+            algorithm,
+        );
+        Established::Split(RecordReader(self.0), tagger, key)
+    }
+}
+
+/// Why no more client records can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadError {
+    CloseNotify,
+    /// The client reported that one of the server's records failed verification.
+    ReportedMacFailure,
+    /// One of the client's records failed verification.
+    BadRecordMac,
+    /// Any other alert, a malformed record or an attempt to renegotiate.
+    UnexpectedMessage,
+}
+
+/// The client direction of an established session.
+pub struct RecordReader(SslStream<Buffers>);
+
+impl RecordReader {
+    /// Consumes client bytes and appends the contents of the complete records to `plaintext`.
+    pub fn read(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
+        let result = self.decrypt(ciphertext, plaintext);
+        let has_output = !mem::take(&mut self.0.get_mut().output).is_empty();
+        match result {
+            Ok(()) if has_output => Err(ReadError::UnexpectedMessage),
+            result => result,
+        }
+    }
+
+    fn decrypt(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
+        self.0.get_mut().input.extend(ciphertext);
+        let mut buffer = [0; 1024];
+        let error = loop {
+            match self.0.ssl_read(&mut buffer) {
+                Ok(length) => plaintext.extend_from_slice(&buffer[..length]),
+                Err(error) => break error,
+            }
+        };
+        let reason =
+            (error.ssl_error()).and_then(|stack| Some(stack.errors().first()?.reason_code()));
+        match (error.code(), reason) {
+            (ErrorCode::WANT_READ, _) => Ok(()),
+            (ErrorCode::ZERO_RETURN, _) => Err(ReadError::CloseNotify),
+            (_, Some(RECEIVED_BAD_RECORD_MAC)) => Err(ReadError::ReportedMacFailure),
+            (_, Some(DECRYPTION_FAILED_OR_BAD_RECORD_MAC)) => Err(ReadError::BadRecordMac),
+            _ => Err(ReadError::UnexpectedMessage),
+        }
+    }
+}
+
+/// A session in which the library also writes the server's records. It never yields a key.
+pub struct OrdinarySession(RecordReader);
+
+impl OrdinarySession {
+    /// Like [`RecordReader::read`], but alerts and key updates are kept for `take_output`.
+    pub fn read(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
+        self.0.decrypt(ciphertext, plaintext)
+    }
+
+    /// Encrypts `plaintext` for `take_output`. A session that has failed writes nothing more, which
+    /// the client sees as truncation.
+    pub fn write(&mut self, plaintext: &[u8]) {
+        let stream = &mut self.0.0;
+        (stream.get_mut().output).reserve(plaintext.len() + plaintext.len() / 512 + 32);
+        let _ = stream.write_all(plaintext);
+    }
+
+    pub fn write_close_notify(&mut self) {
+        let _ = self.0.0.shutdown();
+    }
+
+    pub fn take_output(&mut self) -> Vec<u8> {
+        mem::take(&mut self.0.0.get_mut().output)
+    }
+}
