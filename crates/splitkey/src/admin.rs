@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use serde::Deserialize;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, rpc};
 
-use crate::config::{ConfigFile, load_config};
+use crate::config::{ConfigFile, get_credential_paths_mut, load_config, validate_origins};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,15 +19,11 @@ pub struct AdminConfig {
 
 impl ConfigFile for AdminConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
-        crate::config::get_credential_paths_mut(&mut self.credentials)
+        get_credential_paths_mut(&mut self.credentials)
     }
 
     fn validate(&self) -> anyhow::Result<()> {
-        ensure!(
-            !self.origins.is_empty(),
-            "key `origins`: expected at least one origin"
-        );
-        Ok(())
+        validate_origins(&self.origins)
     }
 }
 

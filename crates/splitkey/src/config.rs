@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use serde::de::DeserializeOwned;
-use splitkey_link::CredentialFiles;
+use splitkey_link::{CredentialFiles, Endpoint, validate_name};
 
 /// The top-level table of a configuration file.
 pub trait ConfigFile: DeserializeOwned {
@@ -53,4 +53,32 @@ pub fn get_credential_paths_mut(files: &mut CredentialFiles) -> Vec<&mut PathBuf
         &mut files.certificate,
         &mut files.private_key,
     ]
+}
+
+/// Checks that `address` has the form `host:port`.
+pub fn validate_address(address: &str) -> anyhow::Result<()> {
+    let authority = address.parse::<http::uri::Authority>();
+    ensure!(
+        authority
+            .is_ok_and(|authority| !authority.host().is_empty() && authority.port_u16().is_some()),
+        "invalid address {address:?}: expected HOST:PORT or [IPV6]:PORT"
+    );
+    Ok(())
+}
+
+/// Checks the `origins` key.
+pub fn validate_origins(origins: &[Endpoint]) -> anyhow::Result<()> {
+    ensure!(
+        !origins.is_empty(),
+        "key `origins`: expected at least one origin"
+    );
+    for (index, Endpoint { name, address }) in origins.iter().enumerate() {
+        validate_name(name).with_context(|| format!("key `origins[{index}].name`"))?;
+        validate_address(address).with_context(|| format!("key `origins[{index}].address`"))?;
+        ensure!(
+            origins[..index].iter().all(|earlier| earlier.name != *name),
+            "key `origins[{index}].name`: {name:?} is listed twice"
+        );
+    }
+    Ok(())
 }

@@ -4,6 +4,8 @@ pub mod admin;
 pub mod commands;
 pub mod config;
 pub mod exit_code;
+pub mod files;
+pub mod issuance;
 mod logging;
 
 use anyhow::Context;
@@ -11,6 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Threads of the control runtime (RPC, consensus, fill). Data-path workers have their own threads.
 const MAX_CONTROL_THREADS: usize = 4;
+const CONTROL_THREAD_NAME: &str = "control";
 
 /// CDN whose edges serve HTTPS without the power to alter a response
 #[derive(clap::Parser)]
@@ -37,7 +40,7 @@ impl Cli {
         let core_count = std::thread::available_parallelism()?.get();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(core_count.clamp(2, MAX_CONTROL_THREADS))
-            .thread_name("control")
+            .thread_name(CONTROL_THREAD_NAME)
             .enable_all()
             .build()?;
         let result = runtime.block_on(self.command.run());

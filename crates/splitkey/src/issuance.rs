@@ -1,0 +1,68 @@
+//! The cluster CA's files, and the credential files that it issues.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::Context;
+use splitkey_link::{Authority, CredentialFiles, Role, read_pem};
+
+use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file};
+
+pub const CA_CERTIFICATE_FILE: &str = "cluster-ca.pem";
+pub const CA_PRIVATE_KEY_FILE: &str = "cluster-ca.key";
+pub const DEFAULT_LIFETIME: Duration = Duration::from_hours(365 * 24);
+
+pub fn load_authority(directory: &Path) -> anyhow::Result<Authority> {
+    let certificate = read_pem(&directory.join(CA_CERTIFICATE_FILE))?;
+    let private_key = read_pem(&directory.join(CA_PRIVATE_KEY_FILE))?;
+    Authority::from_pem(&certificate, &private_key).with_context(|| {
+        format!(
+            "invalid {CA_CERTIFICATE_FILE} or {CA_PRIVATE_KEY_FILE} in {}",
+            directory.display()
+        )
+    })
+}
+
+pub fn write_authority(directory: &Path, authority: &Authority) -> anyhow::Result<()> {
+    write_file(
+        &directory.join(CA_CERTIFICATE_FILE),
+        authority.certificate_pem(),
+        PUBLIC_MODE,
+    )?;
+    write_file(
+        &directory.join(CA_PRIVATE_KEY_FILE),
+        authority.private_key_pem(),
+        SECRET_MODE,
+    )
+}
+
+/// Writes a new credential into `directory`, and returns its paths relative to `directory`.
+pub fn write_credential(
+    directory: &Path,
+    authority: &Authority,
+    role: Role,
+    name: &str,
+    lifetime: Duration,
+) -> anyhow::Result<CredentialFiles> {
+    let credential = authority.issue_credential(role, name, lifetime)?;
+    let files = CredentialFiles {
+        ca_certificate: CA_CERTIFICATE_FILE.into(),
+        certificate: format!("{role}.pem").into(),
+        private_key: format!("{role}.key").into(),
+    };
+    write_file(
+        &directory.join(&files.ca_certificate),
+        authority.certificate_pem(),
+        PUBLIC_MODE,
+    )?;
+    write_file(
+        &directory.join(&files.certificate),
+        credential.certificate_pem,
+        PUBLIC_MODE,
+    )?;
+    write_file(
+        &directory.join(&files.private_key),
+        credential.private_key_pem,
+        SECRET_MODE,
+    )?;
+    Ok(files)
+}
