@@ -1,1 +1,56 @@
-//! Publishing API.
+//! Publishing at an origin: the admin API, and the replication, repair and collection of blobs.
+
+mod admin;
+mod expiry;
+mod inventory;
+pub mod pack;
+pub mod protocol;
+mod repair;
+mod replicator;
+
+use std::time::{Duration, SystemTime};
+
+pub use admin::router;
+use bytesize::ByteSize;
+pub use replicator::Replicator;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PublishingConfig {
+    /// Newest generations that are kept for `rollback`, whatever their age. Generations that
+    /// changed nothing do not count.
+    pub retained_generations: usize,
+    /// Time for which every generation is kept after it was superseded. Digest-mode downloads
+    /// hold no pin at an origin, so this must exceed the longest download.
+    #[serde(with = "humantime_serde")]
+    pub minimum_retention: Duration,
+    /// Time for which the uploads of an interrupted publish are kept for its retry.
+    #[serde(with = "humantime_serde")]
+    pub publication_timeout: Duration,
+    /// Pause between audits, which delete unreferenced blobs and find missing ones, and between
+    /// scrub passes.
+    #[serde(with = "humantime_serde")]
+    pub audit_interval: Duration,
+    /// Bytes per second that scrubbing reads to find corrupt blobs. Zero disables scrubbing.
+    pub scrub_rate: ByteSize,
+}
+
+impl Default for PublishingConfig {
+    fn default() -> Self {
+        Self {
+            retained_generations: 16,
+            minimum_retention: Duration::from_hours(48),
+            publication_timeout: Duration::from_hours(24),
+            audit_interval: Duration::from_mins(10),
+            scrub_rate: ByteSize::mib(16),
+        }
+    }
+}
+
+pub fn get_unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs()
+}

@@ -1,0 +1,135 @@
+//! Compares an origin's store with the catalog: which blobs are missing, and which are garbage.
+//! All methods block.
+
+use std::io;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use splitkey_catalog::CatalogState;
+use splitkey_store::{BlobRef, BlobStore};
+
+pub(super) struct Inventory {
+    store: BlobStore,
+    /// The newest state whose retained blobs are each stored or in `missing`.
+    checked_state: Mutex<Option<CatalogState>>,
+    missing: Mutex<FxHashSet<BlobRef>>,
+    /// While an audit runs, the blobs that were reported present since it began.
+    protected: Mutex<Option<FxHashSet<BlobRef>>>,
+}
+
+/// Stands for a blob in sets of millions, at 16 bytes instead of 40.
+fn abbreviate_blob(blob: BlobRef) -> u128 {
+    u128::from_le_bytes(std::array::from_fn(|index| blob.hash.0[index])) ^ u128::from(blob.size)
+}
+
+impl Inventory {
+    pub fn new(store: BlobStore) -> Self {
+        Self {
+            store,
+            checked_state: Mutex::default(),
+            missing: Mutex::default(),
+            protected: Mutex::default(),
+        }
+    }
+
+    /// Returns those of `blobs` that are not stored. The others survive the audit in progress,
+    /// whose state may predate their reservation.
+    pub fn find_missing(&self, mut blobs: Vec<BlobRef>) -> Vec<BlobRef> {
+        if let Some(protected) = &mut *self.protected.lock() {
+            protected.extend(&blobs);
+        }
+        blobs.retain(|blob| !self.store.contains(*blob));
+        blobs
+    }
+
+    pub fn record_damage(&self, blob: BlobRef) {
+        self.missing.lock().insert(blob);
+    }
+
+    /// Returns the retained blobs of `state` that are not stored. Only the first call lists the
+    /// store; later ones examine the generations added since.
+    pub fn list_missing(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
+        let mut checked_state = self.checked_state.lock();
+        let mut candidates = Vec::new();
+        match &*checked_state {
+            None => candidates = self.find_unlisted(state)?,
+            Some(earlier) => state.visit_retained_blobs(earlier, |blob| candidates.push(blob)),
+        }
+        if checked_state
+            .as_ref()
+            .is_none_or(|earlier| earlier.generation() < state.generation())
+        {
+            *checked_state = Some(state.clone());
+        }
+        candidates.extend(std::mem::take(&mut *self.missing.lock()));
+        candidates.retain(|blob| !self.store.contains(*blob));
+        let mut missing = self.missing.lock();
+        missing.extend(candidates);
+        Ok(missing.iter().copied().collect())
+    }
+
+    fn find_unlisted(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
+        let mut listed = self
+            .store
+            .list()
+            .map(|blob| blob.map(abbreviate_blob))
+            .collect::<io::Result<Vec<_>>>()?;
+        listed.sort_unstable();
+        let mut unlisted = Vec::new();
+        state.visit_retained_blobs(&CatalogState::default(), |blob| {
+            if listed.binary_search(&abbreviate_blob(blob)).is_err() {
+                unlisted.push(blob);
+            }
+        });
+        Ok(unlisted)
+    }
+
+    /// Deletes the blobs that no generation, publication or response refers to, returns their
+    /// count, and finds retained blobs whose files have vanished. `read_state` must be a
+    /// linearizable read: its state then has every reservation made before the audit began, and
+    /// `find_missing` protects the blobs of later ones. Only one audit may run at a time.
+    pub fn run_audit(
+        &self,
+        read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
+    ) -> anyhow::Result<usize> {
+        *self.protected.lock() = Some(FxHashSet::default());
+        let result = read_state().and_then(|state| Ok(self.audit_state(&state)?));
+        *self.protected.lock() = None;
+        result
+    }
+
+    fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
+        let mut referenced = Vec::new();
+        state.visit_retained_blobs(&CatalogState::default(), |blob| {
+            referenced.push(abbreviate_blob(blob))
+        });
+        for (id, _) in state.iter_publications() {
+            for batch in state.get_reserved_blobs(id).unwrap_or_default() {
+                referenced.extend(batch.iter().copied().map(abbreviate_blob));
+            }
+        }
+        referenced.sort_unstable();
+        let is_referenced = |blob| referenced.binary_search(&abbreviate_blob(blob)).is_ok();
+
+        let mut deleted_count = 0;
+        for blob in self.store.list() {
+            let blob = blob?;
+            // The lock is held during the removal.
+            if !is_referenced(blob)
+                && let Some(protected) = &*self.protected.lock()
+                && !protected.contains(&blob)
+            {
+                deleted_count += usize::from(self.store.remove(blob)?);
+            }
+        }
+
+        let unlisted = self.find_unlisted(state)?;
+        // Blobs that `state` predates are dropped here, and found again from `checked_state`.
+        let mut checked_state = self.checked_state.lock();
+        *checked_state = Some(state.clone());
+        let mut missing = self.missing.lock();
+        missing.retain(|blob| is_referenced(*blob));
+        missing.extend(unlisted);
+        Ok(deleted_count)
+    }
+}

@@ -1,0 +1,306 @@
+//! Background tasks that keep every retained blob, and nothing else, on every origin.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use prometheus::{IntGauge, register_int_gauge};
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashSet;
+use splitkey_catalog::CatalogState;
+use splitkey_link::{Endpoint, Role};
+use splitkey_store::{BlobRef, ReadError};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+
+use super::Replicator;
+
+pub(super) const REPORT_PATH: &str = "/origin/publishing/report";
+const MAX_REPORTED_BLOBS: usize = 100_000;
+const MAX_URGENT_REPAIRS: usize = 64;
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A scrub pass holds the names of one part of the blobs at a time.
+const SCRUB_PART_COUNT: u8 = 64;
+/// Least that a blob counts toward the scrub rate, since each one costs a seek.
+const MIN_SCRUB_COST: u64 = 256 << 10;
+
+static MISSING_BLOBS: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!(
+        "splitkey_origin_missing_blobs",
+        "Retained blobs that are missing or corrupt on this origin"
+    )
+    .expect("the metric is registered once")
+});
+
+/// The retained blobs that an origin lacks; `None` if they are too many to list.
+type Report = Option<FxHashSet<BlobRef>>;
+
+async fn list_missing(replicator: &Replicator) -> std::io::Result<Vec<BlobRef>> {
+    let state = replicator.0.catalog.subscribe().borrow().clone();
+    replicator
+        .run_blocking(move |shared| shared.inventory.list_missing(&state))
+        .await
+}
+
+/// A client may be waiting for these blobs, so they do not queue behind a catch-up.
+async fn repair_reported_blobs(replicator: Replicator, unrepaired: Arc<Notify>) {
+    let reports = futures::stream::unfold(
+        replicator.0.store.subscribe_to_damage(),
+        |mut receiver| async { Some((receiver.recv().await, receiver)) },
+    );
+    let repair = async |report| {
+        if let Ok(blob) = report
+            && !replicator.is_fetching(blob)
+            && replicator.ensure_blob(blob).await.is_err()
+        {
+            replicator.0.inventory.record_damage(blob);
+            unrepaired.notify_one();
+        }
+    };
+    reports
+        .for_each_concurrent(MAX_URGENT_REPAIRS, repair)
+        .await;
+}
+
+pub(super) async fn repair_missing_blobs(replicator: Replicator) {
+    let mut states = replicator.0.catalog.subscribe();
+    let mut views = replicator.0.catalog.subscribe_cluster();
+    let unrepaired = Arc::new(Notify::new());
+    tokio::spawn(repair_reported_blobs(
+        replicator.clone(),
+        unrepaired.clone(),
+    ));
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let generation = states.borrow().generation();
+        let missing = list_missing(&replicator).await.unwrap_or_else(|error| {
+            tracing::error!("cannot list the blob store: {error}");
+            Vec::new()
+        });
+        let missing_count = missing.len();
+        MISSING_BLOBS.set(missing_count as i64);
+        let remaining = replicator.store_locally(missing).await;
+        MISSING_BLOBS.set(remaining.len() as i64);
+        if remaining.is_empty() || remaining.len() < missing_count {
+            retry_delay = MIN_RETRY_DELAY;
+        } else if retry_delay < MAX_RETRY_DELAY {
+            retry_delay *= 2;
+        } else {
+            tracing::error!(missing_count, example = %remaining[0].hash, "cannot repair blobs");
+        }
+        sleep(MIN_RETRY_DELAY).await;
+        tokio::select! {
+            _ = async { states.wait_for(|state| state.generation() != generation).await.is_ok() } => {}
+            _ = views.changed() => {}
+            () = unrepaired.notified() => {}
+            () = sleep(retry_delay), if !remaining.is_empty() => {}
+        }
+    }
+}
+
+pub(super) async fn audit_periodically(replicator: Replicator) {
+    loop {
+        sleep(replicator.0.config.audit_interval.max(MIN_RETRY_DELAY)).await;
+        let audit = replicator.run_blocking(|shared| {
+            let read_state = || {
+                Ok(CatalogState::clone(&*futures::executor::block_on(
+                    shared.catalog.read_barrier(),
+                )?))
+            };
+            shared.inventory.run_audit(read_state)
+        });
+        match audit.await {
+            Ok(0) => {}
+            Ok(deleted_count) => tracing::info!(deleted_count, "deleted unreferenced blobs"),
+            Err(error) => tracing::warn!("cannot audit the blob store: {error:#}"),
+        }
+    }
+}
+
+/// The store reports each damaged blob to `repair_missing_blobs`.
+pub(super) async fn scrub_periodically(replicator: Replicator) {
+    let config = &replicator.0.config;
+    let mut parts = Vec::from_iter(0..SCRUB_PART_COUNT);
+    while config.scrub_rate.as_u64() > 0 {
+        sleep(config.audit_interval.max(MIN_RETRY_DELAY)).await;
+        // In a fixed order, frequent restarts would keep the last parts from ever being read.
+        parts.shuffle(&mut rand::rng());
+        for &part in &parts {
+            let list_part = replicator.run_blocking(move |shared| {
+                let (state, mut blobs) = (
+                    shared.catalog.subscribe().borrow().clone(),
+                    FxHashSet::default(),
+                );
+                state.visit_retained_blobs(&CatalogState::default(), |blob| {
+                    blobs.extend((blob.hash.0[0] % SCRUB_PART_COUNT == part).then_some(blob));
+                });
+                blobs
+            });
+            for blob in list_part.await {
+                // An absent file may be collected garbage. Audits find those that are not.
+                let verify = replicator.run_blocking(move |shared| {
+                    if shared.store.get_path(blob).exists() {
+                        shared.store.verify_blob(blob)
+                    } else {
+                        Ok(())
+                    }
+                });
+                if let Err(error @ (ReadError::Corrupt(_) | ReadError::Io(_))) = verify.await {
+                    tracing::warn!("scrub: {error}");
+                }
+                let cost = blob.size.max(MIN_SCRUB_COST) as f64;
+                sleep(Duration::from_secs_f64(
+                    cost / config.scrub_rate.as_u64() as f64,
+                ))
+                .await;
+            }
+        }
+    }
+}
+
+pub(super) async fn report_missing(replicator: &Replicator, generation: u64) -> Report {
+    let mut states = replicator.0.catalog.subscribe();
+    states
+        .wait_for(|state| state.generation() >= generation)
+        .await
+        .ok()?;
+    let missing = list_missing(replicator).await.ok()?;
+    (missing.len() <= MAX_REPORTED_BLOBS).then(|| missing.into_iter().collect())
+}
+
+/// Tells whether every retained blob is on a majority of `voters`. A blob that no reachable origin
+/// holds is disregarded, because no choice of voters could protect it.
+pub(super) async fn check_voters(replicator: Replicator, voters: Vec<Endpoint>) -> bool {
+    let Ok(generation) = replicator
+        .0
+        .catalog
+        .read_barrier()
+        .await
+        .map(|state| state.generation())
+    else {
+        return false;
+    };
+    let replicator = &replicator;
+    let members = replicator
+        .get_cluster_view()
+        .members
+        .into_iter()
+        .map(|member| member.endpoint);
+    let mut replies = FuturesUnordered::from_iter(members.map(|member| async move {
+        let report = if member.name == replicator.0.name {
+            report_missing(replicator, generation).await
+        } else {
+            let request =
+                replicator
+                    .0
+                    .control_client
+                    .call(&member, Role::Origin, REPORT_PATH, &generation);
+            timeout(REPORT_TIMEOUT, request).await.ok()?.ok()?
+        };
+        Some((member.name, report))
+    }));
+    let voters = Vec::from_iter(voters.into_iter().map(|voter| voter.name));
+    let mut reports = HashMap::new();
+    while let Some(reply) = replies.next().await {
+        reports.extend(reply);
+        if has_majority_of_copies(&voters, &reports, replies.is_empty()) {
+            return true;
+        }
+    }
+    false
+}
+
+fn has_majority_of_copies(
+    voters: &[String],
+    reports: &HashMap<String, Report>,
+    is_complete: bool,
+) -> bool {
+    let voter_reports =
+        Vec::from_iter(voters.iter().filter_map(|name| reports.get(name)?.as_ref()));
+    let is_on_majority = |blob| {
+        voter_reports
+            .iter()
+            .filter(|missing| !missing.contains(blob))
+            .count()
+            * 2
+            > voters.len()
+    };
+    let is_lost = |blob| {
+        is_complete
+            && reports.values().all(|report| {
+                report
+                    .as_ref()
+                    .is_some_and(|missing| missing.contains(blob))
+            })
+    };
+    voter_reports.len() * 2 > voters.len()
+        && voter_reports
+            .iter()
+            .copied()
+            .flatten()
+            .all(|blob| is_on_majority(blob) || is_lost(blob))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each report is an origin's name and the one-letter contents that it lacks; `*` is too many.
+    fn check_reports(voters: &str, reports: &[(&str, &str)], is_complete: bool) -> bool {
+        let reports = reports.iter().map(|(name, missing)| {
+            let blobs = missing
+                .bytes()
+                .map(|content| BlobRef::from_content(&[content]));
+            (name.to_string(), (*missing != "*").then(|| blobs.collect()))
+        });
+        has_majority_of_copies(
+            &Vec::from_iter(voters.chars().map(String::from)),
+            &reports.collect(),
+            is_complete,
+        )
+    }
+
+    #[test]
+    fn each_blob_needs_its_own_majority() {
+        assert!(check_reports(
+            "abc",
+            &[("a", "x"), ("b", "y"), ("c", "z")],
+            true
+        ));
+        assert!(check_reports(
+            "abc",
+            &[("a", ""), ("b", ""), ("c", "*")],
+            true
+        ));
+        assert!(!check_reports(
+            "abc",
+            &[("a", ""), ("b", "x"), ("c", "*")],
+            true
+        ));
+        assert!(!check_reports("abc", &[("a", ""), ("b", "x")], true));
+        assert!(!check_reports("abc", &[("a", "")], true));
+        assert!(!check_reports("ab", &[("a", ""), ("b", "*")], true));
+    }
+
+    #[test]
+    fn only_a_blob_that_no_origin_holds_is_disregarded() {
+        assert!(check_reports(
+            "ab",
+            &[("a", "x"), ("b", "x"), ("c", "x")],
+            true
+        ));
+        assert!(!check_reports(
+            "ab",
+            &[("a", "x"), ("b", "x"), ("c", "")],
+            true
+        ));
+        assert!(!check_reports("ab", &[("a", "x"), ("b", "x")], false));
+    }
+}

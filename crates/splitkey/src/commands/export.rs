@@ -1,0 +1,131 @@
+//! `splitkey export`
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsStr,
+    fs::{self, File},
+    io::{self, BufRead, Write},
+    os::unix::{ffi::OsStrExt, fs::symlink},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt};
+use splitkey_catalog::state::{CatalogPath, Content};
+use splitkey_link::rpc;
+use splitkey_origin::publishing::{
+    pack,
+    protocol::{DOWNLOAD_PATH, Scope},
+};
+use splitkey_store::BlobRef;
+
+use crate::publisher::{ConnectionOptions, build_path_parser, create_progress_bar};
+
+const DOWNLOAD_CONCURRENCY: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// Directory to write, which must be empty or absent; identical files become hard links
+    directory: PathBuf,
+    /// Export this generation instead of the current one
+    #[arg(long)]
+    generation: Option<u64>,
+    /// Export only this directory of the site
+    #[arg(long, value_name = "PATH", default_value = "/", value_parser = build_path_parser())]
+    prefix: CatalogPath,
+}
+
+pub async fn run(
+    Arguments {
+        connection,
+        directory,
+        generation,
+        prefix,
+    }: Arguments,
+) -> Result<()> {
+    let session = connection.connect().await?;
+    let (generation, entry) = session.find_entry(generation, &prefix).await?;
+    ensure!(
+        entry.content == Content::Directory,
+        "--prefix {prefix} is not a directory"
+    );
+    fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
+    ensure!(
+        fs::read_dir(&directory)?.next().is_none(),
+        "{directory:?} is not empty"
+    );
+
+    let mut paths_by_blob: BTreeMap<BlobRef, Vec<PathBuf>> = BTreeMap::new();
+    for (path, entry) in session
+        .list_entries(generation, prefix.clone(), Scope::Descendants)
+        .await?
+    {
+        let path = directory.join(OsStr::from_bytes(
+            prefix.strip_from(path.as_bytes()).unwrap_or_default(),
+        ));
+        let describe_failure = || format!("cannot create {path:?}");
+        match entry.context("the listing has a removed path")?.content {
+            Content::Directory => fs::create_dir(&path).with_context(describe_failure)?,
+            Content::Symlink(target) => {
+                symlink(OsStr::from_bytes(&target), &path).with_context(describe_failure)?
+            }
+            Content::File(blob) => paths_by_blob.entry(blob).or_default().push(path),
+        }
+    }
+
+    let file_count: usize = paths_by_blob.values().map(Vec::len).sum();
+    let blobs = Vec::from_iter(paths_by_blob.keys().copied());
+    let progress = create_progress_bar("downloading", blobs.iter().map(|blob| blob.size).sum());
+    let paths_by_blob = Arc::new(paths_by_blob);
+    let download_pack = async |origin, blobs: &[BlobRef]| {
+        let body = pack::request_pack(&session.client, origin, DOWNLOAD_PATH, blobs).await?;
+        let paths_by_blob = paths_by_blob.clone();
+        let write_pack = move || {
+            pack::decode_pack(body, |blob, content| {
+                write_files(blob, content, &paths_by_blob[&blob])
+            })
+        };
+        tokio::task::spawn_blocking(write_pack)
+            .await?
+            .map_err(|error| match error.raw_os_error() {
+                Some(_) => anyhow::Error::from(error),
+                None => rpc::Error::Transport(error.to_string()).into(),
+            })?;
+        progress.inc(blobs.iter().map(|blob| blob.size).sum());
+        Ok(())
+    };
+    let download_pack = &download_pack;
+    futures::stream::iter(pack::split_into_packs(&blobs, |blob| *blob))
+        .map(Ok)
+        .try_for_each_concurrent(DOWNLOAD_CONCURRENCY, |blobs| {
+            session.run_with_failover(move |origin| download_pack(origin, blobs))
+        })
+        .await
+        .with_context(|| format!("the export in {directory:?} is incomplete"))?;
+    Ok(writeln!(
+        io::stdout(),
+        "exported {file_count} files of generation {generation} to {directory:?}"
+    )?)
+}
+
+fn write_files(blob: BlobRef, content: &mut dyn BufRead, paths: &[PathBuf]) -> io::Result<()> {
+    let (mut file, mut hasher) = (File::create(&paths[0])?, blake3::Hasher::new());
+    pack::read_chunks(content, blob.size, |chunk| {
+        hasher.update(chunk);
+        file.write_all(chunk)
+    })?;
+    if hasher.finalize() != blob.hash.0 {
+        return Err(io::Error::other(format!(
+            "the content of blob {} does not match its hash",
+            blob.hash
+        )));
+    }
+    // A link exists already if an earlier attempt at this pack failed.
+    paths[1..]
+        .iter()
+        .filter(|path| !path.exists())
+        .try_for_each(|path| fs::hard_link(&paths[0], path))
+}

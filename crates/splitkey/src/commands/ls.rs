@@ -1,0 +1,83 @@
+//! `splitkey ls`
+
+use std::io::{BufWriter, Write};
+
+use splitkey_catalog::state::{CatalogPath, Content, Escaped};
+use splitkey_origin::publishing::protocol::Scope;
+
+use crate::publisher::{ConnectionOptions, build_path_parser, format_unix_time};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// Path to list; symlinks are not followed
+    #[arg(default_value = "/", value_parser = build_path_parser())]
+    path: CatalogPath,
+    /// List this generation instead of the current one
+    #[arg(long)]
+    generation: Option<u64>,
+    /// Also list subdirectories
+    #[arg(long, short = 'R')]
+    recursive: bool,
+    /// Print one JSON object per line, with each file's hash
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let session = arguments.connection.connect().await?;
+    let (generation, entry) = session
+        .find_entry(arguments.generation, &arguments.path)
+        .await?;
+    let scope = if arguments.recursive {
+        Scope::Descendants
+    } else {
+        Scope::Children
+    };
+    let entries = match entry.content {
+        Content::Directory => {
+            session
+                .list_entries(generation, arguments.path, scope)
+                .await?
+        }
+        _ => vec![(arguments.path, Some(entry))],
+    };
+    let mut output = BufWriter::new(std::io::stdout().lock());
+    for (path, entry) in entries
+        .into_iter()
+        .filter_map(|(path, entry)| Some((path, entry?)))
+    {
+        if arguments.json {
+            let mut object = match entry.content {
+                Content::File(blob) => {
+                    serde_json::json!({"type": "file", "size": blob.size, "hash": blob.hash})
+                }
+                Content::Symlink(target) => {
+                    serde_json::json!({"type": "symlink", "target": Escaped(&target).to_string()})
+                }
+                Content::Directory => serde_json::json!({"type": "directory"}),
+            };
+            object["path"] = path.to_string().into();
+            object["expires_at"] = entry.expires_at.map(u32::from).into();
+            writeln!(output, "{object}")?;
+            continue;
+        }
+        match entry.content {
+            Content::File(blob) => write!(output, "{:>12}  {path}", blob.size)?,
+            Content::Symlink(target) => {
+                write!(output, "{:>12}  {path} -> {}", "symlink", Escaped(&target))?
+            }
+            Content::Directory => write!(output, "{:>12}  {path}/", "directory")?,
+        }
+        match entry.expires_at {
+            Some(time) => writeln!(
+                output,
+                "  (expires {})",
+                format_unix_time(time.get().into())
+            )?,
+            None => writeln!(output)?,
+        }
+    }
+    Ok(output.flush()?)
+}
