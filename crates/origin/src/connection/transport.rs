@@ -126,7 +126,6 @@ impl Transport {
                 let frame = OriginFrame::KeyGrant {
                     key: &key.into_bytes(),
                     tag_length: tagger.algorithm().tag_length() as u8,
-                    record_size: 16_384,
                 };
                 context
                     .peer
