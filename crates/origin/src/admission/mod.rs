@@ -116,6 +116,9 @@ pub struct EdgeStatistics {
     pub mac_failures: u64,
 }
 
+/// First-in, first-out queues for the uplink: one for small fills and one for bulk fills.
+type FillQueues = [tokio::sync::Mutex<()>; 2];
+
 struct ConnectionBudgets {
     handshakes: Budget,
     connections: Budget,
@@ -124,8 +127,8 @@ struct ConnectionBudgets {
 
 struct Budgets {
     uplink: Option<Mutex<Uplink>>,
-    /// First-in, first-out queue for the uplink that holds at most one fill chunk of each edge.
-    fill_queue: tokio::sync::Mutex<()>,
+    /// Each holds at most one fill chunk of each edge.
+    fill_queues: FillQueues,
     connection: Mutex<ConnectionBudgets>,
     passthrough: Mutex<Budget>,
     passthrough_fraction: f64,
@@ -144,7 +147,7 @@ impl Admission {
         let handshake_rate = f64::from(config.handshakes_per_second);
         let budgets = Budgets {
             uplink: (uplink_rate > 0.0).then(|| Mutex::new(Uplink::new(uplink_rate))),
-            fill_queue: Default::default(),
+            fill_queues: Default::default(),
             connection: Mutex::new(ConnectionBudgets {
                 handshakes: Budget::new(handshake_rate, handshake_rate),
                 connections: Budget::new(config.max_connections.into(), 0.0),
@@ -170,7 +173,7 @@ impl Admission {
             EdgeShare(Arc::new(EdgeState {
                 index,
                 budgets: self.budgets.clone(),
-                fill_queue: Default::default(),
+                fill_queues: Default::default(),
                 delayed_fill_count: AtomicUsize::new(0),
                 statistics: Mutex::new(EdgeStatistics {
                     name: edge_name.to_owned(),
@@ -197,7 +200,7 @@ impl Admission {
 struct EdgeState {
     index: EdgeIndex,
     budgets: Arc<Budgets>,
-    fill_queue: tokio::sync::Mutex<()>,
+    fill_queues: FillQueues,
     /// Fill chunks that have waited longer than `FILL_DELAY_LIMIT`.
     delayed_fill_count: AtomicUsize,
     statistics: Mutex<EdgeStatistics>,
@@ -208,15 +211,16 @@ struct EdgeState {
 pub struct EdgeShare(Arc<EdgeState>);
 
 impl EdgeShare {
-    /// Waits until `payload_length` bytes of fill may be sent. Edges are served in round-robin order.
-    pub async fn acquire_uplink(&self, payload_length: usize) {
+    /// Waits until `payload_length` bytes of fill may be sent. Edges are served in round-robin
+    /// order, and a package never queues behind the chunks of images, for which `is_bulk` is true.
+    pub async fn acquire_uplink(&self, payload_length: usize, is_bulk: bool) {
         let edge = &*self.0;
         let Some(uplink) = &edge.budgets.uplink else {
             return;
         };
         let mut acquisition = std::pin::pin!(async {
-            let _edge_turn = edge.fill_queue.lock().await;
-            let _origin_turn = edge.budgets.fill_queue.lock().await;
+            let _edge_turn = edge.fill_queues[usize::from(is_bulk)].lock().await;
+            let _origin_turn = edge.budgets.fill_queues[usize::from(is_bulk)].lock().await;
             let mut remaining = metrics::add_link_overhead(payload_length);
             loop {
                 let delay = uplink.lock().take_for_fill(&mut remaining, Instant::now());
