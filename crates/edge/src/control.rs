@@ -1,1 +1,270 @@
-//! Heartbeats and fleet membership.
+//! Heartbeats to every origin, which return the fleet's membership and the origins' token keys.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytesize::ByteSize;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use splitkey_link::{
+    Credentials, Endpoint, PeerIdentity, Role,
+    digest::{TOKEN_LIFETIME, TokenKey, TokenKeyId},
+    fleet::{
+        Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, HEARTBEAT_PATH, Heartbeat, HeartbeatReply,
+        Member, MembershipDelta,
+    },
+    rpc,
+};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A new edge polls the membership at this interval for [`START_UP_TIME`], so that edges started
+/// together agree on segment owners before their first fill.
+const START_UP_INTERVAL: Duration = Duration::from_millis(150);
+const START_UP_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ControlConfig {
+    /// Also use origins that the cluster announces. A configured address always takes precedence.
+    pub discover_origins: bool,
+    /// Bytes per second that this edge can send to clients. DNS avoids an edge above 90% of it.
+    pub capacity: Option<ByteSize>,
+}
+
+impl Default for ControlConfig {
+    fn default() -> Self {
+        Self {
+            discover_origins: true,
+            capacity: None,
+        }
+    }
+}
+
+/// How the edge describes itself to the origins.
+pub struct Registration {
+    pub region: String,
+    pub link_address: String,
+    pub public_addresses: Vec<SocketAddr>,
+}
+
+#[derive(Clone)]
+pub struct Control(Arc<Shared>);
+
+struct Shared {
+    configured_origins: Vec<Endpoint>,
+    origins: watch::Sender<Vec<Endpoint>>,
+    members: watch::Sender<Arc<Vec<Member>>>,
+    /// Each key with the time at which it had its stated age.
+    token_keys: watch::Sender<HashMap<TokenKeyId, (TokenKey, Instant)>>,
+    membership: Mutex<Membership>,
+}
+
+#[derive(Default)]
+struct Membership {
+    cursor: Cursor,
+    members: BTreeMap<String, Member>,
+    revoked: HashSet<String>,
+    is_settled: bool,
+}
+
+impl Control {
+    pub fn new(origins: Vec<Endpoint>) -> Self {
+        Self(Arc::new(Shared {
+            origins: watch::Sender::new(origins.clone()),
+            configured_origins: origins,
+            members: watch::Sender::default(),
+            token_keys: watch::Sender::default(),
+            membership: Mutex::default(),
+        }))
+    }
+
+    /// Returns the live edges, this one included, sorted by name.
+    pub fn subscribe_members(&self) -> watch::Receiver<Arc<Vec<Member>>> {
+        self.0.members.subscribe()
+    }
+
+    pub fn subscribe_origins(&self) -> watch::Receiver<Vec<Endpoint>> {
+        self.0.origins.subscribe()
+    }
+
+    pub fn is_revoked(&self, peer: &PeerIdentity) -> bool {
+        peer.role == Role::Edge && self.0.membership.lock().revoked.contains(&*peer.name)
+    }
+
+    /// Returns whether the edge has learned the fleet's membership.
+    pub fn is_ready(&self) -> bool {
+        self.0.membership.lock().is_settled
+    }
+
+    /// Returns the key with its current age. A restarted origin can issue a token before the next
+    /// heartbeat fetches its key, so an unknown `id` is awaited for that long.
+    pub async fn get_token_key(&self, id: TokenKeyId) -> Option<TokenKey> {
+        let mut keys = self.0.token_keys.subscribe();
+        let keys = timeout(
+            HEARTBEAT_INTERVAL * 2,
+            keys.wait_for(|keys| keys.contains_key(&id)),
+        )
+        .await
+        .ok()?
+        .ok()?;
+        let (key, receive_time) = keys[&id];
+        Some(TokenKey {
+            age: key.age + receive_time.elapsed(),
+            ..key
+        })
+    }
+
+    /// Starts the heartbeats on the current tokio runtime.
+    pub fn start(
+        &self,
+        config: &ControlConfig,
+        credentials: &Credentials,
+        registration: Registration,
+        get_load: impl Fn() -> EdgeLoad + Send + Sync + 'static,
+    ) {
+        let sender = Arc::new(HeartbeatSender {
+            shared: self.0.clone(),
+            config: config.clone(),
+            client: rpc::Client::new(credentials.clone()),
+            registration,
+            get_load: Box::new(get_load),
+            start_time: Instant::now(),
+            membership_source: tokio::sync::Mutex::new(()),
+        });
+        let mut origins = self.subscribe_origins();
+        origins.mark_changed();
+        tokio::spawn(async move {
+            let mut tasks = HashMap::new();
+            while origins.changed().await.is_ok() {
+                let mut current = origins.borrow_and_update().clone();
+                current.shuffle(&mut rand::rng());
+                tasks.retain(|origin, _| current.contains(origin));
+                for origin in current {
+                    tasks.entry(origin).or_insert_with_key(|origin| {
+                        AbortOnDropHandle::new(tokio::spawn(
+                            sender.clone().send_heartbeats(origin.clone()),
+                        ))
+                    });
+                }
+            }
+        });
+    }
+}
+
+struct HeartbeatSender {
+    shared: Arc<Shared>,
+    config: ControlConfig,
+    client: rpc::Client,
+    registration: Registration,
+    get_load: Box<dyn Fn() -> EdgeLoad + Send + Sync>,
+    start_time: Instant,
+    /// Held by the task whose origin supplies the membership, until a heartbeat to it fails.
+    membership_source: tokio::sync::Mutex<()>,
+}
+
+impl HeartbeatSender {
+    async fn send_heartbeats(self: Arc<Self>, origin: Endpoint) {
+        let mut source_guard = None;
+        let mut is_failing = false;
+        loop {
+            if source_guard.is_none() && !is_failing {
+                source_guard = self.membership_source.try_lock().ok();
+            }
+            let result = self.send_heartbeat(&origin, source_guard.is_some()).await;
+            match &result {
+                Ok(()) if is_failing => tracing::info!(%origin, "heartbeats resumed"),
+                Err(error) if !is_failing => tracing::warn!(%origin, "heartbeat failed: {error:#}"),
+                _ => {}
+            }
+            is_failing = result.is_err();
+            source_guard = source_guard.filter(|_| !is_failing);
+            let is_starting =
+                self.start_time.elapsed() < START_UP_TIME && (is_failing || source_guard.is_some());
+            sleep(if is_starting {
+                START_UP_INTERVAL
+            } else {
+                HEARTBEAT_INTERVAL
+            })
+            .await;
+        }
+    }
+
+    async fn send_heartbeat(&self, origin: &Endpoint, is_source: bool) -> anyhow::Result<()> {
+        let heartbeat = Heartbeat {
+            region: self.registration.region.clone(),
+            link_address: self.registration.link_address.clone(),
+            public_addresses: self.registration.public_addresses.clone(),
+            capacity_bytes_per_second: self.config.capacity.map(|capacity| capacity.as_u64()),
+            load: (self.get_load)(),
+            cursor: is_source.then(|| self.shared.membership.lock().cursor),
+        };
+        let call = self
+            .client
+            .call(origin, Role::Origin, HEARTBEAT_PATH, &heartbeat);
+        let HeartbeatReply { token_key, delta } = timeout(HEARTBEAT_TIMEOUT, call).await??;
+        self.shared.token_keys.send_modify(|keys| {
+            keys.retain(|_, (_, receive_time)| receive_time.elapsed() < TOKEN_LIFETIME * 2);
+            keys.insert(token_key.id(), (token_key, Instant::now()));
+        });
+        if let Some(delta) = delta {
+            self.apply_delta(delta);
+        }
+        Ok(())
+    }
+
+    fn apply_delta(&self, delta: MembershipDelta) {
+        let mut membership = self.shared.membership.lock();
+        membership.cursor = delta.cursor;
+        membership.is_settled |=
+            delta.changes.is_empty() || self.start_time.elapsed() >= START_UP_TIME;
+        if delta.changes.is_empty() {
+            return;
+        }
+        if delta.is_snapshot {
+            membership.members.clear();
+        }
+        for change in delta.changes {
+            match change {
+                Change::Join(member) => {
+                    membership
+                        .members
+                        .insert(member.endpoint.name.clone(), member);
+                }
+                Change::Leave(name) => {
+                    membership.members.remove(&name);
+                }
+                Change::Revoke(name) => {
+                    membership.members.remove(&name);
+                    membership.revoked.insert(name);
+                }
+                Change::Origins(announced) => self.update_origins(announced),
+            }
+        }
+        self.shared
+            .members
+            .send_replace(Arc::new(membership.members.values().cloned().collect()));
+    }
+
+    fn update_origins(&self, mut announced: Vec<Endpoint>) {
+        // An origin that has not loaded the catalog yet announces an empty list.
+        if !self.config.discover_origins || announced.is_empty() {
+            return;
+        }
+        let configured = &self.shared.configured_origins;
+        announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
+        let origins = [configured.clone(), announced].concat();
+        if *self.shared.origins.borrow() != origins {
+            self.shared.origins.send_replace(origins);
+        }
+    }
+}

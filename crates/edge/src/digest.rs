@@ -1,1 +1,147 @@
-//! Blob service of digest mode.
+//! Digest mode at the edge: serves verified streams to clients that hold a read token.
+
+use std::{convert::Infallible, io, num::NonZeroUsize, ops::Range, sync::Arc, time::Duration};
+
+use axum::{
+    body::Body,
+    response::{IntoResponse, Response},
+};
+use futures::TryStreamExt;
+use http::{Method, Request, StatusCode, header};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use splitkey_link::{Credentials, digest::Token};
+use splitkey_store::{BlobRef, stream::get_encoded_size};
+use tokio::{io::AsyncReadExt, net::TcpStream, runtime, sync::mpsc, time::timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{cache::Cache, control::Control, metrics, relay::DigestClient};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Applies to an idle connection and to a client that stops reading.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
+const WRITE_BUFFER_SIZE: usize = 272 << 10;
+const MAX_HTTP_BUFFER_SIZE: usize = 64 << 10;
+
+pub struct DigestServer {
+    pub credentials: Credentials,
+    pub control: Control,
+    pub cache: Cache,
+    /// Closes each connection after its current response.
+    pub drain_signal: CancellationToken,
+}
+
+impl DigestServer {
+    /// Serves `clients` on `thread_count` threads of its own, so that bulk encryption never delays
+    /// heartbeats or fills.
+    pub fn start(
+        self,
+        mut clients: mpsc::Receiver<DigestClient>,
+        thread_count: NonZeroUsize,
+    ) -> io::Result<()> {
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(thread_count.get())
+            .thread_name("digest")
+            .enable_all()
+            .build()?;
+        let server = Arc::new(self);
+        std::thread::Builder::new()
+            .name("digest-accept".into())
+            .spawn(move || {
+                while let Some(client) = clients.blocking_recv() {
+                    let server = server.clone();
+                    runtime.spawn(async move {
+                        if let Err(error) = server.serve_client(client).await {
+                            tracing::debug!("digest connection failed: {error:#}");
+                        }
+                    });
+                }
+            })?;
+        Ok(())
+    }
+
+    async fn serve_client(&self, client: DigestClient) -> anyhow::Result<()> {
+        let DigestClient {
+            socket,
+            received,
+            permit: _permit,
+        } = client;
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(CLIENT_TIMEOUT))?;
+        let (reader, writer) = TcpStream::from_std(socket)?.into_split();
+        let socket = tokio::io::join(io::Cursor::new(received).chain(reader), writer);
+        let mut stream = timeout(
+            HANDSHAKE_TIMEOUT,
+            self.credentials.create_public_acceptor().accept(socket),
+        )
+        .await??;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
+
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(self.handle_request(request).await.into_response())
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(CLIENT_TIMEOUT)
+            .max_buf_size(MAX_HTTP_BUFFER_SIZE)
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::pin!(connection);
+        if let Some(result) = self.drain_signal.run_until_cancelled(&mut connection).await {
+            return Ok(result?);
+        }
+        connection.as_mut().graceful_shutdown();
+        Ok(connection.await?)
+    }
+
+    async fn handle_request(
+        &self,
+        request: Request<Incoming>,
+    ) -> Result<Response, (StatusCode, &'static str)> {
+        let (blob, range) = parse_blob_path(request.uri().path())
+            .filter(|_| request.method() == Method::GET)
+            .ok_or((
+                StatusCode::BAD_REQUEST,
+                "expected GET /blob/HASH/SIZE/OFFSET/LENGTH\n",
+            ))?;
+        let forbidden = (
+            StatusCode::FORBIDDEN,
+            "the read token is missing, invalid or expired\n",
+        );
+        let authorization = request.headers().get(header::AUTHORIZATION);
+        let token = authorization
+            .and_then(|value| Token::parse(value.to_str().ok()?.strip_prefix("Bearer ")?))
+            .ok_or(forbidden)?;
+        let key = self
+            .control
+            .get_token_key(token.key_id)
+            .await
+            .ok_or(forbidden)?;
+        if !key.verify_token(&token, &self.credentials.identity().name, blob) {
+            return Err(forbidden);
+        }
+        let length = get_encoded_size(blob, range.clone());
+        let stream = self
+            .cache
+            .serve_stream(blob, range)
+            .inspect_ok(|chunk| metrics::SENT_BYTES.inc_by(chunk.len() as u64));
+        Ok((
+            [(header::CONTENT_LENGTH, length)],
+            Body::from_stream(stream),
+        )
+            .into_response())
+    }
+}
+
+fn parse_blob_path(path: &str) -> Option<(BlobRef, Range<u64>)> {
+    let fields: Vec<_> = path.strip_prefix("/blob/")?.splitn(4, '/').collect();
+    let [hash, size, offset, length] = fields[..] else {
+        return None;
+    };
+    let blob = BlobRef {
+        hash: hash.parse().ok()?,
+        size: size.parse().ok()?,
+    };
+    let offset: u64 = offset.parse().ok()?;
+    let end = offset.checked_add(length.parse().ok()?)?;
+    (end <= blob.size).then_some((blob, offset..end))
+}

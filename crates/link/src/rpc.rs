@@ -79,6 +79,12 @@ fn encode_body(message: &impl Serialize) -> Body {
         .into()
 }
 
+/// Returns the length of a short [`Postcard`] response, with its HTTP/2 frames and TLS record.
+pub fn estimate_wire_length(message: &impl Serialize) -> usize {
+    const OVERHEAD: usize = 2 * 9 + 6 + 22;
+    postcard::serialized_size(message).unwrap_or_default() + OVERHEAD
+}
+
 /// Reads a postcard body, within the size limit for `sender`.
 pub async fn decode_body<T: DeserializeOwned>(body: Body, sender: Role) -> Result<T, Error> {
     let bytes = axum::body::to_bytes(body, get_message_limit(sender))

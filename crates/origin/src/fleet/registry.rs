@@ -1,0 +1,342 @@
+//! Sans-I/O table of edges, and the log of membership changes from which deltas are cut.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use splitkey_link::{
+    Endpoint,
+    fleet::{
+        Change, Cursor, EdgeStatus, FleetStatus, HEARTBEAT_INTERVAL, Heartbeat, Member,
+        MembershipDelta,
+    },
+    validate_name,
+};
+
+/// An edge without a heartbeat for this long leaves the membership.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
+/// An edge without a heartbeat for this long is no longer listed as down.
+const STATUS_RETENTION: Duration = Duration::from_hours(24);
+/// After this time a new origin process has heard from every live edge.
+const WARM_UP_TIME: Duration = Duration::from_secs(4);
+/// Bounds the deltas that one edge can cause in all others.
+const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds the rate at which an edge can make the origin send it changes.
+const TIME_PER_SENT_CHANGE: Duration = Duration::from_millis(1);
+const MAX_LOG_LENGTH: usize = 4096;
+const MAX_PUBLIC_ADDRESSES: usize = 8;
+const MAX_LINK_ADDRESS_LENGTH: usize = 260;
+
+pub(super) struct Registry {
+    start_time: Instant,
+    edges: BTreeMap<String, Edge>,
+    revoked: BTreeSet<String>,
+    origins: Vec<Endpoint>,
+    log: ChangeLog,
+}
+
+struct Edge {
+    heartbeat: Heartbeat,
+    heartbeat_time: Instant,
+    /// The entry that other edges were told, while the edge is a member.
+    member: Option<Member>,
+    next_join_time: Instant,
+    next_delta_time: Instant,
+    /// Time and `sent_bytes` from which the next rate is computed.
+    rate_sample: (Instant, u64),
+    sent_bytes_per_second: u64,
+}
+
+struct ChangeLog {
+    cursor: Cursor,
+    changes: VecDeque<Change>,
+}
+
+impl ChangeLog {
+    fn push(&mut self, change: Change) {
+        if self.changes.len() == MAX_LOG_LENGTH {
+            self.changes.pop_front();
+        }
+        self.changes.push_back(change);
+        self.cursor.version += 1;
+    }
+
+    fn get_changes_after(&self, cursor: Cursor) -> Option<Vec<Change>> {
+        let count = self.cursor.version.checked_sub(cursor.version)?;
+        let start = self.changes.len().checked_sub(count.try_into().ok()?)?;
+        (cursor.epoch == self.cursor.epoch).then(|| self.changes.range(start..).cloned().collect())
+    }
+}
+
+impl Registry {
+    /// `epoch` is nonzero and unique to this process.
+    pub(super) fn new(epoch: u64, now: Instant) -> Self {
+        Self {
+            start_time: now,
+            edges: BTreeMap::new(),
+            revoked: BTreeSet::new(),
+            origins: Vec::new(),
+            log: ChangeLog {
+                cursor: Cursor { epoch, version: 0 },
+                changes: VecDeque::new(),
+            },
+        }
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        name: &str,
+        heartbeat: Heartbeat,
+        now: Instant,
+    ) -> anyhow::Result<Option<MembershipDelta>> {
+        validate_heartbeat(&heartbeat)?;
+        ensure!(!self.revoked.contains(name), "edge {name} is revoked");
+        let sent_bytes = heartbeat.load.sent_bytes;
+        let edge = self.edges.entry(name.to_owned()).or_insert_with(|| Edge {
+            heartbeat: heartbeat.clone(),
+            heartbeat_time: now,
+            member: None,
+            next_join_time: now,
+            next_delta_time: now,
+            rate_sample: (now, sent_bytes),
+            sent_bytes_per_second: 0,
+        });
+        let elapsed = now - edge.rate_sample.0;
+        if elapsed >= HEARTBEAT_INTERVAL / 2 {
+            edge.sent_bytes_per_second = (sent_bytes.saturating_sub(edge.rate_sample.1) as f64
+                / elapsed.as_secs_f64()) as u64;
+            edge.rate_sample = (now, sent_bytes);
+        }
+
+        let member = Member {
+            endpoint: Endpoint {
+                name: name.to_owned(),
+                address: heartbeat.link_address.clone(),
+            },
+            region: heartbeat.region.clone(),
+        };
+        if heartbeat.load.is_draining {
+            edge.leave_membership(&mut self.log);
+        } else if edge.member.as_ref() != Some(&member) && now >= edge.next_join_time {
+            edge.next_join_time = now + MIN_JOIN_INTERVAL;
+            edge.member = Some(member.clone());
+            self.log.push(Change::Join(member));
+        }
+
+        // An edge that already knows the fleet must not replace it with a partial view.
+        let cursor = heartbeat.cursor.filter(|cursor| {
+            now >= edge.next_delta_time
+                && (now >= self.start_time + WARM_UP_TIME
+                    || [0, self.log.cursor.epoch].contains(&cursor.epoch))
+        });
+        edge.heartbeat = heartbeat;
+        edge.heartbeat_time = now;
+        let delta = cursor.map(|cursor| self.create_delta(cursor));
+        if let (Some(delta), Some(edge)) = (&delta, self.edges.get_mut(name)) {
+            edge.next_delta_time = now + TIME_PER_SENT_CHANGE * delta.changes.len() as u32;
+        }
+        Ok(delta)
+    }
+
+    fn create_delta(&self, cursor: Cursor) -> MembershipDelta {
+        let changes = self.log.get_changes_after(cursor);
+        MembershipDelta {
+            cursor: self.log.cursor,
+            is_snapshot: changes.is_none(),
+            changes: changes.unwrap_or_else(|| {
+                let members = self.edges.values().filter_map(|edge| edge.member.clone());
+                members
+                    .map(Change::Join)
+                    .chain(self.revoked.iter().cloned().map(Change::Revoke))
+                    .chain([Change::Origins(self.origins.clone())])
+                    .collect()
+            }),
+        }
+    }
+
+    pub(super) fn expire_edges(&mut self, now: Instant) {
+        self.edges.retain(|_, edge| {
+            let age = now - edge.heartbeat_time;
+            if age >= MEMBER_TIMEOUT {
+                edge.leave_membership(&mut self.log);
+            }
+            age < STATUS_RETENTION
+        });
+    }
+
+    pub(super) fn revoke_edges(&mut self, names: &BTreeSet<String>) {
+        for name in names - &self.revoked {
+            self.edges.remove(&name);
+            self.log.push(Change::Revoke(name.clone()));
+            self.revoked.insert(name);
+        }
+    }
+
+    pub(super) fn set_origins(&mut self, origins: Vec<Endpoint>) {
+        if origins != self.origins {
+            self.log.push(Change::Origins(origins.clone()));
+            self.origins = origins;
+        }
+    }
+
+    pub(super) fn get_status(&self, now: Instant) -> FleetStatus {
+        let edges = self.edges.iter().map(|(name, edge)| {
+            let age = now - edge.heartbeat_time;
+            let is_live = age < MEMBER_TIMEOUT;
+            let Heartbeat {
+                region,
+                link_address,
+                public_addresses,
+                capacity_bytes_per_second,
+                load,
+                ..
+            } = edge.heartbeat.clone();
+            EdgeStatus {
+                name: name.clone(),
+                region,
+                link_address,
+                public_addresses,
+                capacity_bytes_per_second,
+                load,
+                sent_bytes_per_second: if is_live {
+                    edge.sent_bytes_per_second
+                } else {
+                    0
+                },
+                is_live,
+                heartbeat_age_seconds: age.as_secs_f64(),
+            }
+        });
+        FleetStatus {
+            origins: self.origins.clone(),
+            edges: edges.collect(),
+        }
+    }
+}
+
+impl Edge {
+    fn leave_membership(&mut self, log: &mut ChangeLog) {
+        if let Some(member) = self.member.take() {
+            log.push(Change::Leave(member.endpoint.name));
+        }
+    }
+}
+
+fn validate_heartbeat(heartbeat: &Heartbeat) -> anyhow::Result<()> {
+    validate_name(&heartbeat.region).context("invalid region")?;
+    let address = &heartbeat.link_address;
+    ensure!(
+        address.len() <= MAX_LINK_ADDRESS_LENGTH
+            && address
+                .parse::<http::uri::Authority>()
+                .is_ok_and(|authority| authority.port().is_some()),
+        "the link address is not host:port"
+    );
+    ensure!(
+        heartbeat.public_addresses.len() <= MAX_PUBLIC_ADDRESSES,
+        "an edge can have at most {MAX_PUBLIC_ADDRESSES} public addresses"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use splitkey_link::fleet::EdgeLoad;
+
+    use super::*;
+
+    fn create_heartbeat(cursor: Option<Cursor>) -> Heartbeat {
+        Heartbeat {
+            region: "north".into(),
+            link_address: "127.0.0.1:7000".into(),
+            public_addresses: Vec::new(),
+            capacity_bytes_per_second: None,
+            load: EdgeLoad::default(),
+            cursor,
+        }
+    }
+
+    fn request_delta(
+        registry: &mut Registry,
+        cursor: Cursor,
+        now: Instant,
+    ) -> Option<MembershipDelta> {
+        registry
+            .handle_heartbeat("observer", create_heartbeat(Some(cursor)), now)
+            .unwrap()
+    }
+
+    #[test]
+    fn deltas_hold_only_the_changes_after_the_cursor() {
+        let start = Instant::now();
+        let mut registry = Registry::new(1, start);
+        for name in ["a", "b"] {
+            registry
+                .handle_heartbeat(name, create_heartbeat(None), start)
+                .unwrap();
+        }
+        let snapshot = request_delta(&mut registry, Cursor::default(), start).unwrap();
+        assert!(snapshot.is_snapshot);
+        assert_eq!(
+            snapshot
+                .changes
+                .iter()
+                .filter(|change| matches!(change, Change::Join(_)))
+                .count(),
+            3
+        );
+        assert_eq!(
+            request_delta(&mut registry, snapshot.cursor, start + HEARTBEAT_INTERVAL)
+                .unwrap()
+                .changes,
+            []
+        );
+
+        registry.revoke_edges(&["a".into()].into());
+        registry.expire_edges(start + MEMBER_TIMEOUT);
+        let delta = request_delta(&mut registry, snapshot.cursor, start + MEMBER_TIMEOUT).unwrap();
+        assert!(!delta.is_snapshot);
+        assert_eq!(
+            delta.changes,
+            [Change::Revoke("a".into()), Change::Leave("b".into())]
+        );
+        assert!(
+            registry
+                .handle_heartbeat("a", create_heartbeat(None), start + MEMBER_TIMEOUT)
+                .is_err()
+        );
+    }
+
+    #[test]
+    fn restarted_origin_withholds_its_partial_view() {
+        let start = Instant::now();
+        let mut registry = Registry::new(2, start);
+        let cursor = Cursor {
+            epoch: 1,
+            version: 1,
+        };
+        assert_eq!(request_delta(&mut registry, cursor, start), None);
+        assert!(
+            request_delta(&mut registry, cursor, start + WARM_UP_TIME)
+                .unwrap()
+                .is_snapshot
+        );
+    }
+
+    #[test]
+    fn flooding_edge_causes_few_changes_and_snapshots() {
+        let now = Instant::now();
+        let mut registry = Registry::new(1, now);
+        let snapshot_count = (0..1000)
+            .filter_map(|index| {
+                let mut heartbeat = create_heartbeat(Some(Cursor::default()));
+                heartbeat.region = format!("region-{index}");
+                heartbeat.load.is_draining = index % 2 == 1;
+                registry.handle_heartbeat("a", heartbeat, now).unwrap()
+            })
+            .count();
+        assert_eq!((snapshot_count, registry.log.cursor.version), (1, 2));
+    }
+}
