@@ -1,1 +1,44 @@
 //! Digest-mode client and local proxy.
+//!
+//! [`Client`] asks the site's origin for a response's headers and blob hash over TLS 1.3, reads
+//! the content from an untrusted edge, and releases only bytes that match the hash. It retries at
+//! other edges and resumes the same version. With other servers it speaks ordinary HTTPS.
+//!
+//! ```no_run
+//! use std::path::Path;
+//!
+//! use splitkey_client::{Client, ClientOptions, Output};
+//!
+//! # async fn run() -> anyhow::Result<()> {
+//! let client = Client::new(ClientOptions::default())?;
+//!
+//! // Stream a response.
+//! let url = "https://mirror.example/dists/stable/InRelease".parse()?;
+//! let mut body = client.get(&url).await?.into_body();
+//! while let Some(chunk) = body.read_chunk().await? {
+//!     println!("{} verified bytes", chunk.len());
+//! }
+//!
+//! // Download to a file, which appears only when all of it is verified.
+//! let url = "https://mirror.example/images/netinst.iso".parse()?;
+//! let output = Output::File(Path::new("netinst.iso"));
+//! client.download(&url, output, |received, total| eprintln!("{received} of {total:?}")).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod body;
+mod client;
+mod download;
+mod error;
+mod manifest_reader;
+pub mod proxy;
+mod retry;
+mod session;
+mod tls;
+
+pub use body::Body;
+pub use client::{Client, ClientOptions};
+pub use download::Output;
+pub use error::Error;
+pub use url::Url;

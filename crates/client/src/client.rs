@@ -1,0 +1,226 @@
+//! Edge selection, the session pool and the retry loop.
+
+use std::{
+    collections::HashMap,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use http::{HeaderMap, Method, Response, StatusCode, header};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use rustls::pki_types::ServerName;
+use tokio_rustls::TlsConnector;
+use url::Url;
+
+use crate::{
+    Body, Error,
+    body::Source,
+    retry::{RetryState, Step},
+    session::{Session, SiteRequest},
+    tls::create_site_connector,
+};
+
+const MAX_REDIRECTS: usize = 10;
+const MAX_IDLE_SESSIONS_PER_SITE: usize = 64;
+/// An address that failed is tried last for this long.
+const FAILURE_RETENTION: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// PEM file of the certificates to trust instead of the system's trust store.
+    pub ca_certificates: Option<PathBuf>,
+    /// Addresses to connect to instead of those that DNS gives for the URL's host.
+    pub edges: Vec<SocketAddr>,
+    /// Rounds of attempts after the first that may fail without progress. A round tries each address.
+    pub max_retries: u32,
+    /// An attempt fails when no data arrives for this long.
+    pub stall_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        // Behind the proxy, pacman gives up after 10 s without data.
+        Self {
+            ca_certificates: None,
+            edges: Vec::new(),
+            max_retries: 5,
+            stall_timeout: Duration::from_secs(8),
+        }
+    }
+}
+
+/// An HTTPS client that uses digest mode where the server offers it. Clones share one pool.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    options: ClientOptions,
+    connector: TlsConnector,
+    idle_sessions: Mutex<HashMap<url::Origin, Vec<Session>>>,
+    failure_times: Mutex<HashMap<SocketAddr, Instant>>,
+}
+
+impl Client {
+    pub fn new(options: ClientOptions) -> anyhow::Result<Self> {
+        let connector = create_site_connector(options.ca_certificates.as_deref())?;
+        Ok(Self(Arc::new(Shared {
+            options,
+            connector,
+            idle_sessions: Mutex::default(),
+            failure_times: Mutex::default(),
+        })))
+    }
+
+    /// Gets `url`, following redirects. Any final status but 200 is an error.
+    pub async fn get(&self, url: &Url) -> Result<Response<Body>, Error> {
+        let mut url = url.clone();
+        for _ in 0..=MAX_REDIRECTS {
+            let response = self
+                .send_request(Method::GET, &url, HeaderMap::new())
+                .await?;
+            match (response.status(), response.headers().get(header::LOCATION)) {
+                (StatusCode::OK, _) => return Ok(response),
+                (status, Some(location)) if status.is_redirection() => {
+                    url = url
+                        .join(&String::from_utf8_lossy(location.as_bytes()))
+                        .map_err(|error| {
+                            Error::InvalidUrl(format!("redirect to {location:?}: {error}"))
+                        })?;
+                }
+                (status, _) => return Err(Error::Status(status)),
+            }
+        }
+        Err(Error::InvalidUrl(format!(
+            "more than {MAX_REDIRECTS} redirects"
+        )))
+    }
+
+    /// Sends a request without a body and returns the site's response, with any status but 429
+    /// and 503, which are retried. The request may be sent several times.
+    pub async fn send_request(
+        &self,
+        method: Method,
+        url: &Url,
+        headers: HeaderMap,
+    ) -> Result<Response<Body>, Error> {
+        let request = SiteRequest {
+            method,
+            url: url.clone(),
+            headers,
+        };
+        let mut retry = RetryState::default();
+        let (session, response) = self.open_response(&request, &mut retry).await?;
+        Ok(response.map(|source| Body::new(self.clone(), request, retry, session, source)))
+    }
+
+    pub(crate) async fn open_response(
+        &self,
+        request: &SiteRequest,
+        retry: &mut RetryState,
+    ) -> Result<(Session, Response<Source>), Error> {
+        let url = &request.url;
+        let server_name = parse_server_name(url)?;
+        // An idle session may have been closed at any time, so its loss counts against no edge.
+        if !retry.has_failed()
+            && let Some(mut session) = self.take_idle_session(url)
+        {
+            match Source::open(&mut session, request).await {
+                Ok(response) => return Ok((session, response)),
+                Err(Error::Network(_)) => self.deprioritize_address(session.address),
+                Err(error) => self.record_failure(retry, session.address, error)?,
+            }
+        }
+        loop {
+            let addresses = self
+                .resolve_addresses(&server_name, url.port().unwrap_or(443))
+                .await;
+            let addresses = addresses
+                .or_else(|error| retry.record_failure(None, error).map(|()| Vec::new()))?;
+            match retry.plan_attempt(&addresses, self.0.options.max_retries)? {
+                Step::Wait(delay) => tokio::time::sleep(delay).await,
+                Step::Connect(address) => {
+                    let attempt = async {
+                        let mut session = Session::open(
+                            &self.0.connector,
+                            server_name.clone(),
+                            address,
+                            self.0.options.stall_timeout,
+                        )
+                        .await?;
+                        let response = Source::open(&mut session, request).await?;
+                        Ok((session, response))
+                    };
+                    match attempt.await {
+                        Err(error) => self.record_failure(retry, address, error)?,
+                        success => return success,
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the addresses in random order, followed by those that failed, most recent last.
+    async fn resolve_addresses(
+        &self,
+        name: &ServerName<'_>,
+        port: u16,
+    ) -> Result<Vec<SocketAddr>, Error> {
+        let mut addresses = self.0.options.edges.clone();
+        if addresses.is_empty() {
+            let host = name.to_str();
+            let resolved = tokio::net::lookup_host((&*host, port)).await;
+            addresses.extend(resolved.map_err(|error| Error::Network(format!("{host}: {error}")))?);
+        }
+        addresses.shuffle(&mut rand::rng());
+        let failure_times = self.0.failure_times.lock();
+        addresses.sort_by_key(|address| {
+            failure_times
+                .get(address)
+                .filter(|time| time.elapsed() < FAILURE_RETENTION)
+        });
+        Ok(addresses)
+    }
+
+    pub(crate) fn record_failure(
+        &self,
+        retry: &mut RetryState,
+        address: SocketAddr,
+        error: Error,
+    ) -> Result<(), Error> {
+        self.deprioritize_address(address);
+        retry.record_failure(Some(address), error)
+    }
+
+    fn deprioritize_address(&self, address: SocketAddr) {
+        for sessions in self.0.idle_sessions.lock().values_mut() {
+            sessions.retain(|session| session.address != address);
+        }
+        let mut failure_times = self.0.failure_times.lock();
+        failure_times.retain(|_, time| time.elapsed() < FAILURE_RETENTION);
+        failure_times.insert(address, Instant::now());
+    }
+
+    fn take_idle_session(&self, url: &Url) -> Option<Session> {
+        let mut idle_sessions = self.0.idle_sessions.lock();
+        let sessions = idle_sessions.get_mut(&url.origin())?;
+        sessions.retain(|session| !session.is_closed());
+        sessions.pop()
+    }
+
+    pub(crate) fn release_session(&self, url: &Url, session: Session) {
+        let mut idle_sessions = self.0.idle_sessions.lock();
+        let sessions = idle_sessions.entry(url.origin()).or_default();
+        if sessions.len() < MAX_IDLE_SESSIONS_PER_SITE {
+            sessions.push(session);
+        }
+    }
+}
+
+pub(crate) fn parse_server_name(url: &Url) -> Result<ServerName<'static>, Error> {
+    let host = url.host_str().filter(|_| url.scheme() == "https");
+    host.and_then(|host| host.trim_matches(['[', ']']).to_owned().try_into().ok())
+        .ok_or_else(|| Error::InvalidUrl(format!("{url}: expected https://HOST/PATH")))
+}

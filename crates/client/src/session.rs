@@ -1,0 +1,209 @@
+//! The connections to one edge: one relayed to an origin, and one to the edge itself.
+
+use std::{
+    net::SocketAddr,
+    ops::Range,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::BoxStream};
+use http::{HeaderMap, Method, Request, Response, StatusCode, header};
+use http_body_util::{BodyExt, Empty};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::ServerName;
+use splitkey_link::digest::{MANIFEST_ALPN, Manifest};
+use tokio::{io::BufReader, net::TcpStream, time::timeout};
+use tokio_rustls::TlsConnector;
+use url::{Position, Url};
+
+use crate::{Error, tls::create_edge_connector};
+
+/// rustls reads at most one record per call, which would cost a system call each.
+const READ_BUFFER_SIZE: usize = 256 << 10;
+
+pub(crate) type ByteStream = BoxStream<'static, Result<Bytes, Error>>;
+
+#[derive(Clone)]
+pub(crate) struct SiteRequest {
+    pub method: Method,
+    pub url: Url,
+    pub headers: HeaderMap,
+}
+
+pub(crate) struct Session {
+    pub address: SocketAddr,
+    /// Whether the server is a splitkey site, so that its bodies can be manifests.
+    pub is_digest: bool,
+    server_name: ServerName<'static>,
+    stall_timeout: Duration,
+    site: SendRequest<Empty<Bytes>>,
+    edge: Option<SendRequest<Empty<Bytes>>>,
+}
+
+impl Session {
+    pub async fn open(
+        connector: &TlsConnector,
+        server_name: ServerName<'static>,
+        address: SocketAddr,
+        stall_timeout: Duration,
+    ) -> Result<Self, Error> {
+        let (site, is_digest) = run_with_timeout(
+            stall_timeout,
+            open_connection(connector, server_name.clone(), address),
+        )
+        .await?;
+        Ok(Self {
+            address,
+            is_digest,
+            server_name,
+            stall_timeout,
+            site,
+            edge: None,
+        })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.site.is_closed()
+    }
+
+    pub async fn send_request(
+        &mut self,
+        request: &SiteRequest,
+    ) -> Result<Response<ByteStream>, Error> {
+        let SiteRequest {
+            method,
+            url,
+            headers,
+        } = request;
+        let mut builder = Request::builder()
+            .method(method)
+            .uri(&url[Position::BeforePath..Position::AfterQuery])
+            .header(
+                header::HOST,
+                &url[Position::BeforeHost..Position::AfterPort],
+            )
+            .header(
+                header::USER_AGENT,
+                concat!("splitkey/", env!("CARGO_PKG_VERSION")),
+            );
+        if let Some(defaults) = builder.headers_mut() {
+            defaults.extend(headers.clone());
+        }
+        exchange_messages(&mut self.site, builder, self.stall_timeout).await
+    }
+
+    /// Returns the encoded verified stream of `range`.
+    pub async fn read_blob(
+        &mut self,
+        manifest: &Manifest,
+        range: &Range<u64>,
+    ) -> Result<ByteStream, Error> {
+        let sender = match self.edge.take().filter(|sender| !sender.is_closed()) {
+            Some(sender) => sender,
+            None => {
+                let connector = create_edge_connector(manifest.edge_key);
+                run_with_timeout(
+                    self.stall_timeout,
+                    open_connection(&connector, self.server_name.clone(), self.address),
+                )
+                .await?
+                .0
+            }
+        };
+        let request = Request::get(format!(
+            "/blob/{}/{}/{}/{}",
+            manifest.hash,
+            manifest.size,
+            range.start,
+            range.end - range.start
+        ))
+        .header(header::HOST, self.address.to_string())
+        .header(header::AUTHORIZATION, format!("Bearer {}", manifest.token));
+        let response =
+            exchange_messages(self.edge.insert(sender), request, self.stall_timeout).await;
+        // A status from the edge is not authentic, so it never reaches the caller as the site's.
+        match response {
+            Ok(response) if response.status() == StatusCode::OK => Ok(response.into_body()),
+            Ok(_) | Err(Error::Refused { .. }) => {
+                Err(Error::Network("the edge refused to serve the blob".into()))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// Also returns whether the server selected [`MANIFEST_ALPN`].
+async fn open_connection(
+    connector: &TlsConnector,
+    server_name: ServerName<'static>,
+    address: SocketAddr,
+) -> anyhow::Result<(SendRequest<Empty<Bytes>>, bool)> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let stream = connector
+        .connect(
+            server_name,
+            BufReader::with_capacity(READ_BUFFER_SIZE, socket),
+        )
+        .await?;
+    let is_digest = stream.get_ref().1.alpn_protocol() == Some(MANIFEST_ALPN.as_bytes());
+    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    Ok((sender, is_digest))
+}
+
+async fn exchange_messages(
+    sender: &mut SendRequest<Empty<Bytes>>,
+    request: http::request::Builder,
+    stall_timeout: Duration,
+) -> Result<Response<ByteStream>, Error> {
+    let request = request
+        .body(Empty::new())
+        .map_err(|error| Error::InvalidUrl(error.to_string()))?;
+    let response = run_with_timeout(stall_timeout, async {
+        sender.ready().await?;
+        sender.send_request(request).await
+    })
+    .await?;
+    let status = response.status();
+    if matches!(
+        status,
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS
+    ) {
+        return Err(Error::Refused {
+            status,
+            retry_after: parse_retry_after(response.headers()),
+        });
+    }
+    Ok(response.map(|body| {
+        futures::stream::try_unfold(body.into_data_stream(), move |mut body| async move {
+            let chunk =
+                run_with_timeout(stall_timeout, async { body.next().await.transpose() }).await?;
+            Ok(chunk.map(|chunk| (chunk, body)))
+        })
+        .boxed()
+    }))
+}
+
+fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let value = headers.get(header::RETRY_AFTER)?.to_str().ok()?;
+    match value.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => httpdate::parse_http_date(value)
+            .ok()?
+            .duration_since(SystemTime::now())
+            .ok(),
+    }
+}
+
+async fn run_with_timeout<T, E: Into<anyhow::Error>>(
+    duration: Duration,
+    operation: impl Future<Output = Result<T, E>>,
+) -> Result<T, Error> {
+    let result = timeout(duration, operation)
+        .await
+        .map_err(|_| Error::Network(format!("no data for {duration:?}")))?;
+    result.map_err(Error::from_transport)
+}

@@ -1,0 +1,117 @@
+//! TLS settings: the site is verified by its certificate chain, an edge by its pinned key.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    client::{
+        Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature},
+    pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
+    server::ParsedCertificate,
+};
+use splitkey_link::{
+    create_crypto_provider,
+    digest::{BLOB_ALPN, MANIFEST_ALPN, compute_key_fingerprint},
+    read_pem,
+};
+use tokio_rustls::TlsConnector;
+
+/// Trusts the certificates in `ca_certificates`, or else the system's trust store.
+pub(crate) fn create_site_connector(
+    ca_certificates: Option<&Path>,
+) -> anyhow::Result<TlsConnector> {
+    let mut roots = RootCertStore::empty();
+    if let Some(path) = ca_certificates {
+        let certificates: Result<Vec<_>, _> =
+            CertificateDer::pem_slice_iter(read_pem(path)?.as_bytes()).collect();
+        roots.add_parsable_certificates(
+            certificates.with_context(|| format!("invalid PEM in {}", path.display()))?,
+        );
+        ensure!(
+            !roots.is_empty(),
+            "{} holds no PEM certificate",
+            path.display()
+        );
+    } else {
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        ensure!(
+            !roots.is_empty(),
+            "the system trust store holds no certificate"
+        );
+    }
+    let mut config = ClientConfig::builder_with_provider(create_crypto_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![MANIFEST_ALPN.into(), b"http/1.1".into()];
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config).into())
+}
+
+/// Trusts only the key whose `fingerprint` the origin sent in a manifest.
+pub(crate) fn create_edge_connector(fingerprint: [u8; 32]) -> TlsConnector {
+    let provider = create_crypto_provider();
+    let verifier = PinnedKeyVerifier {
+        fingerprint,
+        algorithms: provider.signature_verification_algorithms,
+    };
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider supports TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_no_client_auth();
+    config.alpn_protocols = vec![BLOB_ALPN.into()];
+    config.resumption = Resumption::disabled();
+    Arc::new(config).into()
+}
+
+#[derive(Debug)]
+struct PinnedKeyVerifier {
+    fingerprint: [u8; 32],
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for PinnedKeyVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let public_key = ParsedCertificate::try_from(certificate)?.subject_public_key_info();
+        if compute_key_fingerprint(&public_key) == self.fingerprint {
+            Ok(ServerCertVerified::assertion())
+        } else {
+            Err(CertificateError::ApplicationVerificationFailure.into())
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls12_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
