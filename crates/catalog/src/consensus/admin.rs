@@ -10,17 +10,22 @@ use splitkey_link::{
     Endpoint, Role,
     rpc::{Client, Postcard},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{
-    Catalog, ProposeError, leader::LeaderRequest, node::Node, transport::run_with_timeout,
+    Catalog, ProposeError,
+    leader::LeaderRequest,
+    node::Node,
+    transport::{retry_until, run_with_timeout},
     types::get_newest_members,
 };
-pub use super::{recovery::RecoveryOverride, storage::DiskCondition};
+pub use super::{
+    recovery::{Recovered, RecoveryOverride},
+    storage::DiskCondition,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// One origin's survey of the cluster. It needs no quorum.
 #[derive(Debug, Serialize, Deserialize)]
@@ -198,18 +203,6 @@ async fn call_any_origin<Output: DeserializeOwned>(
     call_origin(client, origin, name, input).await
 }
 
-async fn retry_until<T, Attempt: Future<Output = anyhow::Result<T>>>(
-    deadline: Instant,
-    start_attempt: impl Fn() -> Attempt,
-) -> anyhow::Result<T> {
-    loop {
-        match start_attempt().await {
-            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
-            result => return result,
-        }
-    }
-}
-
 /// Creates a cluster of `origins` unless any of them has a catalog, and waits until all are ready.
 /// Returns whether it created one.
 pub async fn bootstrap(
@@ -262,11 +255,11 @@ pub async fn remove_origin(
     call_any_origin(client, origins, "remove", &name).await
 }
 
-/// Forces a recovery. Returns the name of the origin whose log was adopted.
+/// Forces a recovery and waits until the cluster serves.
 pub async fn recover(
     client: &Client,
     origins: &[Endpoint],
     options: &RecoveryOverride,
-) -> anyhow::Result<String> {
+) -> anyhow::Result<Recovered> {
     call_any_origin(client, origins, "recover", options).await
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     ProposeError,
     node::Node,
-    transport::Request,
+    transport::{RETRY_INTERVAL, Request},
     types::{Proposal, RaftMetrics},
 };
 use crate::state::Outcome;
@@ -19,7 +19,6 @@ use crate::state::Outcome;
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits for a leader that has accepted it.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum LeaderRequest {

@@ -9,6 +9,8 @@ mod config;
 mod leader;
 mod membership;
 mod metrics;
+#[cfg(test)]
+mod model;
 mod network;
 mod node;
 mod recovery;

@@ -9,7 +9,10 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_link::{ClientStream, Credentials, Endpoint, Protocol, Role};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    time::Instant,
+};
 
 use super::{
     leader::LeaderRequest,
@@ -18,6 +21,7 @@ use super::{
     types::{NodeId, Types, Vote},
 };
 
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub const MAX_COMMAND_LENGTH: usize = 32 << 20;
 const MAX_MESSAGE_LENGTH: usize = 2 * MAX_COMMAND_LENGTH;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
@@ -93,6 +97,19 @@ pub async fn run_with_timeout<T>(
 ) -> anyhow::Result<T> {
     let result = tokio::time::timeout(timeout, future).await;
     result.map_err(|_| anyhow!("no reply within {timeout:?}"))?
+}
+
+/// Returns the first success, or the first failure after `deadline`.
+pub async fn retry_until<T, E, Attempt: Future<Output = Result<T, E>>>(
+    deadline: Instant,
+    start_attempt: impl Fn() -> Attempt,
+) -> Result<T, E> {
+    loop {
+        match start_attempt().await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
 }
 
 pub struct Transport {

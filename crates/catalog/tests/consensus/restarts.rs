@@ -28,7 +28,11 @@ async fn force_recovery(
         lost_origins,
         accept_data_loss,
     };
-    admin::recover(&cluster.client, &cluster.endpoints, &options).await
+    Ok(
+        admin::recover(&cluster.client, &cluster.endpoints, &options)
+            .await?
+            .coordinator,
+    )
 }
 
 /// Writes until every running origin has a snapshot and has purged the start of its log.

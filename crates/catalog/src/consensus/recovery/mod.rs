@@ -13,21 +13,30 @@ use futures::future::{join_all, try_join_all};
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use self::plan::RecoveryOverride;
 use self::plan::{Obstacle, Plan, Report, Reports, plan_bootstrap, plan_recovery};
 use super::{
+    barrier::wait_for_barrier,
     metrics::METRICS,
     node::Node,
     storage::DiskCondition,
-    transport::{IncarnationRequest, Request},
+    transport::{IncarnationRequest, Request, retry_until},
     types::{
         Entry, LeaderId, LogId, NodeId, TERMS_PER_EPOCH, generate_node_id, get_newest_members,
     },
 };
 
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(40);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recovered {
+    /// The origin whose log was adopted.
+    pub coordinator: String,
+    pub generation: u64,
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Fence {
@@ -133,8 +142,7 @@ impl Node {
     }
 
     /// Runs a recovery with an operator's permissions, on whichever origin must coordinate it.
-    /// Returns that origin's name.
-    pub async fn recover(&self, options: &RecoveryOverride) -> anyhow::Result<String> {
+    pub async fn recover(&self, options: &RecoveryOverride) -> anyhow::Result<Recovered> {
         let survey = self.survey_origins(&[]).await;
         for name in &options.lost_origins {
             ensure!(
@@ -148,11 +156,21 @@ impl Node {
             let request = Request::Recover(options.clone());
             return self
                 .transport
-                .call(&survey.endpoints[&coordinator], &request, 2 * FENCE_TIMEOUT)
+                .call(
+                    &survey.endpoints[&coordinator],
+                    &request,
+                    2 * FENCE_TIMEOUT + REPLAY_TIMEOUT,
+                )
                 .await;
         }
         self.start_epoch(survey, false, make_plan).await?;
-        Ok(coordinator)
+        let applied = retry_until(Instant::now() + REPLAY_TIMEOUT, || wait_for_barrier(self)).await;
+        let applied =
+            applied.context("the recovery has started, but the cluster does not serve yet")?;
+        Ok(Recovered {
+            coordinator,
+            generation: applied.catalog.generation(),
+        })
     }
 
     /// Creates a cluster of `origins` and the configured origins. Returns false if one exists.

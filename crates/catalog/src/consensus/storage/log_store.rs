@@ -202,7 +202,8 @@ impl RaftLogReader<Types> for LogStore {
         Ok(entries.cloned().collect())
     }
 
-    /// A new incarnation has cast no vote, but it rejects leaders of earlier epochs.
+    /// A new incarnation has cast no vote. It still rejects leaders of earlier epochs and leaders
+    /// older than its last entry, which could truncate committed entries that a recovery needs.
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
         let log = self.0.lock();
         let mut minimum = Vote::new(log.content.metadata.epoch * TERMS_PER_EPOCH, 0);

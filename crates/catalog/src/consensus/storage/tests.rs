@@ -1,1 +1,133 @@
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder,
+    storage::{RaftLogStorage, RaftStateMachine},
+};
+use tempfile::TempDir;
 
+use super::*;
+use crate::consensus::types::{Entry, LeaderId, LogId};
+
+fn create_entry(index: u64) -> Entry {
+    Entry {
+        log_id: LogId::new(
+            LeaderId {
+                term: 1,
+                node_id: 1,
+            },
+            index,
+        ),
+        payload: EntryPayload::Blank,
+    }
+}
+
+fn load_files(files: &[(&str, &[u8])]) -> (Storage, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, content) in files {
+        fs::write(directory.path().join(name), content).unwrap();
+    }
+    let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+    storage.load();
+    (storage, directory)
+}
+
+/// Returns the disk's condition and the last index after loading `files`.
+fn inspect_files(files: &[(&str, &[u8])]) -> (DiskCondition, Option<u64>) {
+    let (Storage { log, .. }, _directory) = load_files(files);
+    (
+        log.get_metadata().condition,
+        log.get_last_log_id().map(|log_id| log_id.index),
+    )
+}
+
+/// Returns the log file after each of the entries 0 to 2.
+async fn write_entries(storage: &Storage) -> Vec<Vec<u8>> {
+    storage
+        .log
+        .update_metadata(|metadata| metadata.condition = DiskCondition::Intact);
+    let mut versions = Vec::new();
+    for index in 0..3 {
+        storage.log.append_entry(create_entry(index));
+        storage.log.flush().await;
+        versions.push(fs::read(storage.directory.path.join(LOG_FILE)).unwrap());
+    }
+    versions
+}
+
+/// Returns each truncation of `content`, and `content` with each byte altered.
+fn list_damaged_versions(content: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..content.len()).flat_map(|offset| {
+        let mut altered = content.to_vec();
+        altered[offset] ^= 0x40;
+        [altered, content[..offset].to_vec()]
+    })
+}
+
+#[tokio::test]
+async fn torn_append_is_dropped_and_is_not_damage() {
+    let (storage, _directory) = load_files(&[]);
+    let versions = write_entries(&storage).await;
+    let (durable, appended) = (&versions[1], &versions[2][versions[1].len()..]);
+    for torn in list_damaged_versions(appended) {
+        let content = [&durable[..], &torn].concat();
+        assert_eq!(
+            inspect_files(&[(LOG_FILE, &content)]),
+            (DiskCondition::Intact, Some(1))
+        );
+    }
+    // The entry was synced and acknowledged, but the header's update was lost.
+    let content = [durable, appended].concat();
+    assert_eq!(
+        inspect_files(&[(LOG_FILE, &content)]),
+        (DiskCondition::Intact, Some(2))
+    );
+}
+
+#[tokio::test]
+async fn any_damage_to_either_file_is_detected() {
+    let (mut storage, directory) = load_files(&[]);
+    let unpurged_log = write_entries(&storage).await.remove(0);
+    let entries = futures::stream::iter([0, 1].map(|index| Ok((create_entry(index), None))));
+    storage
+        .state
+        .acquire_state_machine()
+        .await
+        .apply(entries)
+        .await
+        .unwrap();
+    storage.state.build_snapshot().await.unwrap();
+    storage.log.purge(create_entry(1).log_id).await.unwrap();
+    storage.log.flush().await;
+    let [log, snapshot] =
+        [LOG_FILE, SNAPSHOT_FILE].map(|name| fs::read(directory.path().join(name)).unwrap());
+    let (log, snapshot) = ((LOG_FILE, &log[..]), (SNAPSHOT_FILE, &snapshot[..]));
+
+    assert_eq!(inspect_files(&[]), (DiskCondition::Empty, None));
+    assert_eq!(
+        inspect_files(&[log, snapshot]),
+        (DiskCondition::Intact, Some(2))
+    );
+    // A crash between installing a snapshot and purging the log.
+    assert_eq!(
+        inspect_files(&[(LOG_FILE, &unpurged_log), snapshot]),
+        (DiskCondition::Intact, Some(1))
+    );
+    for ((name, content), other_file) in [(log, snapshot), (snapshot, log)] {
+        assert_eq!(inspect_files(&[other_file]).0, DiskCondition::Damaged);
+        for damaged in list_damaged_versions(content) {
+            assert_eq!(
+                inspect_files(&[(name, &damaged), other_file]).0,
+                DiskCondition::Damaged
+            );
+        }
+    }
+}
+
+#[test]
+fn directory_is_locked() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_storage = || Storage::open(directory.path(), SharedPosition::default());
+    let _storage = open_storage().unwrap();
+    assert!(
+        open_storage().is_err_and(|error| error.to_string().contains("in use by another origin"))
+    );
+}
