@@ -1,1 +1,207 @@
-//! Serves blobs to edges.
+//! Fill: sends segments of published, pinned or prefetched blobs to edges, within the uplink budget.
+
+mod prefetch;
+mod published;
+
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::{Path, Query, State},
+    response::IntoResponse,
+    routing::get,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use http::{StatusCode, header::CONTENT_LENGTH};
+use parking_lot::Mutex;
+use splitkey_catalog::state::CatalogState;
+use splitkey_link::{
+    PeerIdentity,
+    fill::{Hedge, SEGMENT_ROUTE, SegmentPath, SegmentQuery, is_bulk},
+};
+use splitkey_store::{BlobStore, ReadError, Segment, stream::get_encoded_size};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+pub use self::prefetch::{PrefetchReport, prefetch};
+use self::published::PublishedBlobs;
+use crate::{
+    admission::{Admission, EdgeShare},
+    metrics::{SentKind, count_sent_bytes},
+};
+
+/// Concurrent small and bulk transfers to one edge. Each holds about 512 KiB at most, and ends when
+/// its bytes are in the socket, so the limits need not grow with the round-trip time.
+const TRANSFER_LIMITS: [usize; 2] = [8, 4];
+/// Approximate size of a response's HTTP/2 HEADERS frame and first DATA frame header.
+const RESPONSE_OVERHEAD: usize = 48;
+
+/// Returns the handler of edges' segment requests. `states` may be stale.
+pub fn router(
+    store: BlobStore,
+    admission: Admission,
+    states: watch::Receiver<Arc<CatalogState>>,
+) -> Router {
+    Router::new()
+        .route(SEGMENT_ROUTE, get(serve_segment))
+        .with_state(Arc::new(Server {
+            store,
+            admission,
+            published: PublishedBlobs::new(states),
+            edges: Mutex::default(),
+            transfers: Mutex::default(),
+        }))
+}
+
+struct Server {
+    store: BlobStore,
+    admission: Admission,
+    published: PublishedBlobs,
+    edges: Mutex<HashMap<Arc<str>, Arc<Edge>>>,
+    /// The receivers of each queued or running transfer.
+    transfers: Mutex<HashMap<Segment, Vec<Arc<Edge>>>>,
+}
+
+struct Edge {
+    share: EdgeShare,
+    permits: [Arc<Semaphore>; 2],
+    /// Chunks that are waiting for the uplink budget.
+    throttled_count: AtomicUsize,
+}
+
+impl Server {
+    fn get_edge(&self, name: &Arc<str>) -> Arc<Edge> {
+        let create_edge = || {
+            Arc::new(Edge {
+                share: self.admission.get_edge_share(name),
+                permits: TRANSFER_LIMITS.map(|limit| Arc::new(Semaphore::new(limit))),
+                throttled_count: 0.into(),
+            })
+        };
+        self.edges
+            .lock()
+            .entry(name.clone())
+            .or_insert_with(create_edge)
+            .clone()
+    }
+
+    /// Whether the uplink is what delays the request that `hedge` would bypass. Serving such a
+    /// hedge would send a second copy when bandwidth is scarcest. Segments are spread evenly over
+    /// the origins, so one that is saturated assumes that the others are too.
+    fn is_redundant(&self, segment: &Segment, hedge: Hedge) -> bool {
+        let is_throttled = |edge: &Arc<Edge>| edge.throttled_count.load(Relaxed) > 0;
+        match hedge {
+            Hedge::Peer => self
+                .transfers
+                .lock()
+                .get(segment)
+                .into_iter()
+                .flatten()
+                .any(is_throttled),
+            Hedge::Origin => self.transfers.lock().values().flatten().any(is_throttled),
+        }
+    }
+}
+
+/// One segment on its way to one edge.
+struct Transfer {
+    server: Arc<Server>,
+    edge: Arc<Edge>,
+    segment: Segment,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Transfer {
+    async fn start(server: Arc<Server>, edge_name: &Arc<str>, segment: Segment) -> Arc<Self> {
+        let edge = server.get_edge(edge_name);
+        let permits = edge.permits[usize::from(is_bulk(&segment))].clone();
+        server
+            .transfers
+            .lock()
+            .entry(segment)
+            .or_default()
+            .push(edge.clone());
+        let mut transfer = Self {
+            server,
+            edge,
+            segment,
+            permit: None,
+        };
+        transfer.permit = permits.acquire_owned().await.ok();
+        Arc::new(transfer)
+    }
+
+    async fn charge_uplink(&self, length: usize) {
+        let mut acquisition = pin!(
+            self.edge
+                .share
+                .acquire_uplink(length, is_bulk(&self.segment))
+        );
+        if futures::poll!(&mut acquisition).is_pending() {
+            self.edge.throttled_count.fetch_add(1, Relaxed);
+            scopeguard::defer! { self.edge.throttled_count.fetch_sub(1, Relaxed); }
+            acquisition.await;
+        }
+        count_sent_bytes(SentKind::Fill, length);
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        let mut transfers = self.server.transfers.lock();
+        let edges = transfers
+            .get_mut(&self.segment)
+            .expect("registered at the start");
+        let index = edges.iter().position(|edge| Arc::ptr_eq(edge, &self.edge));
+        edges.swap_remove(index.expect("registered at the start"));
+        if edges.is_empty() {
+            transfers.remove(&self.segment);
+        }
+    }
+}
+
+async fn serve_segment(
+    State(server): State<Arc<Server>>,
+    Extension(peer): Extension<PeerIdentity>,
+    Path(path): Path<SegmentPath>,
+    Query(query): Query<SegmentQuery>,
+) -> Result<impl IntoResponse, StatusCode> {
+    count_sent_bytes(SentKind::Fill, RESPONSE_OVERHEAD);
+    let segment = path.to_segment().ok_or(StatusCode::NOT_FOUND)?;
+    let (blob, range) = (segment.blob, segment.range());
+    if !server.store.is_pinned(blob) && !server.published.contains(blob).await {
+        return Err(StatusCode::NOT_FOUND);
+    }
+    if query
+        .hedge
+        .is_some_and(|hedge| server.is_redundant(&segment, hedge))
+    {
+        return Err(StatusCode::TOO_MANY_REQUESTS);
+    }
+    let mut chunks = server.store.stream_range(blob, range.clone()).boxed();
+    let transfer = Transfer::start(server, &peer.name, segment).await;
+    let first_chunk = chunks.try_next().await.map_err(|error| match error {
+        ReadError::Missing(_) | ReadError::Corrupt(_) => StatusCode::NOT_FOUND,
+        ReadError::Io(_) => StatusCode::SERVICE_UNAVAILABLE,
+    })?;
+    let body = stream::iter(first_chunk.map(Ok))
+        .chain(chunks)
+        .and_then(move |chunk| {
+            let transfer = transfer.clone();
+            async move {
+                transfer.charge_uplink(chunk.len()).await;
+                Ok(chunk)
+            }
+        });
+    Ok((
+        [(CONTENT_LENGTH, get_encoded_size(blob, range))],
+        Body::from_stream(body),
+    ))
+}

@@ -1,0 +1,97 @@
+//! Spreads blobs to every region before they are published.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use splitkey_link::{Endpoint, Role, fill::PREFETCH_PATH, fleet::EdgeStatus, rpc};
+use splitkey_store::{BlobRef, BlobStore, RendezvousSeed, Segment};
+use tokio::time::{Instant, timeout_at};
+
+const SEGMENTS_PER_REQUEST: usize = 256;
+
+/// Counts segments once per region. The cached count is what edges claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchReport {
+    pub requested_segment_count: u64,
+    pub cached_segment_count: u64,
+}
+
+/// Asks each segment's owner in each region to fill it, and returns after `timeout` at the latest.
+/// The blobs must be in `store`. They are pinned meanwhile, which permits their fill.
+pub async fn prefetch(
+    client: &rpc::Client,
+    store: &BlobStore,
+    edges: Vec<EdgeStatus>,
+    blobs: Vec<BlobRef>,
+    timeout: Duration,
+) -> PrefetchReport {
+    let deadline = Instant::now() + timeout;
+    let store = store.clone();
+    let create_plan = move || {
+        let pins: Vec<_> = blobs.iter().map(|blob| store.pin(*blob)).collect();
+        let segments: Vec<_> = blobs.into_iter().flat_map(Segment::list).collect();
+        (pins, assign_segments(&edges, &segments), segments)
+    };
+    let Ok((_pins, assignments, segments)) = tokio::task::spawn_blocking(create_plan).await else {
+        return PrefetchReport::default();
+    };
+    let segments = &segments;
+    let cached_counts = join_all(assignments.iter().map(|(endpoint, indexes)| async move {
+        let mut cached_count = 0;
+        for indexes in indexes.chunks(SEGMENTS_PER_REQUEST) {
+            let batch: Vec<_> = indexes
+                .iter()
+                .map(|index| segments[*index as usize])
+                .collect();
+            let call = client.call::<u64>(endpoint, Role::Edge, PREFETCH_PATH, &batch);
+            let Ok(Ok(count)) = timeout_at(deadline, call).await else {
+                break;
+            };
+            cached_count += count.min(batch.len() as u64);
+        }
+        cached_count
+    }));
+    PrefetchReport {
+        cached_segment_count: cached_counts.await.into_iter().sum(),
+        requested_segment_count: assignments
+            .iter()
+            .map(|(_, indexes)| indexes.len() as u64)
+            .sum(),
+    }
+}
+
+/// Returns each serving edge with the indexes of the segments that it owns in its region.
+fn assign_segments(edges: &[EdgeStatus], segments: &[Segment]) -> Vec<(Endpoint, Vec<u32>)> {
+    let mut regions = BTreeMap::<_, Vec<_>>::new();
+    for edge in edges
+        .iter()
+        .filter(|edge| edge.is_live && !edge.load.is_draining)
+    {
+        regions.entry(&edge.region).or_default().push((
+            RendezvousSeed::from_name(&edge.name),
+            edge,
+            Vec::new(),
+        ));
+    }
+    for (index, segment_id) in segments.iter().map(Segment::compute_id).enumerate() {
+        for members in regions.values_mut() {
+            let owner = members
+                .iter_mut()
+                .max_by_key(|(seed, ..)| seed.compute_score(segment_id));
+            owner.expect("a region has an edge").2.push(index as u32);
+        }
+    }
+    let members = regions.into_values().flatten();
+    members
+        .map(|(_, edge, indexes)| {
+            (
+                Endpoint {
+                    name: edge.name.clone(),
+                    address: edge.link_address.clone(),
+                },
+                indexes,
+            )
+        })
+        .collect()
+}
