@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use http::{HeaderValue, StatusCode};
-use percent_encoding::{CONTROLS, percent_encode, utf8_percent_encode};
+use percent_encoding::percent_encode;
 use splitkey_catalog::state::{CatalogState, Listing, Resolution, ResolvedFile};
 use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
@@ -248,12 +248,10 @@ fn create_range_response(blob: BlobRef, ranges: &[Range<u64>], content_type: &st
     response
 }
 
+/// The query is dropped, because an edge can read responses and must not learn a request's text.
 fn redirect_to_directory(target: &Target) -> Response {
-    let mut location = format!("{}/", percent_encode(&target.path, URL_ESCAPES));
-    if let Some(query) = target.query {
-        location.push('?');
-        location.extend(utf8_percent_encode(query, CONTROLS));
-    }
+    let location = format!("{}/", percent_encode(&target.path, URL_ESCAPES));
+
     let mut response =
         Response::with_message(StatusCode::MOVED_PERMANENTLY, "The path is a directory.");
     response.add_field("Location", &[location.as_bytes()]);

@@ -15,7 +15,7 @@ pub(super) const URL_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC
 pub(super) struct Target<'a> {
     /// Decoded and absolute, with no empty, `.` or `..` segment. A trailing slash is kept.
     pub path: Vec<u8>,
-    pub query: Option<&'a str>,
+    query: Option<&'a str>,
 }
 
 impl<'a> Target<'a> {

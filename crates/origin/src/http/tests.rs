@@ -131,7 +131,7 @@ fn targets_are_normalized() {
     }
     assert_eq!(
         get("//a%20b?C=N", &[]).get_field("Location"),
-        Some("/a%20b/?C=N")
+        Some("/a%20b/")
     );
 }
 

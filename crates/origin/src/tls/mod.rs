@@ -4,6 +4,8 @@ mod certificates;
 mod client_hello;
 mod ffi;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::path::PathBuf;
 

@@ -25,9 +25,9 @@ const DECRYPTION_FAILED_OR_BAD_RECORD_MAC: i32 = 281;
 
 /// The library's transport. Both buffers are unallocated between calls.
 #[derive(Default)]
-struct Buffers {
-    input: VecDeque<u8>,
-    output: Vec<u8>,
+pub(super) struct Buffers {
+    pub input: VecDeque<u8>,
+    pub output: Vec<u8>,
 }
 
 impl Read for Buffers {
@@ -148,13 +148,13 @@ impl RecordReader {
                 Err(error) => break error,
             }
         };
-        let reason =
-            (error.ssl_error()).and_then(|stack| Some(stack.errors().first()?.reason_code()));
-        match (error.code(), reason) {
-            (ErrorCode::WANT_READ, _) => Ok(()),
-            (ErrorCode::ZERO_RETURN, _) => Err(ReadError::CloseNotify),
-            (_, Some(RECEIVED_BAD_RECORD_MAC)) => Err(ReadError::ReportedMacFailure),
-            (_, Some(DECRYPTION_FAILED_OR_BAD_RECORD_MAC)) => Err(ReadError::BadRecordMac),
+        let causes = error.ssl_error().map_or(&[][..], |stack| stack.errors());
+        let has_reason = |code| causes.iter().any(|cause| cause.reason_code() == code);
+        match error.code() {
+            ErrorCode::WANT_READ => Ok(()),
+            ErrorCode::ZERO_RETURN => Err(ReadError::CloseNotify),
+            _ if has_reason(RECEIVED_BAD_RECORD_MAC) => Err(ReadError::ReportedMacFailure),
+            _ if has_reason(DECRYPTION_FAILED_OR_BAD_RECORD_MAC) => Err(ReadError::BadRecordMac),
             _ => Err(ReadError::UnexpectedMessage),
         }
     }

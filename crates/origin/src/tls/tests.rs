@@ -1,0 +1,264 @@
+use std::{fs, io::Write, path::Path};
+
+use openssl::ssl::{SslConnector, SslConnectorBuilder, SslMethod, SslStream, SslVersion};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use splitkey_link::digest::MANIFEST_ALPN;
+use splitkey_record::MacAlgorithm;
+use tempfile::TempDir;
+
+use super::{session::Buffers, *};
+
+struct Authority {
+    root: CertifiedIssuer<'static, KeyPair>,
+    directory: TempDir,
+}
+
+fn create_ca_parameters(name: &str) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    parameters
+}
+
+impl Authority {
+    fn new() -> Self {
+        let root = CertifiedIssuer::self_signed(
+            create_ca_parameters("root"),
+            KeyPair::generate().unwrap(),
+        )
+        .unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("root.pem"), root.pem()).unwrap();
+        Self { root, directory }
+    }
+
+    /// Each certificate has its own intermediate, so that a wrong chain fails verification.
+    fn issue(&self, host_name: &str, key_type: KeyType) -> CertificateFiles {
+        let name = format!("{host_name}-{key_type:?}");
+        let intermediate = CertifiedIssuer::signed_by(
+            create_ca_parameters(&name),
+            KeyPair::generate().unwrap(),
+            &self.root,
+        )
+        .unwrap();
+        let key = KeyPair::generate_for(match key_type {
+            KeyType::Ecdsa => &rcgen::PKCS_ECDSA_P256_SHA256,
+            KeyType::Rsa => &rcgen::PKCS_RSA_SHA256,
+        })
+        .unwrap();
+        let leaf = CertificateParams::new([host_name.into()])
+            .unwrap()
+            .signed_by(&key, &intermediate)
+            .unwrap();
+        let files = CertificateFiles {
+            certificate_chain: self.directory.path().join(format!("{name}.crt")),
+            private_key: self.directory.path().join(format!("{name}.key")),
+        };
+        fs::write(
+            &files.certificate_chain,
+            leaf.pem() + "\n" + &intermediate.pem(),
+        )
+        .unwrap();
+        fs::write(&files.private_key, key.serialize_pem()).unwrap();
+        files
+    }
+
+    /// Runs a handshake in which the client verifies the chain and `host_name`.
+    fn connect(
+        &self,
+        certificates: &SiteCertificates,
+        host_name: &str,
+        configure: impl FnOnce(&mut SslConnectorBuilder),
+    ) -> Result<(SslStream<Buffers>, Established), String> {
+        let mut builder = SslConnector::builder(SslMethod::tls_client()).unwrap();
+        builder
+            .set_ca_file(self.directory.path().join("root.pem"))
+            .unwrap();
+        configure(&mut builder);
+        let ssl = builder
+            .build()
+            .configure()
+            .unwrap()
+            .into_ssl(host_name)
+            .unwrap();
+        let mut client = SslStream::new(ssl, Buffers::default()).unwrap();
+        let mut handshake = Handshake::new(certificates);
+        loop {
+            let _ = client.connect();
+            let (output, progress) = handshake.advance(&take_output(&mut client));
+            client.get_mut().input.extend(output);
+            handshake = match progress {
+                HandshakeProgress::Incomplete(handshake) => handshake,
+                HandshakeProgress::Failed(error) => return Err(error),
+                HandshakeProgress::Complete(established) => {
+                    client.connect().unwrap();
+                    return Ok((client, established));
+                }
+            };
+        }
+    }
+}
+
+fn take_output(client: &mut SslStream<Buffers>) -> Vec<u8> {
+    std::mem::take(&mut client.get_mut().output)
+}
+
+fn load(files: &[CertificateFiles]) -> anyhow::Result<SiteCertificates> {
+    SiteCertificates::load(&TlsConfig {
+        certificates: files.to_vec(),
+    })
+}
+
+fn offer_suites(suites: &str) -> impl FnOnce(&mut SslConnectorBuilder) {
+    |builder| builder.set_cipher_list(suites).unwrap()
+}
+
+fn describe(established: Established) -> (Mode, Option<MacAlgorithm>) {
+    match established {
+        Established::Split(_, tagger, _) => (Mode::Split, Some(tagger.algorithm())),
+        Established::Ordinary(_, mode) => (mode, None),
+    }
+}
+
+#[test]
+fn host_name_and_offer_select_the_certificate_and_mode() {
+    let authority = Authority::new();
+    let certificates = load(&[
+        authority.issue("a.test", KeyType::Ecdsa),
+        authority.issue("x.b.test", KeyType::Ecdsa),
+        authority.issue("*.b.test", KeyType::Rsa),
+    ])
+    .unwrap();
+    let split = |algorithm| (Mode::Split, Some(algorithm));
+    for (host_name, suites, expected) in [
+        ("a.test", "DEFAULT", split(MacAlgorithm::Sha256)),
+        ("a.test", "ECDHE-RSA-AES128-SHA", (Mode::Passthrough, None)),
+        (
+            "X.B.test",
+            "ECDHE-ECDSA-AES128-SHA",
+            split(MacAlgorithm::Sha1),
+        ),
+        (
+            "x.b.test",
+            "ECDHE-RSA-AES128-SHA",
+            split(MacAlgorithm::Sha1),
+        ),
+        ("y.b.test", "DEFAULT", split(MacAlgorithm::Sha256)),
+        ("y.b.test", "AESGCM", (Mode::Passthrough, None)),
+    ] {
+        let (_, established) = authority
+            .connect(&certificates, host_name, offer_suites(suites))
+            .unwrap();
+        assert_eq!(describe(established), expected, "{host_name} {suites}");
+    }
+    let get_mode = |configure: &dyn Fn(&mut SslConnectorBuilder)| {
+        authority
+            .connect(&certificates, "a.test", configure)
+            .map(|(_, established)| describe(established).0)
+    };
+    let manifest_alpn = [&[MANIFEST_ALPN.len() as u8], MANIFEST_ALPN.as_bytes()].concat();
+    assert_eq!(
+        get_mode(&|builder| builder.set_alpn_protos(&manifest_alpn).unwrap()),
+        Ok(Mode::Digest)
+    );
+    assert_eq!(
+        get_mode(&|builder| builder.set_alpn_protos(b"\x02h2\x08http/1.1").unwrap()),
+        Ok(Mode::Split)
+    );
+    assert!(get_mode(&|builder| builder.set_alpn_protos(b"\x02h2").unwrap()).is_err());
+    assert_eq!(
+        get_mode(&|builder| builder
+            .set_min_proto_version(Some(SslVersion::TLS1_3))
+            .unwrap()),
+        Ok(Mode::Passthrough)
+    );
+}
+
+#[test]
+fn reader_rejects_a_modified_or_replayed_request() {
+    let authority = Authority::new();
+    let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
+    for is_replay in [false, true] {
+        let Ok((mut client, Established::Split(mut reader, ..))) =
+            authority.connect(&certificates, "a.test", |_| {})
+        else {
+            panic!("expected split mode");
+        };
+        let mut plaintext = Vec::new();
+        client.write_all(b"first").unwrap();
+        let mut record = take_output(&mut client);
+        record
+            .chunks(1)
+            .for_each(|byte| reader.read(byte, &mut plaintext).unwrap());
+        if !is_replay {
+            client.write_all(b"second").unwrap();
+            record = take_output(&mut client);
+            record[5] ^= 1;
+        }
+        assert_eq!(
+            reader.read(&record, &mut plaintext),
+            Err(ReadError::BadRecordMac)
+        );
+        assert_eq!(plaintext, b"first");
+    }
+}
+
+fn rewrite(path: &Path, change: impl FnOnce(Vec<u8>) -> Vec<u8>) {
+    fs::write(path, change(fs::read(path).unwrap())).unwrap();
+}
+
+#[test]
+fn sec1_and_pkcs1_keys_with_a_byte_order_mark_and_crlf_load() {
+    let authority = Authority::new();
+    for key_type in [KeyType::Ecdsa, KeyType::Rsa] {
+        let files = authority.issue("a.test", key_type);
+        rewrite(&files.private_key, |pem| {
+            let key = openssl::pkey::PKey::private_key_from_pem(&pem).unwrap();
+            (key.rsa().and_then(|key| key.private_key_to_pem()))
+                .or_else(|_| key.ec_key()?.private_key_to_pem())
+                .unwrap()
+        });
+        for path in [&files.private_key, &files.certificate_chain] {
+            rewrite(path, |pem| {
+                format!(
+                    "\u{feff}{}",
+                    String::from_utf8(pem).unwrap().replace('\n', "\r\n")
+                )
+                .into()
+            });
+        }
+        let summary = &load(&[files]).unwrap().describe()[0];
+        assert_eq!(
+            (summary.key_type, &summary.host_names[..]),
+            (key_type, &["a.test".to_owned()][..])
+        );
+    }
+}
+
+#[test]
+fn failed_reload_names_the_file_and_keeps_the_certificates() {
+    let authority = Authority::new();
+    let [first, second] = ["a.test", "b.test"].map(|name| authority.issue(name, KeyType::Ecdsa));
+    let certificates = load(std::slice::from_ref(&first)).unwrap();
+    let mismatched = CertificateFiles {
+        private_key: first.private_key,
+        ..second.clone()
+    };
+    let error = certificates
+        .reload(&TlsConfig {
+            certificates: vec![mismatched],
+        })
+        .unwrap_err();
+    assert!(
+        format!("{error:#}").contains("a.test-Ecdsa.key\" does not match"),
+        "{error:#}"
+    );
+    assert!(authority.connect(&certificates, "a.test", |_| {}).is_ok());
+    assert!(authority.connect(&certificates, "b.test", |_| {}).is_err());
+    certificates
+        .reload(&TlsConfig {
+            certificates: vec![second],
+        })
+        .unwrap();
+    assert!(authority.connect(&certificates, "b.test", |_| {}).is_ok());
+}

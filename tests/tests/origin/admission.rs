@@ -1,0 +1,144 @@
+use std::{
+    collections::HashSet,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use splitkey_tests::{Client, Cluster, Mode, identify_version, wait_until};
+
+use crate::start_cluster;
+
+#[test]
+fn passthrough_over_its_budget_gets_503_while_other_edges_and_split_mode_are_served() -> Result<()>
+{
+    let settings = [
+        "admission.passthrough_burst=\"9 MiB\"",
+        "admission.passthrough_base_rate=\"0 B\"",
+    ];
+    let cluster = start_cluster(2, &settings)?;
+    cluster.publish_seeded_file("/package", 1, 512 << 10)?;
+    cluster.publish_seeded_file("/image", 1, 48 << 20)?;
+    let mut client = cluster.connect(0, Mode::Tls13)?;
+    for _ in 0..16 {
+        assert_eq!(
+            identify_version("/package", 0, &client.get("/package", &[])?.body)?,
+            1
+        );
+    }
+    let mut delays = HashSet::new();
+    for _ in 0..40 {
+        let response = client.get("/package", &[])?;
+        assert!(
+            response.status == 503 && response.get_text().contains("passthrough"),
+            "{response:?}"
+        );
+        delays.insert(response.get_header("retry-after").unwrap().parse::<u32>()?);
+    }
+    assert!(delays.len() > 1, "Retry-After is not jittered: {delays:?}");
+    assert_eq!(client.head("/package", &[])?.status, 200);
+    assert_eq!(
+        cluster
+            .connect(1, Mode::Tls13)?
+            .get("/package", &[])?
+            .status,
+        200
+    );
+    assert_eq!(cluster.get(0, "/image")?.status, 200);
+    wait_until("split-mode traffic refills the budget", || {
+        client.get("/package", &[]).unwrap().status == 200
+    })
+}
+
+/// Opens connections through edge 0 until one is refused.
+fn connect_until_refused(cluster: &Cluster) -> Vec<Client> {
+    (0..1000)
+        .map_while(|_| cluster.connect(0, Mode::Sha1).ok())
+        .collect()
+}
+
+#[test]
+fn edge_at_a_connection_limit_leaves_capacity_for_another() -> Result<()> {
+    for (setting, reason) in [
+        ("admission.max_connections=36", "connections"),
+        ("admission.connection_memory=\"1152 KiB\"", "memory"),
+    ] {
+        let cluster = start_cluster(2, &[setting])?;
+        let mut clients = connect_until_refused(&cluster);
+        assert!(
+            (28..=32).contains(&clients.len()),
+            "{setting}: {}",
+            clients.len()
+        );
+        let selector = format!("splitkey_origin_refusals_total{{reason=\"{reason}\"}}");
+        assert!(cluster.read_metrics()?.sum(&selector) >= 1.0);
+        assert_eq!(cluster.get(1, "/")?.status, 200);
+        assert_eq!(clients[0].get("/", &[])?.status, 200);
+        drop(clients);
+        cluster.wait_until_serving(0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn handshakes_are_limited_to_their_rate() -> Result<()> {
+    let cluster = start_cluster(1, &["admission.handshakes_per_second=5"])?;
+    let start = Instant::now();
+    let clients = connect_until_refused(&cluster);
+    assert!(clients.len() as f64 <= 5.0 * (1.0 + start.elapsed().as_secs_f64()));
+    cluster.wait_until_serving(0)
+}
+
+#[test]
+fn fill_and_passthrough_together_stay_under_the_uplink_cap_in_every_second() -> Result<()> {
+    const CAP: f64 = 40e6 / 8.0;
+    let cluster = start_cluster(2, &["admission.uplink_megabits_per_second=40"])?;
+    let downloads = [
+        ("/a", 0, Mode::Sha1),
+        ("/b", 1, Mode::Sha256),
+        ("/c", 1, Mode::Tls13),
+    ];
+    for (path, ..) in downloads {
+        cluster.publish_seeded_file(path, 1, 5_000_000)?;
+    }
+    let download = |(path, edge_index, mode)| -> Result<u32> {
+        let mut client = cluster.connect(edge_index, mode)?;
+        loop {
+            let response = client.get(path, &[])?;
+            if response.status != 503 {
+                return Ok(identify_version(path, 0, &response.body)?);
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+    };
+    let mut samples = Vec::new();
+    thread::scope(|scope| -> Result<()> {
+        let threads = downloads.map(|arguments| scope.spawn(move || download(arguments)));
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            let start = Instant::now();
+            let sent_length = cluster.origins[0]
+                .read_metrics()?
+                .sum("splitkey_origin_sent_bytes_total");
+            samples.push((start..Instant::now(), sent_length));
+            thread::sleep(Duration::from_millis(10));
+        }
+        for thread in threads {
+            assert_eq!(thread.join().unwrap()?, 1);
+        }
+        Ok(())
+    })?;
+    for (first_time, first_length) in &samples {
+        for (last_time, last_length) in &samples {
+            let seconds = (last_time.end - first_time.start).as_secs_f64().max(1.0);
+            let length = last_length - first_length;
+            assert!(length <= CAP * seconds, "{length} bytes in {seconds} s");
+        }
+    }
+    assert!(
+        cluster
+            .read_metrics()?
+            .sum("splitkey_origin_sent_bytes_total")
+            > 15e6
+    );
+    Ok(())
+}
