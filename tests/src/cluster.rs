@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use splitkey_load::cluster::DevCluster;
+use splitkey_load::corpus::Corpus;
 
 use crate::{
     Client, ClusterOptions, Mode, ProcessGroup, Response, RunCommand, find_binary, wait_until,
@@ -79,6 +80,13 @@ impl Cluster {
     pub fn publish_seeded_file(&self, path: &str, version: u32, size: u64) -> Result<()> {
         let tree = tempfile::tempdir_in(&self.group.directory)?;
         write_file(tree.path(), path, version, size)?;
+        self.publish_directory(tree.path())
+    }
+
+    /// Publishes `version` of every file of `corpus`, for the load generator.
+    pub fn publish_corpus(&self, corpus: &Corpus, version: u32) -> Result<()> {
+        let tree = tempfile::tempdir_in(&self.group.directory)?;
+        corpus.write_files(tree.path(), version)?;
         self.publish_directory(tree.path())
     }
 

@@ -16,4 +16,6 @@ pub use splitkey_load::cluster::{
     fetch_plain_http, find_binary, wait_until,
 };
 pub use splitkey_load::content::{Content, identify_version, write_file};
+pub use splitkey_load::generator::{Load, LoadOptions};
+pub use splitkey_load::history::Outcome;
 pub use splitkey_load::tls::Mode;

@@ -28,27 +28,27 @@ pub struct CorpusFile {
 }
 
 /// The writer and every client of a corpus must be given the same values.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Corpus")]
 pub struct Corpus {
     /// Number of packages
     #[arg(long, default_value_t = 1000)]
     pub packages: u64,
     /// Size of every package [default: Debian-like, median 59 kB and mean 1.5 MB]
-    #[arg(long)]
-    pub package_size: Option<ByteSize>,
+    #[arg(long, value_parser = parse_size)]
+    pub package_size: Option<u64>,
     /// Number of indexes, which clients poll with If-None-Match
     #[arg(long, default_value_t = 8)]
     pub indexes: u64,
     /// Size of every index
-    #[arg(long, default_value = "150kB")]
-    pub index_size: ByteSize,
+    #[arg(long, default_value = "150kB", value_parser = parse_size)]
+    pub index_size: u64,
     /// Number of images
     #[arg(long, default_value_t = 1)]
     pub images: u64,
     /// Size of every image
-    #[arg(long, default_value = "256MiB")]
-    pub image_size: ByteSize,
+    #[arg(long, default_value = "256MiB", value_parser = parse_size)]
+    pub image_size: u64,
 }
 
 impl Corpus {
@@ -70,10 +70,10 @@ impl Corpus {
             FileKind::Package => (
                 format!("/pool/{}/package-{index}.deb", index / 1000),
                 self.package_size
-                    .map_or_else(|| compute_package_size(index), |size| size.0),
+                    .unwrap_or_else(|| compute_package_size(index)),
             ),
-            FileKind::Index => (format!("/dists/suite-{index}/InRelease"), self.index_size.0),
-            FileKind::Image => (format!("/images/image-{index}.iso"), self.image_size.0),
+            FileKind::Index => (format!("/dists/suite-{index}/InRelease"), self.index_size),
+            FileKind::Image => (format!("/images/image-{index}.iso"), self.image_size),
         };
         CorpusFile { kind, path, size }
     }
@@ -98,6 +98,10 @@ impl Corpus {
                 content::write_file(root, &file.path, version, file.size)
             })
     }
+}
+
+pub(crate) fn parse_size(text: &str) -> Result<u64, String> {
+    Ok(text.parse::<ByteSize>()?.0)
 }
 
 /// A truncated log-logistic distribution. Quantiles follow the golden-ratio sequence, so a small

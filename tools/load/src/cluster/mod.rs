@@ -18,6 +18,8 @@ pub use ports::PortRange;
 pub use process::{Process, ProcessGroup};
 pub use rustix::process::Signal;
 
+use crate::generator::Target;
+
 /// Ends a wait that would otherwise hang. It is long so that a busy machine fails no test.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 const PORTS_PER_NODE: usize = 4;
@@ -186,6 +188,15 @@ impl DevCluster {
             edges: open_nodes(description.edges, "edge")?,
             group,
         })
+    }
+
+    /// Directs the load generator at every edge.
+    pub fn get_target(&self) -> Target {
+        Target {
+            addresses: self.addresses.clone(),
+            hostname: self.hostname.clone(),
+            ca_certificate: self.ca_certificate.clone(),
+        }
     }
 
     /// Reads the metrics of every running node. A paused node makes this time out.

@@ -1,0 +1,122 @@
+//! The peer: nginx with TLS 1.3, AES-128-GCM and an ECDSA P-256 certificate.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+use crate::cluster::{Process, ProcessGroup, wait_until};
+use crate::generator::{Target, raise_descriptor_limit};
+
+pub struct NginxSettings {
+    pub worker_count: usize,
+    /// Large buffers give the best throughput; nginx's defaults use the least memory.
+    pub has_large_buffers: bool,
+    /// Autotuned send buffers of thousands of slow downloads would exhaust the kernel's TCP memory.
+    pub limits_send_buffer: bool,
+}
+
+pub struct Nginx {
+    pub target: Target,
+    pub workers: Vec<Arc<Process>>,
+    pub group: ProcessGroup,
+}
+
+impl Nginx {
+    pub fn start(
+        binary: &Path,
+        settings: &NginxSettings,
+        tree: &Path,
+        group: ProcessGroup,
+    ) -> Result<Self> {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, group.reserve_ports(1)?));
+        let target = Target {
+            addresses: vec![address],
+            hostname: "localhost".into(),
+            ca_certificate: group.directory.join("site.pem"),
+        };
+        let certified_key = rcgen::generate_simple_self_signed([target.hostname.clone()])?;
+        fs::write(&target.ca_certificate, certified_key.cert.pem())?;
+        fs::write(
+            group.directory.join("site.key"),
+            certified_key.signing_key.serialize_pem(),
+        )?;
+        fs::write(
+            group.directory.join("nginx.conf"),
+            format_config(settings, address, tree)?,
+        )?;
+
+        let mut command = Command::new(binary);
+        command
+            .arg("-p")
+            .arg(&group.directory)
+            .args(["-e", "stderr", "-c", "nginx.conf"]);
+        let master = group.spawn(&mut command, "nginx")?;
+        let children_path = format!("/proc/{0}/task/{0}/children", master.pid);
+        let mut pids = Vec::new();
+        wait_until("nginx has started its workers", || {
+            pids = fs::read_to_string(&children_path)
+                .unwrap_or_default()
+                .split_whitespace()
+                .flat_map(str::parse)
+                .collect();
+            pids.len() == settings.worker_count || !master.is_running()
+        })?;
+        ensure!(master.is_running(), "nginx exited\n{}", group.read_logs(20));
+        Ok(Self {
+            target,
+            workers: pids
+                .into_iter()
+                .map(|pid| Process::open(pid).map(Arc::new))
+                .collect::<Result<_>>()?,
+            group,
+        })
+    }
+}
+
+fn format_config(settings: &NginxSettings, address: SocketAddr, tree: &Path) -> Result<String> {
+    let descriptor_limit = raise_descriptor_limit()?.min(40_000);
+    let worker_count = settings.worker_count;
+    let buffers = if settings.has_large_buffers {
+        "ssl_buffer_size 128k; output_buffers 1 128k;"
+    } else {
+        ""
+    };
+    let send_buffer = if settings.limits_send_buffer {
+        "sndbuf=128k"
+    } else {
+        ""
+    };
+    let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        .map(|module| format!("{module}_temp_path temp;"))
+        .join(" ");
+    Ok(format!(
+        "daemon off;
+        user root;
+        pid nginx.pid;
+        error_log stderr crit;
+        worker_processes {worker_count};
+        events {{ worker_connections {descriptor_limit}; multi_accept on; }}
+        http {{
+            access_log off;
+            default_type application/octet-stream;
+            sendfile on; tcp_nopush on; tcp_nodelay on;
+            open_file_cache max=2000 inactive=600s; open_file_cache_valid 600s;
+            keepalive_requests 100000000; keepalive_timeout 300s; send_timeout 300s;
+            {buffers}
+            {temporary_paths}
+            server {{
+                listen {address} ssl reuseport backlog=4096 {send_buffer};
+                root {tree:?};
+                ssl_certificate site.pem; ssl_certificate_key site.key;
+                ssl_protocols TLSv1.3;
+                ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
+                ssl_ecdh_curve X25519:prime256v1;
+                ssl_session_cache off; ssl_session_tickets off; ssl_conf_command NumTickets 0;
+            }}
+        }}"
+    ))
+}

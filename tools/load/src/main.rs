@@ -1,0 +1,124 @@
+//! The `splitkey-load` command.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use splitkey_load::benchmark::{BenchmarkOptions, run_benchmark};
+use splitkey_load::corpus::Corpus;
+use splitkey_load::generator::{LoadOptions, LoadProcesses, Target, run_child_process};
+use splitkey_load::report::Report;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Load generator that checks every byte, and the benchmark against nginx.
+#[derive(Parser)]
+#[command(name = "splitkey-load")]
+enum Command {
+    /// Writes one version of a corpus, to be published
+    Corpus {
+        directory: PathBuf,
+        /// Content version. Clients read it back from the bytes
+        #[arg(long, default_value_t = 1)]
+        version: u32,
+        #[command(flatten)]
+        corpus: Corpus,
+    },
+    /// Downloads a published corpus. SIGINT or SIGTERM starts the drain early
+    Run {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        options: Box<LoadOptions>,
+    },
+    /// Merges the JSON reports of several machines
+    Merge {
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Runs workloads against splitkey and nginx alternately
+    Bench(BenchmarkOptions),
+    #[command(hide = true)]
+    Child,
+}
+
+#[derive(clap::Args)]
+struct Output {
+    /// Also write the report to this file as JSON
+    #[arg(long)]
+    report: Option<PathBuf>,
+    /// Also print one line for each second
+    #[arg(long)]
+    timeline: bool,
+}
+
+impl Output {
+    /// Fails on a wrong or stale response, or on a completion under 99.9%.
+    fn write_report(&self, report: &Report) -> Result<()> {
+        for (second, totals) in report.timeline.iter().filter(|_| self.timeline) {
+            let package_time = report
+                .package_time_timeline
+                .get(second)
+                .cloned()
+                .unwrap_or_default();
+            println!("{second}: {totals:?}, package time: {package_time}");
+        }
+        print!("{report}");
+        if let Some(path) = &self.report {
+            fs::write(path, serde_json::to_vec(report)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        report.ensure_correct()?;
+        ensure!(
+            report.compute_completion() >= 0.999,
+            "completion is under 99.9%"
+        );
+        Ok(())
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_load(target: &Target, options: &LoadOptions) -> Result<Report> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let load = LoadProcesses::start(target, options)?;
+    let stop_load = load.create_stop_function();
+    tokio::spawn(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        stop_load();
+    });
+    tokio::task::spawn_blocking(|| load.wait_for_report()).await?
+}
+
+fn read_report(path: &PathBuf) -> Result<Report> {
+    let report = fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+    report.with_context(|| format!("cannot read report {}", path.display()))
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Corpus {
+            directory,
+            version,
+            corpus,
+        } => corpus
+            .write_files(&directory, version)
+            .with_context(|| format!("cannot write the corpus to {}", directory.display())),
+        Command::Run {
+            target,
+            output,
+            options,
+        } => output.write_report(&run_load(&target, &options)?),
+        Command::Merge { reports, output } => {
+            output.write_report(&reports.iter().map(read_report).collect::<Result<_>>()?)
+        }
+        Command::Bench(options) => run_benchmark(&options),
+        Command::Child => run_child_process(),
+    }
+}
