@@ -22,7 +22,7 @@ pub trait ClientSocket {
 
 /// The plaintext of blobs.
 pub trait ContentSource {
-    type Reader: Send;
+    type Reader;
 
     /// `range` limits read-ahead.
     fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Self::Reader;

@@ -68,15 +68,16 @@ impl WorkerHandle {
             health: AtomicU8::new(LinkHealth::Unavailable as u8),
             client_count: AtomicUsize::new(0),
         });
-        let worker = Worker {
-            handle: Arc::clone(&handle),
+        let worker_handle = Arc::clone(&handle);
+        let create_worker = move || Worker {
+            handle: worker_handle,
             engine: Engine::new(config, cache, Instant::now()),
             links: FxHashMap::default(),
             link_buffer: vec![0; 64 << 10].into(),
         };
         thread::Builder::new()
             .name(format!("relay-{worker_index}"))
-            .spawn(move || worker.run(poll))?;
+            .spawn(move || create_worker().run(poll))?;
         Ok(handle)
     }
 
