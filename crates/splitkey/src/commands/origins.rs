@@ -1,0 +1,116 @@
+use std::time::Duration;
+
+use anyhow::ensure;
+use splitkey_catalog::admin::{self, ClusterStatus, OriginRole};
+use splitkey_link::{Endpoint, validate_name};
+
+use crate::admin::{Admin, AdminArguments};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show each origin's role, disk and log; works without a quorum
+    List {
+        #[command(flatten)]
+        admin: AdminArguments,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Add a running origin to the cluster and wait until it serves
+    Add {
+        #[command(flatten)]
+        admin: AdminArguments,
+        /// The name in its credential
+        name: String,
+        /// HOST:PORT of its link listener
+        address: String,
+        /// How long to wait for it to copy the catalog
+        #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
+    /// Remove an origin, running or not, from the cluster
+    Remove {
+        #[command(flatten)]
+        admin: AdminArguments,
+        name: String,
+    },
+}
+
+pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
+    let (Action::List { admin, .. } | Action::Add { admin, .. } | Action::Remove { admin, .. }) =
+        &action;
+    let Admin { rpc, origins, .. } = Admin::load(&admin.config).await?;
+    match action {
+        Action::List { json, .. } => {
+            let status = admin::get_status(&rpc, &origins).await?;
+            match json {
+                true => println!("{}", serde_json::to_string_pretty(&status)?),
+                false => print_status(&status),
+            }
+        }
+        Action::Add {
+            name,
+            address,
+            timeout,
+            ..
+        } => {
+            validate_name(&name)?;
+            let added = Endpoint { name, address };
+            admin::add_origin(&rpc, &origins, &added).await?;
+            admin::wait_until_ready(&rpc, &added, timeout).await?;
+            println!(
+                "Added {}. List it under `origins` in each configuration file.",
+                added.name
+            );
+        }
+        Action::Remove { name, .. } => {
+            let status = admin::get_status(&rpc, &origins).await?;
+            ensure!(
+                status
+                    .origins
+                    .iter()
+                    .any(|origin| origin.name == name && origin.role != OriginRole::Nonmember),
+                "{name} is not a member; see `splitkey origins list`"
+            );
+            admin::remove_origin(&rpc, &origins, &name).await?;
+            println!(
+                "Removed {name}. Stop it, and delete it from `origins` in each configuration file."
+            );
+        }
+    }
+    Ok(())
+}
+
+fn print_status(status: &ClusterStatus) {
+    let mut rows = vec![["NAME", "ADDRESS", "ROLE", "DISK", "LOG INDEX"].map(String::from)];
+    rows.extend(status.origins.iter().map(|origin| {
+        [
+            origin.name.clone(),
+            origin.address.clone(),
+            format!("{:?}", origin.role).to_lowercase(),
+            origin
+                .disk
+                .map_or("no reply".into(), |disk| format!("{disk:?}").to_lowercase()),
+            origin
+                .last_log_index
+                .map_or("-".into(), |index| index.to_string()),
+        ]
+    }));
+    let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    for row in &rows {
+        let cells = row
+            .iter()
+            .enumerate()
+            .map(|(column, cell)| format!("{cell:0$}  ", get_width(column)));
+        println!("{}", String::from_iter(cells).trim_end());
+    }
+    if let Some(problem) = &status.problem {
+        println!("\n{} has no leader: {problem}", status.reporter);
+    }
+}

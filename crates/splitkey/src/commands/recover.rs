@@ -1,0 +1,29 @@
+use splitkey_catalog::admin::{RecoveryOverride, recover};
+
+use crate::admin::{Admin, AdminArguments};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Origins that are lost for good. They must be stopped, not just unreachable
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    without: Vec<String>,
+    /// Proceed although a majority of the voters' disks is lost, and confirmed publishes with it
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Admin { rpc, origins, .. } = Admin::load(&arguments.admin.config).await?;
+    let options = RecoveryOverride {
+        lost_origins: arguments.without.into_iter().collect(),
+        accept_data_loss: arguments.accept_data_loss,
+    };
+    let recovered = recover(&rpc, &origins, &options).await?;
+    println!(
+        "Recovered generation {} from the log of {}.",
+        recovered.generation, recovered.coordinator
+    );
+    Ok(())
+}
