@@ -41,4 +41,5 @@ pub use body::Body;
 pub use client::{Client, ClientOptions};
 pub use download::Output;
 pub use error::Error;
+pub use tls::load_trusted_certificates;
 pub use url::Url;

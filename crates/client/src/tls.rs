@@ -20,29 +20,34 @@ use splitkey_link::{
 };
 use tokio_rustls::TlsConnector;
 
-/// Trusts the certificates in `ca_certificates`, or else the system's trust store.
+/// Returns the certificates in the PEM file `ca_certificates`, or else the system's trust store.
+pub fn load_trusted_certificates(
+    ca_certificates: Option<&Path>,
+) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let Some(path) = ca_certificates else {
+        let certificates = rustls_native_certs::load_native_certs().certs;
+        ensure!(
+            !certificates.is_empty(),
+            "the system trust store holds no certificate"
+        );
+        return Ok(certificates);
+    };
+    let certificates = CertificateDer::pem_slice_iter(read_pem(path)?.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
+        .with_context(|| format!("invalid PEM in {}", path.display()))?;
+    ensure!(
+        !certificates.is_empty(),
+        "{} holds no PEM certificate",
+        path.display()
+    );
+    Ok(certificates)
+}
+
 pub(crate) fn create_site_connector(
     ca_certificates: Option<&Path>,
 ) -> anyhow::Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
-    if let Some(path) = ca_certificates {
-        let certificates: Result<Vec<_>, _> =
-            CertificateDer::pem_slice_iter(read_pem(path)?.as_bytes()).collect();
-        roots.add_parsable_certificates(
-            certificates.with_context(|| format!("invalid PEM in {}", path.display()))?,
-        );
-        ensure!(
-            !roots.is_empty(),
-            "{} holds no PEM certificate",
-            path.display()
-        );
-    } else {
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        ensure!(
-            !roots.is_empty(),
-            "the system trust store holds no certificate"
-        );
-    }
+    roots.add_parsable_certificates(load_trusted_certificates(ca_certificates)?);
     let mut config = ClientConfig::builder_with_provider(create_crypto_provider())
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)

@@ -1,1 +1,14 @@
 //! Authoritative DNS server that steers clients to healthy edges.
+
+pub mod cidr_map;
+mod config;
+mod health;
+mod location;
+mod monitor;
+mod probe;
+mod selection;
+mod server;
+mod zone;
+
+pub use config::{DnsConfig, HealthConfig, LocationConfig, RegionConfig, ZoneConfig};
+pub use server::DnsServer;

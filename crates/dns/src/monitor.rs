@@ -1,0 +1,165 @@
+//! Learns the edges from the origins and probes each of their addresses.
+
+use std::{
+    collections::{HashMap, HashSet},
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use splitkey_link::{
+    Role,
+    fleet::{EdgeStatus, FleetStatus, STEERING_PATH},
+    rpc,
+};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    health::Health,
+    selection::{Candidate, EdgeTable},
+    server::Shared,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const TABLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A restarted origin lists few edges at first, so an edge is dropped only when this many
+/// consecutive replies omit it.
+const MAX_OMISSION_COUNT: u32 = 10;
+
+pub(crate) struct Monitor {
+    shared: Arc<Shared>,
+    targets: Mutex<HashMap<(String, SocketAddr), Target>>,
+}
+
+struct Target {
+    edge: EdgeStatus,
+    omission_count: u32,
+    health: Arc<Mutex<Health>>,
+    _probe_task: AbortOnDropHandle<()>,
+}
+
+impl Monitor {
+    pub async fn run(shared: Arc<Shared>, client: rpc::Client) {
+        let monitor = Self {
+            shared,
+            targets: Mutex::default(),
+        };
+        tokio::join!(monitor.poll_origins(client), monitor.publish_tables());
+    }
+
+    /// Asks one origin until it fails, then the next.
+    async fn poll_origins(&self, client: rpc::Client) {
+        let mut origin_index = rand::random::<u16>() as usize;
+        // Addresses are only added, so that a failed name lookup cannot expose an origin.
+        let mut origin_addresses = HashSet::new();
+        loop {
+            let settings = self.shared.settings.load_full();
+            let origin = &settings.origins[origin_index % settings.origins.len()];
+            let call = client.call::<FleetStatus>(origin, Role::Origin, STEERING_PATH, &());
+            match async { anyhow::Ok(timeout(POLL_TIMEOUT, call).await??) }.await {
+                Ok(fleet) => {
+                    for origin in settings.origins.iter().chain(&fleet.origins) {
+                        let addresses = tokio::net::lookup_host(&origin.address).await;
+                        origin_addresses.extend(
+                            addresses
+                                .into_iter()
+                                .flatten()
+                                .map(|address| address.ip().to_canonical()),
+                        );
+                    }
+                    self.update_targets(fleet.edges, &origin_addresses);
+                }
+                Err(error) => {
+                    tracing::warn!(%origin, "cannot list the edges: {error:#}");
+                    origin_index += 1;
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn update_targets(&self, edges: Vec<EdgeStatus>, origin_addresses: &HashSet<IpAddr>) {
+        let mut targets = self.targets.lock();
+        // An origin that no edge can reach is no reason to forget the whole fleet.
+        let omission = u32::from(!edges.is_empty());
+        targets.retain(|(_, address), target| {
+            target.omission_count += omission;
+            target.omission_count <= MAX_OMISSION_COUNT && !origin_addresses.contains(&address.ip())
+        });
+        for edge in edges {
+            let addresses = edge
+                .public_addresses
+                .iter()
+                .map(|address| SocketAddr::new(address.ip().to_canonical(), address.port()));
+            for address in addresses.filter(|address| {
+                !origin_addresses.contains(&address.ip()) && !address.ip().is_unspecified()
+            }) {
+                let target = targets
+                    .entry((edge.name.clone(), address))
+                    .or_insert_with(|| {
+                        let health = Arc::default();
+                        let task = tokio::spawn(run_probes(
+                            self.shared.clone(),
+                            edge.name.clone(),
+                            address,
+                            Arc::clone(&health),
+                        ));
+                        Target {
+                            edge: edge.clone(),
+                            omission_count: 0,
+                            health,
+                            _probe_task: AbortOnDropHandle::new(task),
+                        }
+                    });
+                target.edge = edge.clone();
+                target.omission_count = 0;
+            }
+        }
+    }
+
+    async fn publish_tables(&self) {
+        loop {
+            let candidates = self
+                .targets
+                .lock()
+                .iter()
+                .map(|((_, address), target)| {
+                    Candidate::new(&target.edge, *address, &target.health.lock())
+                })
+                .collect();
+            self.shared
+                .table
+                .store(Arc::new(EdgeTable::new(candidates)));
+            sleep(TABLE_INTERVAL).await;
+        }
+    }
+}
+
+async fn run_probes(
+    shared: Arc<Shared>,
+    edge: String,
+    address: SocketAddr,
+    health: Arc<Mutex<Health>>,
+) {
+    loop {
+        let result = shared.settings.load_full().prober.probe_edge(address).await;
+        {
+            let mut health = health.lock();
+            let had_error = health.error.is_some();
+            health.record_probe(result, Instant::now());
+            match &health.error {
+                Some(error) if !had_error => {
+                    tracing::warn!(edge, %address, error, "edge failed its probe")
+                }
+                None if had_error => tracing::info!(edge, %address, "edge is healthy again"),
+                _ => {}
+            }
+        }
+        // Jitter spreads the fleet's handshakes over the interval.
+        sleep(PROBE_INTERVAL.mul_f64(rand::random_range(0.75..1.25))).await;
+    }
+}

@@ -1,0 +1,119 @@
+//! A download through one edge in split mode, as an unmodified client makes it.
+
+use std::{
+    io,
+    net::SocketAddr,
+    pin::Pin,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use axum::body::Body;
+use http::{Request, StatusCode, header::HOST, uri::PathAndQuery};
+use http_body_util::BodyExt;
+use hyper_util::rt::TokioIo;
+use openssl::{
+    ssl::{self, SslConnector, SslMethod, SslOptions, SslVersion},
+    x509::{X509, store::X509StoreBuilder},
+};
+use tokio::{net::TcpStream, time::timeout};
+use tokio_openssl::SslStream;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{HealthConfig, health::ProbeError};
+
+/// Allows for three round trips between the edge and a distant origin.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_BODY_LENGTH: usize = 256 << 10;
+const SPLIT_CIPHERS: &str = "ECDHE-ECDSA-AES128-SHA256:ECDHE-RSA-AES128-SHA256";
+
+pub(crate) struct Prober {
+    connector: SslConnector,
+    hostname: String,
+    path: PathAndQuery,
+    is_path_missing: AtomicBool,
+}
+
+impl Prober {
+    pub fn new(config: &HealthConfig, hostname: &str) -> anyhow::Result<Self> {
+        let mut store = X509StoreBuilder::new()?;
+        for certificate in
+            splitkey_client::load_trusted_certificates(config.ca_certificate.as_deref())
+                .context("key `health.ca_certificate`")?
+        {
+            store.add_cert(X509::from_der(&certificate)?)?;
+        }
+        let mut builder = SslConnector::builder(SslMethod::tls_client())?;
+        builder.set_cert_store(store.build());
+        builder.set_max_proto_version(Some(SslVersion::TLS1_2))?;
+        builder.set_cipher_list(SPLIT_CIPHERS)?;
+        // SSL_OP_IGNORE_UNEXPECTED_EOF: a closed socket is no corruption. HTTP detects truncation.
+        builder.set_options(SslOptions::from_bits_retain(1 << 7));
+        ensure!(
+            config.path.starts_with('/'),
+            "key `health.path`: {:?} does not start with a slash",
+            config.path
+        );
+        Ok(Self {
+            connector: builder.build(),
+            hostname: hostname.trim_end_matches('.').to_owned(),
+            path: config.path.parse().context("key `health.path`")?,
+            is_path_missing: AtomicBool::new(false),
+        })
+    }
+
+    /// Any authentic response passes: its status is the origin's, and says nothing about the edge.
+    pub async fn probe_edge(&self, address: SocketAddr) -> Result<(), ProbeError> {
+        let result = timeout(PROBE_TIMEOUT, self.download(address)).await;
+        let status = result
+            .with_context(|| format!("no complete response within {PROBE_TIMEOUT:?}"))
+            .flatten()
+            .map_err(classify_error)?;
+        let is_missing = status == StatusCode::NOT_FOUND;
+        if !self.is_path_missing.swap(is_missing, Ordering::Relaxed) && is_missing {
+            tracing::warn!(
+                "health.path {} is not published, so probes do not test the edges' caches",
+                self.path
+            );
+        }
+        Ok(())
+    }
+
+    async fn download(&self, address: SocketAddr) -> anyhow::Result<StatusCode> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let mut stream = SslStream::new(
+            self.connector.configure()?.into_ssl(&self.hostname)?,
+            socket,
+        )?;
+        Pin::new(&mut stream).connect().await?;
+        let (mut sender, connection) =
+            hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
+        let request = Request::get(self.path.clone())
+            .header(HOST, &self.hostname)
+            .header("user-agent", "splitkey-dns");
+        let mut response = sender.send_request(request.body(Body::empty())?).await?;
+        let mut length = 0;
+        while length < MAX_BODY_LENGTH
+            && let Some(frame) = response.frame().await
+        {
+            length += frame?.data_ref().map_or(0, |data| data.len());
+        }
+        Ok(response.status())
+    }
+}
+
+fn classify_error(error: anyhow::Error) -> ProbeError {
+    let tls_error = error.chain().find_map(|cause| {
+        cause
+            .downcast_ref::<ssl::Error>()
+            .or_else(|| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())
+    });
+    if tls_error.is_some_and(|cause| cause.code() == ssl::ErrorCode::SSL) {
+        ProbeError::Corrupt(error)
+    } else {
+        ProbeError::Unavailable(error)
+    }
+}

@@ -1,0 +1,207 @@
+//! Sans-I/O choice of the edge addresses in an answer.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    time::{Duration, Instant},
+};
+
+use rand::seq::IndexedRandom;
+use serde::Serialize;
+use splitkey_link::fleet::EdgeStatus;
+
+use crate::health::Health;
+
+/// Neighbouring regions are added until a client has this many addresses to fail over between.
+const MIN_ANSWER_SIZE: usize = 2;
+const MAX_ANSWER_SIZE: usize = 4;
+const SATURATION_THRESHOLD: f64 = 0.9;
+/// With no healthy edge, those that passed a probe within this time of the last one are used.
+const FALLBACK_WINDOW: Duration = Duration::from_secs(10);
+
+/// One address of an edge, as `/edges.json` lists it.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Candidate {
+    name: String,
+    region: String,
+    address: IpAddr,
+    port: u16,
+    /// Whether answers can hold this address.
+    in_dns: bool,
+    healthy: bool,
+    saturated: bool,
+    draining: bool,
+    error: Option<String>,
+    #[serde(skip)]
+    last_success_time: Option<Instant>,
+}
+
+impl Candidate {
+    pub fn new(edge: &EdgeStatus, address: SocketAddr, health: &Health) -> Self {
+        let is_near_limit = |value: u64, limit: u64| {
+            limit > 0 && value as f64 >= SATURATION_THRESHOLD * limit as f64
+        };
+        Self {
+            name: edge.name.clone(),
+            region: edge.region.clone(),
+            address: address.ip(),
+            port: address.port(),
+            in_dns: false,
+            healthy: health.is_healthy(),
+            saturated: is_near_limit(edge.load.connection_count, edge.load.connection_limit)
+                || is_near_limit(
+                    edge.sent_bytes_per_second,
+                    edge.capacity_bytes_per_second.unwrap_or(0),
+                ),
+            draining: edge.load.is_draining,
+            error: health.error.clone(),
+            last_success_time: health.last_success_time,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct EdgeTable {
+    pub candidates: Vec<Candidate>,
+    /// Addresses in DNS by region, for IPv4 and IPv6.
+    families: [BTreeMap<String, Vec<IpAddr>>; 2],
+}
+
+impl EdgeTable {
+    pub fn new(mut candidates: Vec<Candidate>) -> Self {
+        candidates
+            .sort_by(|left, right| (&left.name, left.address).cmp(&(&right.name, right.address)));
+        let families = [false, true].map(|is_ipv6| {
+            let family: Vec<_> = candidates
+                .iter_mut()
+                .filter(|edge| edge.address.is_ipv6() == is_ipv6)
+                .collect();
+            let latest_success_time = family
+                .iter()
+                .filter_map(|edge| edge.last_success_time)
+                .max();
+            // The first condition that any edge meets applies, so that an answer is never empty.
+            let conditions: [&dyn Fn(&Candidate) -> bool; 4] = [
+                &|edge| edge.healthy && !edge.draining && !edge.saturated,
+                &|edge| edge.healthy && !edge.draining,
+                &|edge| edge.healthy,
+                &|edge| {
+                    edge.last_success_time
+                        .is_some_and(|time| Some(time + FALLBACK_WINDOW) >= latest_success_time)
+                },
+            ];
+            let mut regions = BTreeMap::<_, Vec<_>>::new();
+            if let Some(condition) = conditions
+                .into_iter()
+                .find(|condition| family.iter().any(|edge| condition(edge)))
+            {
+                for edge in family.into_iter().filter(|edge| condition(edge)) {
+                    edge.in_dns = true;
+                    regions
+                        .entry(edge.region.clone())
+                        .or_default()
+                        .push(edge.address);
+                }
+            }
+            regions
+        });
+        Self {
+            candidates,
+            families,
+        }
+    }
+
+    /// Returns whether no edge has ever passed a probe.
+    pub fn is_empty(&self) -> bool {
+        self.families.iter().all(BTreeMap::is_empty)
+    }
+
+    /// Draws addresses from the nearest regions. Regions at equal distance are drawn from together.
+    pub fn select_addresses(
+        &self,
+        is_ipv6: bool,
+        compute_distance: impl Fn(&str) -> f64,
+    ) -> Vec<IpAddr> {
+        let regions = self.families[usize::from(is_ipv6)].iter();
+        let mut regions: Vec<_> = regions
+            .map(|(name, addresses)| (compute_distance(name), addresses))
+            .collect();
+        regions.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let mut answer = Vec::new();
+        for group in regions.chunk_by(|left, right| left.0 == right.0) {
+            let addresses: Vec<_> = group.iter().flat_map(|(_, addresses)| *addresses).collect();
+            let count = if answer.is_empty() {
+                MAX_ANSWER_SIZE
+            } else {
+                MIN_ANSWER_SIZE - answer.len()
+            };
+            for &&address in addresses.sample(&mut rand::rng(), count) {
+                if !answer.contains(&address) {
+                    answer.push(address);
+                }
+            }
+            if answer.len() >= MIN_ANSWER_SIZE {
+                break;
+            }
+        }
+        answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Edges 0 and 1 are in region "0", which is nearest, 2 and 3 in "1", and 4 and 5 in "2".
+    fn select_edges(modify_edge: impl Fn(u8, &mut Candidate)) -> Vec<u8> {
+        let now = Instant::now();
+        let candidates = (0..6).map(|index| {
+            let mut edge = Candidate {
+                name: index.to_string(),
+                region: (index / 2).to_string(),
+                address: [192, 0, 2, index].into(),
+                port: 443,
+                in_dns: false,
+                healthy: true,
+                saturated: false,
+                draining: false,
+                error: None,
+                last_success_time: Some(now),
+            };
+            modify_edge(index, &mut edge);
+            edge
+        });
+        let answer = EdgeTable::new(candidates.collect())
+            .select_addresses(false, |region| region.parse().unwrap());
+        (0..6)
+            .filter(|&index| answer.contains(&[192, 0, 2, index].into()))
+            .collect()
+    }
+
+    #[test]
+    fn answer_spills_to_the_nearest_region_with_usable_edges() {
+        assert_eq!(select_edges(|_, _| {}), [0, 1]);
+        assert!(matches!(
+            select_edges(|index, edge| edge.healthy = index != 0)[..],
+            [1, 2 | 3]
+        ));
+        assert_eq!(
+            select_edges(|index, edge| edge.saturated = index < 2),
+            [2, 3]
+        );
+        assert_eq!(
+            select_edges(|index, edge| edge.draining = index < 4),
+            [4, 5]
+        );
+    }
+
+    #[test]
+    fn answer_is_not_empty_when_every_edge_is_saturated_or_failing() {
+        assert_eq!(select_edges(|_, edge| edge.saturated = true), [0, 1]);
+        let answer = select_edges(|index, edge| {
+            edge.healthy = false;
+            edge.last_success_time.take_if(|_| index < 2);
+        });
+        assert_eq!(answer, [2, 3]);
+    }
+}

@@ -1,0 +1,257 @@
+//! Answers DNS queries and serves the same choice of edges as JSON.
+
+use std::{net::IpAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use arc_swap::ArcSwap;
+use axum::{
+    Json, Router,
+    extract::{Query, State},
+    routing::get,
+};
+use hickory_server::{
+    Server,
+    net::runtime::Time,
+    proto::{
+        op::{Edns, Header, HeaderCounts, Metadata, OpCode, ResponseCode},
+        rr::{
+            DNSClass, Record, RecordType,
+            rdata::opt::{ClientSubnet, EdnsCode, EdnsOption},
+        },
+    },
+    server::{Request, RequestHandler, ResponseHandler, ResponseInfo},
+    zone_handler::MessageResponseBuilder,
+};
+use serde::{Deserialize, Serialize};
+use splitkey_link::{Credentials, Endpoint, rpc};
+use tokio::net::{TcpListener, UdpSocket};
+
+use crate::{
+    DnsConfig,
+    location::Locator,
+    monitor::Monitor,
+    probe::Prober,
+    selection::{Candidate, EdgeTable},
+    zone::Zone,
+};
+
+const TCP_TIMEOUT: Duration = Duration::from_secs(5);
+const TCP_RESPONSE_QUEUE_LENGTH: usize = 32;
+/// The largest UDP payload that avoids fragmentation on an IPv6 path with the minimum MTU.
+const MAX_UDP_PAYLOAD: u16 = 1232;
+
+#[derive(Clone)]
+pub struct DnsServer(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub settings: ArcSwap<Settings>,
+    pub table: ArcSwap<EdgeTable>,
+}
+
+/// What a reload replaces.
+pub(crate) struct Settings {
+    pub origins: Vec<Endpoint>,
+    pub prober: Prober,
+    zones: Vec<Zone>,
+    locator: Locator,
+}
+
+impl Settings {
+    fn load(config: &DnsConfig) -> anyhow::Result<Arc<Self>> {
+        ensure!(
+            !config.origins.is_empty(),
+            "key `origins`: expected at least one origin"
+        );
+        Ok(Arc::new(Self {
+            origins: config.origins.clone(),
+            zones: Zone::create_all(&config.zone)?,
+            prober: Prober::new(&config.health, &config.zone.hostnames[0])?,
+            locator: Locator::load(&config.location)?,
+        }))
+    }
+}
+
+impl DnsServer {
+    /// Starts to probe and to answer on the current tokio runtime.
+    pub async fn start(config: &DnsConfig, credentials: Credentials) -> anyhow::Result<Self> {
+        let handler = Self(Arc::new(Shared {
+            settings: ArcSwap::new(Settings::load(config)?),
+            table: ArcSwap::default(),
+        }));
+        let mut server = Server::new(handler.clone());
+        for address in &config.listen_addresses {
+            let describe_failure = || format!("key `listen_addresses`: cannot listen on {address}");
+            server.register_socket(
+                UdpSocket::bind(address)
+                    .await
+                    .with_context(describe_failure)?,
+            );
+            server.register_listener(
+                TcpListener::bind(address)
+                    .await
+                    .with_context(describe_failure)?,
+                TCP_TIMEOUT,
+                TCP_RESPONSE_QUEUE_LENGTH,
+            );
+        }
+        tokio::spawn(async move {
+            server
+                .block_until_done()
+                .await
+                .expect("the DNS sockets stay open")
+        });
+        tokio::spawn(Monitor::run(
+            handler.0.clone(),
+            rpc::Client::new(credentials),
+        ));
+        Ok(handler)
+    }
+
+    /// Applies everything but the listen addresses. On an error nothing changes.
+    pub fn reload(&self, config: &DnsConfig) -> anyhow::Result<()> {
+        self.0.settings.store(Settings::load(config)?);
+        Ok(())
+    }
+
+    /// Returns whether answers hold addresses.
+    pub fn is_ready(&self) -> bool {
+        !self.0.table.load().is_empty()
+    }
+
+    /// Serves `/edges.json`.
+    pub fn router(&self) -> Router {
+        Router::new()
+            .route("/edges.json", get(list_edges))
+            .with_state(self.clone())
+    }
+
+    fn select_addresses(&self, client: IpAddr, is_ipv6: bool) -> Vec<IpAddr> {
+        let locator = &self.0.settings.load().locator;
+        let location = locator.locate_client(client);
+        self.0.table.load().select_addresses(is_ipv6, |region| {
+            locator.compute_distance(&location, region)
+        })
+    }
+
+    /// Returns the zone's SOA record, and the answer unless the name does not exist.
+    fn resolve_query(
+        &self,
+        request: &Request,
+        client: IpAddr,
+    ) -> Result<(Record, Option<Vec<Record>>), ResponseCode> {
+        if request.metadata.op_code != OpCode::Query {
+            return Err(ResponseCode::NotImp);
+        }
+        if request.edns.as_ref().is_some_and(|edns| edns.version() > 0) {
+            return Err(ResponseCode::BADVERS);
+        }
+        let query = request
+            .request_info()
+            .map_err(|_| ResponseCode::FormErr)?
+            .query
+            .original();
+        let (name, record_type) = (query.name(), query.query_type());
+        let settings = self.0.settings.load();
+        let zone = settings
+            .zones
+            .iter()
+            .find(|zone| zone.soa.name.zone_of(name));
+        let zone = zone
+            .filter(|_| query.query_class() == DNSClass::IN && record_type != RecordType::AXFR)
+            .ok_or(ResponseCode::Refused)?;
+        if *name != zone.soa.name || !record_type.is_ip_addr() {
+            return Ok((zone.soa.clone(), zone.find_records(name, record_type)));
+        }
+        // A resolver would cache an empty answer. After SERVFAIL it asks the next name server.
+        if !self.is_ready() {
+            return Err(ResponseCode::ServFail);
+        }
+        let addresses = self
+            .select_addresses(client, record_type == RecordType::AAAA)
+            .into_iter();
+        let records =
+            addresses.map(|address| Record::from_rdata(name.clone(), zone.soa.ttl, address.into()));
+        Ok((zone.soa.clone(), Some(records.collect())))
+    }
+}
+
+#[async_trait::async_trait]
+impl RequestHandler for DnsServer {
+    async fn handle_request<R: ResponseHandler, T: Time>(
+        &self,
+        request: &Request,
+        mut responder: R,
+    ) -> ResponseInfo {
+        let mut edns = Edns::new();
+        edns.set_max_payload(request.max_payload().min(MAX_UDP_PAYLOAD));
+        let mut client = request.src().ip();
+        if let Some(EdnsOption::Subnet(subnet)) = request
+            .edns
+            .as_ref()
+            .and_then(|edns| edns.option(EdnsCode::Subnet))
+        {
+            let prefix_length = subnet.source_prefix();
+            edns.options_mut()
+                .insert(EdnsOption::Subnet(ClientSubnet::new(
+                    subnet.addr(),
+                    prefix_length,
+                    prefix_length,
+                )));
+            if prefix_length > 0 {
+                client = subnet.addr();
+            }
+        }
+
+        let mut metadata = Metadata::response_from_request(&request.metadata);
+        let result = self.resolve_query(request, client);
+        metadata.authoritative = result.is_ok();
+        let (response_code, answers, soa) = match result {
+            Ok((soa, Some(records))) if records.is_empty() => {
+                (ResponseCode::NoError, records, Some(soa))
+            }
+            Ok((_, Some(records))) => (ResponseCode::NoError, records, None),
+            Ok((soa, None)) => (ResponseCode::NXDomain, Vec::new(), Some(soa)),
+            Err(code) => (code, Vec::new(), None),
+        };
+        metadata.response_code = response_code;
+        let builder =
+            MessageResponseBuilder::new(&request.queries, request.edns.as_ref().map(|_| &edns));
+        let result = responder
+            .send_response(builder.build(metadata, &answers, [], &soa, []))
+            .await;
+        result.unwrap_or_else(|_| {
+            Header {
+                metadata,
+                counts: HeaderCounts::default(),
+            }
+            .into()
+        })
+    }
+}
+
+#[derive(Deserialize)]
+struct EdgeListQuery {
+    client: Option<IpAddr>,
+}
+
+#[derive(Serialize)]
+struct EdgeList {
+    /// What DNS would answer the client named in the query.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    answer: Option<Vec<IpAddr>>,
+    edges: Vec<Candidate>,
+}
+
+async fn list_edges(
+    State(server): State<DnsServer>,
+    Query(query): Query<EdgeListQuery>,
+) -> Json<EdgeList> {
+    Json(EdgeList {
+        answer: query.client.map(|client| {
+            [false, true]
+                .map(|is_ipv6| server.select_addresses(client, is_ipv6))
+                .concat()
+        }),
+        edges: server.0.table.load().candidates.clone(),
+    })
+}
