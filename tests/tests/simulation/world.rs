@@ -1,0 +1,306 @@
+//! One edge worker, several origin workers and their clients, on a virtual clock.
+//!
+//! The seed decides how far each step advances time, which parties run, and where byte streams are cut.
+
+use std::{
+    collections::VecDeque,
+    hash::{DefaultHasher, Hash, Hasher},
+    net::Ipv4Addr,
+    rc::Rc,
+    sync::{Arc, mpsc},
+    task::Waker,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Result, ensure};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use splitkey_edge::relay as edge;
+use splitkey_origin::{
+    admission::AdmissionConfig,
+    relay::{self as origin, BarrierBatch},
+    tagging::Tagging,
+};
+use splitkey_tests::Mode;
+
+use crate::{
+    cache::{Cache, IndexWaker, Misses},
+    client::{Client, EdgeEnd, Request},
+    site::Site,
+};
+
+pub struct World<'a> {
+    site: &'a Site,
+    pub random: StdRng,
+    start_time: Instant,
+    pub now: Instant,
+    /// The latest confirmed version.
+    pub version: usize,
+    pub edge: edge::Engine<EdgeEnd, Cache<'a>>,
+    pub origins: Vec<Origin>,
+    pub clients: Vec<Client>,
+    /// Each client's index in `edge`.
+    connection_indexes: Vec<usize>,
+    misses: Rc<Misses>,
+    woken_indexes: (mpsc::Sender<usize>, mpsc::Receiver<usize>),
+    trace: DefaultHasher,
+}
+
+pub struct Origin {
+    pub engine: origin::Engine,
+    tagging: Tagging,
+    /// Each with the version that was confirmed when it began.
+    barriers: VecDeque<(BarrierBatch, usize)>,
+    link: Option<Link>,
+    /// A paused origin does not run, and its edge cannot connect to it.
+    pub resume_time: Instant,
+}
+
+struct Link {
+    edge_index: usize,
+    origin_index: usize,
+    to_origin: Channel,
+    to_edge: Channel,
+}
+
+#[derive(Default)]
+struct Channel {
+    bytes: Vec<u8>,
+    arrived_length: usize,
+}
+
+impl Channel {
+    /// Delivers up to `length` more bytes. `receive` returns how many of those so far it consumed.
+    fn deliver(
+        &mut self,
+        length: usize,
+        receive: impl FnOnce(&[u8]) -> Result<usize>,
+    ) -> Result<()> {
+        if self.arrived_length < self.bytes.len() {
+            self.arrived_length = self.bytes.len().min(self.arrived_length + length);
+            let consumed_length = receive(&self.bytes[..self.arrived_length])?;
+            self.arrived_length -= self.bytes.drain(..consumed_length).len();
+        }
+        Ok(())
+    }
+}
+
+/// Returns a length from 1 byte to 1 MiB, with every order of magnitude equally likely.
+fn draw_length(random: &mut StdRng) -> usize {
+    random.random_range(0.0..20.0_f64).exp2() as usize
+}
+
+impl<'a> World<'a> {
+    /// Starts one origin per element of `connection_limits`, and runs until the links are up.
+    pub fn start(site: &'a Site, seed: u64, connection_limits: &[u32]) -> Result<Self> {
+        let now = Instant::now();
+        let origins = connection_limits.iter().map(|&max_connections| {
+            let admission = AdmissionConfig {
+                max_connections,
+                ..AdmissionConfig::default()
+            };
+            let dependencies = site.create_dependencies(&admission)?;
+            let mut engine = origin::Engine::new(&dependencies, Waker::noop().clone(), now)?;
+            engine.set_date(SystemTime::UNIX_EPOCH + Duration::from_secs(1_900_000_000));
+            Ok(Origin {
+                engine,
+                tagging: dependencies.tagging,
+                barriers: VecDeque::new(),
+                link: None,
+                resume_time: now,
+            })
+        });
+        let misses = Rc::<Misses>::default();
+        let mut world = Self {
+            site,
+            random: StdRng::seed_from_u64(seed),
+            start_time: now,
+            now,
+            version: 0,
+            edge: edge::Engine::new(Default::default(), Cache(site, misses.clone()), now),
+            origins: origins.collect::<Result<_>>()?,
+            clients: Vec::new(),
+            connection_indexes: Vec::new(),
+            misses,
+            woken_indexes: mpsc::channel(),
+            trace: DefaultHasher::new(),
+        };
+        world.run_for(Duration::from_millis(100))?;
+        Ok(world)
+    }
+
+    pub fn add_client(&mut self, mode: Mode, requests: Vec<Request>) -> Result<&mut Client> {
+        let socket_capacity = 1000 + 4 * draw_length(&mut self.random);
+        let (client, socket) = Client::connect(self.site, mode, requests, socket_capacity)?;
+        let index = self.edge.get_next_client_index();
+        let waker = Arc::new(IndexWaker(self.woken_indexes.0.clone(), index));
+        self.edge.add_client(
+            socket,
+            (Ipv4Addr::LOCALHOST, 1).into(),
+            waker.into(),
+            self.now,
+        );
+        self.connection_indexes.push(index);
+        Ok(self.clients.push_mut(client))
+    }
+
+    /// Ends the link and loses the bytes in flight.
+    pub fn cut_link(&mut self, origin_index: usize) {
+        let origin = &mut self.origins[origin_index];
+        if let Some(link) = origin.link.take() {
+            origin.engine.remove_link(link.origin_index);
+            self.edge.remove_link(link.edge_index, self.now);
+        }
+    }
+
+    /// Returns a hash of every client's progress at every step.
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace.finish()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<()> {
+        let end_time = self.now + duration;
+        self.run_until("the duration has passed", duration, |world| {
+            world.now >= end_time
+        })
+    }
+
+    pub fn run_until(
+        &mut self,
+        description: &str,
+        timeout: Duration,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<()> {
+        let deadline = self.now + timeout;
+        while !condition(self) {
+            ensure!(
+                self.now < deadline,
+                "timed out after {timeout:?} waiting until {description}"
+            );
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    pub fn run_until_disconnected(&mut self, timeout: Duration) -> Result<()> {
+        self.run_until("no party holds a connection", timeout, |world| {
+            world
+                .origins
+                .iter()
+                .all(|origin| origin.engine.get_connection_count() == 0)
+                && world
+                    .clients
+                    .iter()
+                    .all(|client| client.is_closed() && client.get_pipe().is_dropped_by_edge)
+        })
+    }
+
+    fn run_step(&mut self) -> Result<()> {
+        self.now += Duration::from_micros(self.random.random_range(0..4000));
+        (self.now - self.start_time).hash(&mut self.trace);
+        self.run_clients()?;
+        self.run_edge()?;
+        (0..self.origins.len()).try_for_each(|index| self.run_origin(index))
+    }
+
+    fn run_clients(&mut self) -> Result<()> {
+        for (client, &index) in self.clients.iter_mut().zip(&self.connection_indexes) {
+            client.advance(self.site, self.version, self.random.random_range(0..12))?;
+            let readable_event = client
+                .get_pipe()
+                .take_readable_event(draw_length(&mut self.random));
+            if let Some(is_hung_up) = readable_event {
+                self.edge.handle_readable(index, is_hung_up, self.now);
+            }
+            if client.get_pipe().take_writable_event() {
+                self.edge.handle_writable(index);
+            }
+            client.get_pipe().written_length.hash(&mut self.trace);
+        }
+        Ok(())
+    }
+
+    fn run_edge(&mut self) -> Result<()> {
+        if self.random.random_bool(0.3) {
+            self.misses.wakers.take().into_iter().for_each(Waker::wake);
+        }
+        for index in self.woken_indexes.1.try_iter() {
+            self.edge.handle_writable(index);
+        }
+        for link in self.origins.iter_mut().flat_map(|origin| &mut origin.link) {
+            link.to_edge
+                .deliver(draw_length(&mut self.random), |bytes| {
+                    let mut input = bytes;
+                    self.edge
+                        .handle_link_input(link.edge_index, &mut input, self.now)?;
+                    Ok(bytes.len() - input.len())
+                })?;
+            link.to_origin
+                .bytes
+                .append(self.edge.get_link_output(link.edge_index));
+        }
+        while self
+            .edge
+            .get_deadline()
+            .is_some_and(|deadline| deadline <= self.now)
+            && let Some(edge_index) = self.edge.handle_timeouts(self.now)
+        {
+            let mut links = self.origins.iter().map(|origin| origin.link.as_ref());
+            let origin_index =
+                links.position(|link| link.is_some_and(|link| link.edge_index == edge_index));
+            self.cut_link(origin_index.expect("the link exists"));
+        }
+        self.edge.write_clients(self.now);
+        Ok(())
+    }
+
+    fn run_origin(&mut self, index: usize) -> Result<()> {
+        let (now, random) = (self.now, &mut self.random);
+        let Origin {
+            engine,
+            tagging,
+            barriers,
+            link,
+            resume_time,
+        } = &mut self.origins[index];
+        if now < *resume_time || random.random_bool(0.2) {
+            return Ok(());
+        }
+        let current_link = link.get_or_insert_with(|| Link {
+            edge_index: self.edge.add_link(now),
+            origin_index: engine.add_link(self.site.edge_identity.clone(), now),
+            to_origin: Channel::default(),
+            to_edge: Channel::default(),
+        });
+        let link_index = current_link.origin_index;
+        if engine.accepts_input(link_index) {
+            current_link
+                .to_origin
+                .deliver(draw_length(random), |bytes| {
+                    Ok(engine.receive(link_index, bytes, now)?)
+                })?;
+        }
+        barriers.extend(
+            engine
+                .take_barrier_batch()
+                .map(|batch| (batch, self.version)),
+        );
+        if let Some((batch, version)) = barriers.pop_front_if(|_| random.random_bool(0.5)) {
+            engine.complete_barrier(batch, Some(&self.site.states[version]), now);
+        }
+        while random.random_bool(0.8) && tagging.run_background_work(now) {}
+        engine.run(now);
+        while engine.pop_dirty_link().is_some() {}
+        let in_flight = &mut current_link.to_edge.bytes;
+        let free_length =
+            (256_usize << 10).saturating_sub(in_flight.len() - current_link.to_edge.arrived_length);
+        engine.send_output(link_index, free_length, now, |bytes| {
+            in_flight.extend_from_slice(bytes)
+        });
+        let errors = engine.handle_timeout(now);
+        ensure!(
+            errors.is_empty(),
+            "the origin closed a correct edge's link: {errors:?}"
+        );
+        Ok(())
+    }
+}
