@@ -7,10 +7,12 @@ use std::{
     os::unix::fs::FileExt,
 };
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use rand::prelude::*;
 use splitkey_store::{
-    BlobRef, BlobStore, GROUP_SIZE, ReadError, SEGMENT_SIZE, VerifyError, align_to_groups,
+    BlobRef, BlobStore, GROUP_SIZE, ReadError, RendezvousSeed, SEGMENT_SIZE, Segment, VerifyError,
+    align_to_groups,
     stream::{Decoder, get_encoded_size},
 };
 use tempfile::TempDir;
@@ -285,5 +287,46 @@ fn unknown_format_version_is_refused_by_name() {
     assert!(
         message.contains("splitkey-blob-store-9") && message.contains("splitkey-blob-store-1"),
         "{message}"
+    );
+}
+
+/// The vectors of docs/protocol.md, which an independent implementation computed.
+#[test]
+fn streams_and_scores_match_the_test_vectors() {
+    let (_directory, store) = create_store();
+    for (size, range, expected_sha256) in [
+        (
+            1000,
+            10..20,
+            "4e4c294b331f7a2099a379bec34b9f9fc03dc46ab465d998f4d683da53487e6d",
+        ),
+        (
+            200_000,
+            70_000..70_001,
+            "4ebe8f0522324e19807c86d29f135ce027e79a653d350514a60249f2ab71b6c8",
+        ),
+        (
+            4_194_309,
+            2_097_000..2_097_200,
+            "56d345d42c978bac3d2d09498ea52b44951a5e5505a0d59b0a8981e9b3b373d8",
+        ),
+        (
+            4_194_309,
+            0..4_194_309,
+            "e38bd47a83129c99a2ea7a9b698e731865b6bf93e11e5a0858ae91d56188094d",
+        ),
+    ] {
+        let blob = store.insert(&generate_content(size)).unwrap();
+        assert_eq!(
+            hex::encode(digest(&SHA256, &encode_range(&store, blob, range))),
+            expected_sha256
+        );
+    }
+    let blob = BlobRef::from_content(&generate_content(4_194_309));
+    let segment_id = Segment { blob, index: 1 }.compute_id();
+    assert_eq!(segment_id, 0x6c98_7416_0156_17d0);
+    assert_eq!(
+        RendezvousSeed::from_name("edge-0").compute_score(segment_id),
+        0x9a33_596f_6014_34a7
     );
 }

@@ -51,13 +51,7 @@ pub fn router(
 ) -> Router {
     Router::new()
         .route(SEGMENT_ROUTE, get(serve_segment))
-        .with_state(Arc::new(Server {
-            store,
-            admission,
-            published: PublishedBlobs::new(states),
-            edges: Mutex::default(),
-            transfers: Mutex::default(),
-        }))
+        .with_state(Server::new(store, admission, states))
 }
 
 struct Server {
@@ -77,6 +71,20 @@ struct Edge {
 }
 
 impl Server {
+    fn new(
+        store: BlobStore,
+        admission: Admission,
+        states: watch::Receiver<Arc<CatalogState>>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store,
+            admission,
+            published: PublishedBlobs::new(states),
+            edges: Mutex::default(),
+            transfers: Mutex::default(),
+        })
+    }
+
     fn get_edge(&self, name: &Arc<str>) -> Arc<Edge> {
         let create_edge = || {
             Arc::new(Edge {
@@ -204,4 +212,109 @@ async fn serve_segment(
         [(CONTENT_LENGTH, get_encoded_size(blob, range))],
         Body::from_stream(body),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use axum::response::Response;
+    use splitkey_link::Role;
+    use splitkey_store::BlobRef;
+
+    use super::*;
+    use crate::admission::AdmissionConfig;
+
+    fn create_server(directory: &tempfile::TempDir) -> Arc<Server> {
+        let config = AdmissionConfig {
+            uplink_megabits_per_second: 1,
+            ..Default::default()
+        };
+        let store = BlobStore::open(directory.path()).unwrap();
+        Server::new(
+            store,
+            Admission::new(&config),
+            watch::channel(Arc::default()).1,
+        )
+    }
+
+    async fn request_segment(
+        server: &Arc<Server>,
+        edge_name: &str,
+        blob: BlobRef,
+        hedge: Option<Hedge>,
+    ) -> Response {
+        let now = SystemTime::now();
+        let peer = PeerIdentity {
+            role: Role::Edge,
+            name: edge_name.into(),
+            public_key: [].into(),
+            not_before: now,
+            not_after: now,
+        };
+        let path = serde_json::from_value(
+            serde_json::json!({"hash": blob.hash, "size": blob.size, "index": 0}),
+        );
+        serve_segment(
+            State(server.clone()),
+            Extension(peer),
+            Path(path.unwrap()),
+            Query(SegmentQuery { hedge }),
+        )
+        .await
+        .into_response()
+    }
+
+    #[tokio::test]
+    async fn unpublished_blob_is_served_only_while_pinned() {
+        let directory = tempfile::tempdir().unwrap();
+        let server = create_server(&directory);
+        let blob = server.store.insert(b"uploaded").unwrap();
+        assert_eq!(
+            request_segment(&server, "edge", blob, None).await.status(),
+            404
+        );
+        let pin = server.store.pin(blob);
+        assert_eq!(
+            request_segment(&server, "edge", blob, None).await.status(),
+            200
+        );
+        drop(pin);
+        assert_eq!(
+            request_segment(&server, "edge", blob, None).await.status(),
+            404
+        );
+    }
+
+    #[tokio::test]
+    async fn hedge_is_refused_only_while_the_uplink_delays_its_segment() {
+        let directory = tempfile::tempdir().unwrap();
+        let server = create_server(&directory);
+        let pins = [1, 2].map(|byte| {
+            server
+                .store
+                .pin(server.store.insert(&vec![byte; 1 << 20]).unwrap())
+        });
+        let get_status = async |index: usize, hedge| {
+            request_segment(&server, "other", pins[index].blob(), hedge)
+                .await
+                .status()
+        };
+        let mut body = request_segment(&server, "owner", pins[0].blob(), None)
+            .await
+            .into_body()
+            .into_data_stream();
+        assert_eq!(
+            get_status(0, Some(Hedge::Peer)).await,
+            200,
+            "the owner is not reading"
+        );
+        assert!(futures::poll!(body.next()).is_pending());
+        assert_eq!(get_status(0, Some(Hedge::Peer)).await, 429);
+        assert_eq!(get_status(0, None).await, 200);
+        assert_eq!(get_status(1, Some(Hedge::Peer)).await, 200);
+        assert_eq!(get_status(1, Some(Hedge::Origin)).await, 429);
+        drop(body);
+        assert!(server.transfers.lock().is_empty());
+    }
 }
