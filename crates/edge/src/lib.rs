@@ -1,8 +1,10 @@
 //! Edge node: relay, record assembly, cache and peer fill.
 
 pub mod cache;
+pub mod config;
 pub mod control;
 pub mod digest;
 pub mod fill;
 pub mod metrics;
+pub mod node;
 pub mod relay;

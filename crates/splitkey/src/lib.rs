@@ -3,10 +3,12 @@
 pub mod admin;
 pub mod commands;
 pub mod config;
+mod daemon;
 pub mod exit_code;
 pub mod files;
 pub mod issuance;
 mod logging;
+mod publisher;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

@@ -13,6 +13,41 @@ pub enum Command {
     Origins(origins::Arguments),
     /// Restart a cluster that waits for origins or disks that are lost for good
     Recover(recover::Arguments),
+mod dev;
+mod edge;
+mod export;
+mod history;
+mod ls;
+mod origin;
+pub mod publish;
+mod remove;
+mod rollback;
+
+use splitkey_edge::node::EdgeNode;
+use splitkey_origin::node::OriginNode;
+
+use crate::daemon;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a whole cluster on this machine and publish a directory
+    Dev(dev::Arguments),
+    /// Run an origin in the foreground
+    Origin(daemon::Arguments),
+    /// Run an edge in the foreground
+    Edge(daemon::Arguments),
+    /// Add and replace paths from a directory, in one generation
+    Publish(publish::Arguments),
+    /// Withdraw paths in one generation
+    Remove(remove::Arguments),
+    /// Publish an earlier tree as a new generation
+    Rollback(rollback::Arguments),
+    /// List the retained generations
+    History(history::Arguments),
+    /// List published paths
+    Ls(ls::Arguments),
+    /// Write a generation to a plain directory
+    Export(export::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -23,6 +58,15 @@ impl Command {
             Self::Bootstrap(arguments) => bootstrap::run(arguments).await,
             Self::Origins(arguments) => origins::run(arguments).await,
             Self::Recover(arguments) => recover::run(arguments).await,
+            Self::Dev(arguments) => dev::run(arguments).await,
+            Self::Origin(arguments) => daemon::run::<OriginNode>(arguments).await,
+            Self::Edge(arguments) => daemon::run::<EdgeNode>(arguments).await,
+            Self::Publish(arguments) => publish::run(arguments).await,
+            Self::Remove(arguments) => remove::run(arguments).await,
+            Self::Rollback(arguments) => rollback::run(arguments).await,
+            Self::History(arguments) => history::run(arguments).await,
+            Self::Ls(arguments) => ls::run(arguments).await,
+            Self::Export(arguments) => export::run(arguments).await,
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -1,0 +1,127 @@
+//! Starts an edge's modules and connects them.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use splitkey_link::{Credentials, NodeListener, fleet::EdgeLoad};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    cache::Cache,
+    config::EdgeConfig,
+    control::{Control, Registration},
+    digest::DigestServer,
+    fill::Upstream,
+    relay::{self, Relay, RelayInputs},
+};
+
+/// Digest-mode connections that may wait between a worker and the `digest` module.
+const DIGEST_QUEUE_LENGTH: usize = 4096;
+
+/// A running edge. It serves until the process exits.
+pub struct EdgeNode {
+    relay: Relay,
+    control: Control,
+    drain_signal: CancellationToken,
+    digest_drain_signal: CancellationToken,
+    drain_delay: Duration,
+}
+
+impl EdgeNode {
+    /// Must be called on the control runtime.
+    pub fn start(config: &EdgeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+        let listener =
+            NodeListener::bind(config.link_address, credentials.clone()).with_context(|| {
+                format!(
+                    "key `link_address`: cannot listen on {}",
+                    config.link_address
+                )
+            })?;
+        let control = Control::new(config.origins.clone());
+        let upstream = Upstream::new(
+            &config.fill,
+            &*credentials.identity().name,
+            &config.region,
+            credentials,
+            control.subscribe_members(),
+            control.subscribe_origins(),
+        );
+        let cache = Cache::open(config.data_directory.join("cache"), &config.cache, upstream)
+            .context("keys `data_directory` and `cache`")?;
+
+        let (digest_sender, digest_receiver) = mpsc::channel(DIGEST_QUEUE_LENGTH);
+        let digest_drain_signal = CancellationToken::new();
+        let digest_server = DigestServer {
+            credentials: credentials.clone(),
+            control: control.clone(),
+            cache: cache.clone(),
+            drain_signal: digest_drain_signal.clone(),
+        };
+        digest_server.start(digest_receiver, config.relay.workers)?;
+        let inputs = RelayInputs {
+            listen_address: config.https_address,
+            credentials: credentials.clone(),
+            origins: control.subscribe_origins(),
+            cache: cache.clone(),
+            digest_clients: digest_sender,
+        };
+        let relay = relay::start(config.relay.clone(), inputs)
+            .context("keys `https_address` and `relay`")?;
+
+        let revocations = control.clone();
+        tokio::spawn(listener.serve(
+            cache.router(),
+            move |peer| revocations.is_revoked(peer),
+            |_, _, _| (),
+        ));
+
+        let registration = Registration {
+            region: config.region.clone(),
+            link_address: config.advertised_link_address.clone(),
+            public_addresses: config.public_addresses.clone(),
+        };
+        let drain_signal = CancellationToken::new();
+        let node = Self {
+            relay: relay.clone(),
+            control,
+            drain_signal: drain_signal.clone(),
+            digest_drain_signal,
+            drain_delay: config.drain_delay,
+        };
+        node.control
+            .start(&config.control, credentials, registration, move || {
+                let statistics = cache.get_statistics();
+                EdgeLoad {
+                    is_draining: drain_signal.is_cancelled(),
+                    cache_hit_bytes: statistics.hit_bytes,
+                    cache_miss_bytes: statistics.miss_bytes,
+                    cache_used_bytes: statistics.disk_used_bytes,
+                    ..relay.get_load()
+                }
+            });
+        Ok(node)
+    }
+
+    /// Succeeds if the edge can serve a new client.
+    pub fn check_ready(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.relay.is_ready(),
+            "no origin accepts connections from this edge"
+        );
+        ensure!(
+            self.control.is_ready(),
+            "no origin has sent the fleet's membership"
+        );
+        Ok(())
+    }
+
+    /// Leaves DNS, closes the listener after `drain_delay`, and returns when the responses in
+    /// progress have finished.
+    pub async fn drain(&self) {
+        self.drain_signal.cancel();
+        tokio::time::sleep(self.drain_delay).await;
+        self.digest_drain_signal.cancel();
+        self.relay.drain().await;
+    }
+}

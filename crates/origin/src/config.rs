@@ -1,0 +1,66 @@
+//! An origin's configuration file.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use splitkey_catalog::ConsensusConfig;
+use splitkey_link::{CredentialFiles, Endpoint};
+
+use crate::{
+    access_log::AccessLogConfig, admission::AdmissionConfig, http::HttpConfig,
+    publishing::PublishingConfig, tagging::TaggingConfig, tls::TlsConfig,
+};
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OriginConfig {
+    /// Listening address for edges, publishers and other origins.
+    pub link_address: SocketAddr,
+    /// Listening address for metrics, health checks and the status page, without authentication.
+    #[serde(default = "get_default_metrics_address")]
+    pub metrics_address: SocketAddr,
+    /// Holds the blobs and the catalog.
+    pub data_directory: PathBuf,
+    /// Number of data-path threads. The default is the number of cores.
+    #[serde(default = "get_core_count")]
+    pub workers: NonZeroUsize,
+    /// Longest wait for responses in progress after SIGTERM.
+    #[serde(default = "get_default_drain_timeout", with = "humantime_serde")]
+    pub drain_timeout: Duration,
+    /// Private key of the cluster CA, with which this origin renews credentials.
+    pub ca_private_key: Option<PathBuf>,
+    /// The cluster's origins, this one included.
+    pub origins: Vec<Endpoint>,
+    /// This origin's credential, which also states its name.
+    pub credentials: CredentialFiles,
+    pub tls: TlsConfig,
+    #[serde(default)]
+    pub http: HttpConfig,
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+    #[serde(default)]
+    pub access_log: AccessLogConfig,
+    #[serde(default)]
+    pub tagging: TaggingConfig,
+    #[serde(default)]
+    pub consensus: ConsensusConfig,
+    #[serde(default)]
+    pub publishing: PublishingConfig,
+}
+
+fn get_default_metrics_address() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 9400).into()
+}
+
+fn get_core_count() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+fn get_default_drain_timeout() -> Duration {
+    Duration::from_hours(1)
+}

@@ -1,0 +1,132 @@
+//! Starts an origin's modules and connects them.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use splitkey_catalog::Catalog;
+use splitkey_link::{Credentials, NodeListener, Protocol, Role, digest::TokenSigner};
+use splitkey_store::BlobStore;
+
+use crate::{
+    access_log::AccessLog,
+    admission::Admission,
+    config::OriginConfig,
+    fill,
+    fleet::Fleet,
+    publishing::{self, Replicator},
+    relay::{self, Relay},
+    tagging::Tagging,
+    tls::SiteCertificates,
+};
+
+/// A running origin. It serves until the process exits.
+pub struct OriginNode {
+    certificates: SiteCertificates,
+    access_log: AccessLog,
+    catalog: Catalog,
+    relay: Relay,
+}
+
+impl OriginNode {
+    /// Must be called on the control runtime.
+    pub fn start(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+        let name = credentials.identity().name.to_string();
+        let endpoint = config
+            .origins
+            .iter()
+            .find(|origin| origin.name == name)
+            .with_context(|| {
+                format!(
+                    "key `origins`: no entry has the name in this origin's certificate, {name:?}"
+                )
+            })?;
+        let certificates = SiteCertificates::load(&config.tls).context("key `tls.certificates`")?;
+        let access_log = AccessLog::open(&config.access_log).context("key `access_log.path`")?;
+        let listener =
+            NodeListener::bind(config.link_address, credentials.clone()).with_context(|| {
+                format!(
+                    "key `link_address`: cannot listen on {}",
+                    config.link_address
+                )
+            })?;
+
+        let store =
+            BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;
+        let catalog = Catalog::start(
+            config.consensus.clone(),
+            endpoint.clone(),
+            config.origins.clone(),
+            &config.data_directory.join("catalog"),
+            credentials.clone(),
+        )?;
+        let replicator = Replicator::start(
+            config.publishing.clone(),
+            name,
+            credentials,
+            store.clone(),
+            catalog.clone(),
+        );
+        let admission = Admission::new(&config.admission);
+        let token_signer = Arc::new(TokenSigner::generate());
+        let fleet = Fleet::start(catalog.clone(), token_signer.clone());
+        let dependencies = relay::Dependencies {
+            certificates: certificates.clone(),
+            http: config.http.clone(),
+            admission: admission.clone(),
+            access_log: access_log.clone(),
+            store: store.clone(),
+            tagging: Tagging::start(&config.tagging, store.clone(), config.workers.get())?,
+            token_signer,
+        };
+        let relay = relay::start(dependencies, catalog.clone(), config.workers.get())?;
+
+        let router = catalog
+            .router()
+            .merge(fleet.router())
+            .merge(publishing::router(replicator))
+            .merge(fill::router(store, admission, catalog.subscribe()));
+        let state = catalog.subscribe();
+        let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
+        tokio::spawn(listener.serve(
+            router,
+            move |peer| peer.role == Role::Edge && state.borrow().is_revoked(&peer.name),
+            move |protocol, peer, stream| match protocol {
+                Protocol::Relay => stream_relay.accept_link(peer, stream),
+                Protocol::Consensus => stream_catalog.serve_connection(stream),
+                Protocol::Http => unreachable!("the listener serves HTTP itself"),
+            },
+        ));
+        Ok(Self {
+            certificates,
+            access_log,
+            catalog,
+            relay,
+        })
+    }
+
+    /// Succeeds if the origin serves and has regained its vote, so that another may restart.
+    pub async fn check_ready(&self) -> anyhow::Result<()> {
+        Ok(self.catalog.check_ready().await?)
+    }
+
+    /// Replaces the site's certificates. On an error the current ones stay in use.
+    pub fn reload_certificates(&self, config: &OriginConfig) -> anyhow::Result<()> {
+        self.certificates
+            .reload(&config.tls)
+            .context("key `tls.certificates`")
+    }
+
+    pub fn reopen_access_log(&self) -> anyhow::Result<()> {
+        self.access_log.reopen().context("key `access_log.path`")
+    }
+
+    /// Refuses new connections and returns when the responses in progress have finished.
+    pub async fn drain(&self) {
+        self.relay.drain().await;
+    }
+
+    /// Transfers this origin's leadership and vote. Responses cannot start afterwards.
+    pub async fn leave_quorum(&self) {
+        self.catalog.drain().await;
+    }
+}

@@ -1,0 +1,51 @@
+//! `splitkey edge`.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
+use splitkey_link::{Credentials, Role, validate_name};
+
+use crate::{
+    config::{ConfigFile, get_credential_paths_mut, validate_address, validate_origins},
+    daemon::{CommonKeys, Daemon},
+};
+
+impl ConfigFile for EdgeConfig {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        let mut paths = get_credential_paths_mut(&mut self.credentials);
+        paths.push(&mut self.data_directory);
+        paths
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        validate_name(&self.region).context("key `region`")?;
+        validate_address(&self.advertised_link_address).context("key `advertised_link_address`")?;
+        validate_origins(&self.origins)
+    }
+}
+
+impl Daemon for EdgeNode {
+    type Config = EdgeConfig;
+    const ROLE: Role = Role::Edge;
+
+    fn get_common_keys(config: &EdgeConfig) -> CommonKeys<'_> {
+        CommonKeys {
+            credentials: &config.credentials,
+            metrics_address: config.metrics_address,
+            drain_timeout: config.drain_timeout,
+        }
+    }
+
+    fn start(config: &EdgeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+        Self::start(config, credentials)
+    }
+
+    async fn check_ready(&self) -> anyhow::Result<()> {
+        self.check_ready()
+    }
+
+    async fn drain(&self) {
+        self.drain().await;
+    }
+}
