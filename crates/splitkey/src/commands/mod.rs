@@ -2,24 +2,15 @@
 
 mod bootstrap;
 mod completions;
-mod origins;
-mod recover;
-
-#[derive(clap::Subcommand)]
-pub enum Command {
-    /// Create the cluster, once, from running origins with empty disks
-    Bootstrap(bootstrap::Arguments),
-    /// List, add and remove origins
-    Origins(origins::Arguments),
-    /// Restart a cluster that waits for origins or disks that are lost for good
-    Recover(recover::Arguments),
 mod dev;
 mod edge;
 mod export;
 mod history;
 mod ls;
 mod origin;
+mod origins;
 pub mod publish;
+mod recover;
 mod remove;
 mod rollback;
 
@@ -48,6 +39,12 @@ pub enum Command {
     Ls(ls::Arguments),
     /// Write a generation to a plain directory
     Export(export::Arguments),
+    /// Create the cluster, once, from running origins with empty disks
+    Bootstrap(bootstrap::Arguments),
+    /// List, add and remove origins
+    Origins(origins::Arguments),
+    /// Restart a cluster that waits for origins or disks that are lost for good
+    Recover(recover::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
