@@ -12,6 +12,8 @@ mod port;
 mod scheduler;
 mod stream;
 mod task;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::VecDeque,

@@ -64,6 +64,15 @@ pub struct StreamId {
     generation: u64,
 }
 
+#[cfg(test)]
+impl StreamId {
+    pub(super) const UNUSED: Self = Self {
+        link_id: LinkId(0),
+        index: 0,
+        generation: u64::MAX,
+    };
+}
+
 struct Link {
     scheduler_index: usize,
     is_paused: bool,

@@ -34,7 +34,10 @@ const TASK_SIZE: u64 = 4 * WINDOW_SIZE;
 /// Bounds a task's duration to about 10 ms.
 const MAX_MEMBER_COUNT: usize = 48;
 /// With this many members, the shared part of a task is too small to justify more lookahead.
-const TARGET_MEMBER_COUNT: usize = 32;
+const TARGET_MEMBER_COUNT: usize = 16;
+/// How far a download follows other sweeps beyond its refill, in mean distances between downloads.
+/// It must exceed [`TARGET_MEMBER_COUNT`], or a leader would finish its sweep alone.
+const FOLLOWER_REACH: u64 = 32;
 /// An edge that has received this many more bytes of work cannot join another edge's late sweep.
 const FAIRNESS_TOLERANCE: u64 = 4 << 30;
 /// A link whose next sweep is this far past its deadline should start no more long ranges.
@@ -174,9 +177,7 @@ impl Scheduler {
         self.virtual_time = self.get_virtual_time(&self.links[leader.link_index]);
 
         let cursors = &self.scans[&blob].cursors;
-        // Evenly spread downloads reach the target member count within this distance.
-        let useful_lookahead =
-            (blob.size / cursors.len() as u64).saturating_mul(TARGET_MEMBER_COUNT as u64);
+        let useful_lookahead = (blob.size / cursors.len() as u64).saturating_mul(FOLLOWER_REACH);
         let followers = cursors
             .range((start, leader_index + 1)..(start + 1, 0))
             .chain(cursors.range((start, 0)..(start, leader_index)))

@@ -1,0 +1,360 @@
+//! Checks every record that ports emit against a sequential reference.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs::File,
+    os::unix::fs::FileExt,
+    sync::{Arc, mpsc},
+    task::{Wake, Waker},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use splitkey_record::{ContentType, RecordTagger, TagBatch, split_into_records};
+use splitkey_store::{BlobRef, BlobStore};
+
+use super::create_tagger;
+use crate::tagging::{ContentError, LinkId, StreamId, TagPort, TagSink, Tagging, TaggingConfig};
+
+const MIB: u64 = 1 << 20;
+
+struct Fixture {
+    _directory: tempfile::TempDir,
+    store: BlobStore,
+    contents: BTreeMap<BlobRef, Bytes>,
+}
+
+impl Fixture {
+    fn new(sizes: &[u64]) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let contents = sizes.iter().map(|&size| {
+            let mut content = vec![0; size as usize];
+            StdRng::seed_from_u64(size).fill(&mut content[..]);
+            (store.insert(&content).unwrap(), content.into())
+        });
+        Self {
+            contents: contents.collect(),
+            store,
+            _directory: directory,
+        }
+    }
+
+    fn get_first_blob(&self) -> BlobRef {
+        *self.contents.keys().next().unwrap()
+    }
+}
+
+struct Client {
+    id: StreamId,
+    reference: RecordTagger,
+    expected: VecDeque<(ContentType, Bytes)>,
+    received: u64,
+    credited: u64,
+    is_idle: bool,
+    has_failed: bool,
+}
+
+struct Checker<'a> {
+    fixture: &'a Fixture,
+    clients: BTreeMap<u64, Client>,
+    contents: Vec<Result<Bytes, ContentError>>,
+}
+
+impl<'a> Checker<'a> {
+    fn new(fixture: &'a Fixture) -> Self {
+        Self {
+            fixture,
+            clients: BTreeMap::new(),
+            contents: Vec::new(),
+        }
+    }
+
+    fn open_client(&mut self, port: &mut TagPort, link: LinkId, token: u64) -> StreamId {
+        let id = port.open_stream(create_tagger(token), link, token);
+        let client = Client {
+            id,
+            reference: create_tagger(token),
+            expected: VecDeque::new(),
+            received: 0,
+            credited: 0,
+            is_idle: false,
+            has_failed: false,
+        };
+        self.clients.insert(token, client);
+        id
+    }
+
+    fn get_client(&mut self, token: u64) -> &mut Client {
+        self.clients
+            .get_mut(&token)
+            .expect("output for a closed stream")
+    }
+
+    fn expect_output(
+        &mut self,
+        token: u64,
+        content_type: ContentType,
+        plaintext: Bytes,
+    ) -> StreamId {
+        let client = self.get_client(token);
+        if !plaintext.is_empty() {
+            client.expected.push_back((content_type, plaintext));
+        }
+        client.id
+    }
+
+    fn push_range(&mut self, port: &mut TagPort, token: u64, blob: BlobRef, start: u64, end: u64) {
+        let plaintext = self.fixture.contents[&blob].slice(start as usize..end as usize);
+        let id = self.expect_output(token, ContentType::ApplicationData, plaintext);
+        port.push_blob_range(id, self.fixture.store.pin(blob), start, end - start);
+    }
+}
+
+impl TagSink for Checker<'_> {
+    fn on_literal(&mut self, token: u64, content_type: ContentType, plaintext: &[u8], tag: &[u8]) {
+        let client = self.get_client(token);
+        assert!(!client.has_failed && (1..=16_384).contains(&plaintext.len()));
+        let (expected_type, expected) = client.expected.front_mut().unwrap();
+        assert!(content_type == *expected_type && plaintext == expected.split_to(plaintext.len()));
+        client.expected.pop_front_if(|(_, rest)| rest.is_empty());
+        client.received += plaintext.len() as u64;
+        let mut reservation = client.reference.reserve(1);
+        let mut batch = TagBatch::default();
+        batch.push(
+            reservation.take_slots().next().unwrap(),
+            content_type,
+            plaintext,
+        );
+        assert!(batch.sign().eq([tag]), "wrong tag for token {token}");
+    }
+
+    fn on_splice(&mut self, token: u64, blob: BlobRef, offset: u64, length: u32, tags: &[u8]) {
+        let mut tags = tags.chunks(self.get_client(token).reference.algorithm().tag_length());
+        for record in split_into_records(offset..offset + u64::from(length)) {
+            let plaintext =
+                &self.fixture.contents[&blob][record.start as usize..record.end as usize];
+            self.on_literal(
+                token,
+                ContentType::ApplicationData,
+                plaintext,
+                tags.next().unwrap(),
+            );
+        }
+        assert_eq!(tags.next(), None);
+    }
+
+    fn on_idle(&mut self, token: u64) {
+        let client = self.get_client(token);
+        assert!(client.expected.is_empty());
+        client.is_idle = true;
+    }
+
+    fn on_failure(&mut self, token: u64, error: &ContentError) {
+        assert!(matches!(error, ContentError::Corrupt(_)));
+        assert!(!std::mem::replace(
+            &mut self.get_client(token).has_failed,
+            true
+        ));
+    }
+
+    fn on_content(&mut self, _token: u64, _offset: u64, result: Result<Bytes, ContentError>) {
+        self.contents.push(result);
+    }
+}
+
+struct ChannelWaker(mpsc::SyncSender<()>);
+
+impl Wake for ChannelWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.try_send(()).ok();
+    }
+}
+
+/// Serves random responses, some of them aborted, and runs the port only when its contract says so.
+fn run_random_worker(tagging: &Tagging, fixture: &Fixture, seed: u64) {
+    let mut generator = StdRng::seed_from_u64(seed);
+    let (sender, wake_ups) = mpsc::sync_channel(1);
+    let mut port = tagging.create_port(Arc::new(ChannelWaker(sender)).into());
+    let links = ["edge-0", "edge-1"].map(|name| port.open_link(name));
+    let mut checker = Checker::new(fixture);
+    let mut tokens = seed * 1000..seed * 1000 + 40;
+    while !(tokens.is_empty() && checker.clients.is_empty()) {
+        for token in tokens.by_ref().take(12 - checker.clients.len()) {
+            let id = checker.open_client(&mut port, links[generator.random_range(0..2)], token);
+            for _ in 0..generator.random_range(1..4) {
+                let (&blob, content) = fixture.contents.iter().choose(&mut generator).unwrap();
+                let literal =
+                    content.slice(..content.len().min(1 << generator.random_range(0..20)));
+                checker.expect_output(token, ContentType::ApplicationData, literal.clone());
+                port.push_literal(id, literal);
+                let [start, cut] = [(); 2].map(|()| {
+                    generator.random_range(0..=blob.size / 2) * generator.random_range(0..2)
+                });
+                checker.push_range(&mut port, token, blob, start, blob.size - cut);
+            }
+            checker.expect_output(token, ContentType::Alert, Bytes::from_static(&[1, 0]));
+            port.push_alert(id, [1, 0]);
+        }
+        let mut has_work = port.run(Instant::now(), &mut checker);
+        checker.clients.retain(|_, client| {
+            let has_credit = client.received - client.credited >= 128 << 10;
+            if has_credit {
+                client.credited = client.received;
+                port.report_drained(client.id, client.received, Instant::now());
+            }
+            let is_closed = client.is_idle || has_credit && generator.random_ratio(1, 50);
+            if is_closed {
+                port.close_stream(client.id);
+            }
+            has_work |= has_credit || is_closed;
+            !is_closed
+        });
+        if !has_work {
+            wake_ups
+                .recv_timeout(Duration::from_secs(60))
+                .expect("lost wake-up");
+        }
+    }
+}
+
+#[test]
+fn concurrent_ports_emit_correct_tags_in_order() {
+    let fixture = Fixture::new(&[0, 1, 60_000, 256 << 10, 1_500_000, 3 * MIB, 12 * MIB + 77]);
+    // The smaller caches evict constantly or hold nothing.
+    for (seed, cache_size) in [(0, 64), (10, 1), (20, 0)] {
+        let config = TaggingConfig {
+            memory_cache_size: ByteSize::mib(cache_size),
+            max_lookahead: ByteSize::mib(cache_size),
+        };
+        let (tagging, fixture) = (
+            &Tagging::start(&config, fixture.store.clone(), 4).unwrap(),
+            &fixture,
+        );
+        std::thread::scope(|scope| {
+            for index in 0..3 {
+                scope.spawn(move || run_random_worker(tagging, fixture, seed + index));
+            }
+        });
+    }
+}
+
+/// One download of a whole blob, with token 0, on a service without threads.
+struct SingleDownload<'a> {
+    tagging: Tagging,
+    port: TagPort,
+    link: LinkId,
+    id: StreamId,
+    checker: Checker<'a>,
+}
+
+impl<'a> SingleDownload<'a> {
+    fn start(fixture: &'a Fixture) -> Self {
+        let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
+        let mut port = tagging.create_port(Waker::noop().clone());
+        let link = port.open_link("edge-0");
+        let mut checker = Checker::new(fixture);
+        let id = checker.open_client(&mut port, link, 0);
+        let blob = fixture.get_first_blob();
+        checker.push_range(&mut port, 0, blob, 0, blob.size);
+        Self {
+            tagging,
+            port,
+            link,
+            id,
+            checker,
+        }
+    }
+
+    /// Claims `drained` after every step, until no work is left. Returns the received length.
+    fn run_until_blocked(&mut self, drained: u64) -> u64 {
+        let now = Instant::now();
+        loop {
+            let received = self.checker.clients[&0].received;
+            self.port.report_drained(self.id, drained, now);
+            let has_work =
+                self.port.run(now, &mut self.checker) | self.tagging.run_background_work(now);
+            if !has_work && received == self.checker.clients[&0].received {
+                return received;
+            }
+        }
+    }
+}
+
+fn corrupt_blob(fixture: &Fixture, offset: u64) {
+    let file = File::options()
+        .write(true)
+        .open(fixture.store.get_path(fixture.get_first_blob()));
+    file.unwrap().write_all_at(b"corrupt", offset).unwrap();
+}
+
+#[test]
+fn corrupt_content_is_never_tagged() {
+    // The offsets are in the first chunk, in the scheduled windows and in the last chunk.
+    for offset in [100, 5 * MIB, 8 * MIB + 10] {
+        let fixture = Fixture::new(&[8 * MIB + 1000]);
+        corrupt_blob(&fixture, offset);
+        let mut download = SingleDownload::start(&fixture);
+        let pin = fixture.store.pin(fixture.get_first_blob());
+        assert_eq!(download.port.read_content(1, &pin, offset), None);
+        assert!(download.run_until_blocked(u64::MAX) <= offset);
+        assert!(download.checker.clients[&0].has_failed && !download.checker.clients[&0].is_idle);
+        assert!(matches!(
+            download.checker.contents[..],
+            [Err(ContentError::Corrupt(_))]
+        ));
+    }
+}
+
+#[test]
+fn cached_content_survives_corruption_of_the_disk() {
+    let fixture = Fixture::new(&[4 * MIB]);
+    let blob = fixture.get_first_blob();
+    let mut download = SingleDownload::start(&fixture);
+    download.run_until_blocked(u64::MAX);
+    corrupt_blob(&fixture, MIB);
+    download
+        .checker
+        .push_range(&mut download.port, 0, blob, 0, blob.size);
+    assert_eq!(download.run_until_blocked(u64::MAX), 2 * blob.size);
+    let content = download
+        .port
+        .read_content(1, &fixture.store.pin(blob), MIB + 3);
+    assert!(content.unwrap() == fixture.contents[&blob][(1 << 20) + 3..5 << 18]);
+}
+
+#[test]
+fn work_stops_without_credits_and_on_a_paused_link() {
+    let fixture = Fixture::new(&[16 * MIB]);
+    let mut download = SingleDownload::start(&fixture);
+    let initial_length = download.run_until_blocked(0);
+    assert!((MIB..=4 * MIB).contains(&initial_length));
+
+    download.port.set_link_paused(download.link, true);
+    assert_eq!(download.run_until_blocked(u64::MAX), initial_length);
+    assert!(!fixture.store.remove(fixture.get_first_blob()).unwrap());
+
+    download.port.set_link_paused(download.link, false);
+    assert_eq!(download.run_until_blocked(u64::MAX), 16 * MIB);
+    assert!(download.checker.clients[&0].is_idle);
+    assert!(fixture.store.remove(fixture.get_first_blob()).unwrap());
+}
+
+#[test]
+fn closing_a_link_cancels_its_work_and_releases_its_pins() {
+    let fixture = Fixture::new(&[16 * MIB]);
+    let mut download = SingleDownload::start(&fixture);
+    download.run_until_blocked(0);
+    download
+        .port
+        .report_drained(download.id, u64::MAX, Instant::now());
+    download.port.close_link(download.link);
+    assert!(
+        !download
+            .tagging
+            .run_background_work(Instant::now() + Duration::from_secs(60))
+    );
+    assert!(!fixture.store.is_pinned(fixture.get_first_blob()));
+}

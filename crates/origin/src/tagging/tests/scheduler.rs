@@ -1,0 +1,230 @@
+//! Runs the scheduler on a virtual clock, with paced clients and a model of the hashing cost.
+
+use std::{
+    sync::Arc,
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rustc_hash::FxHashMap;
+use splitkey_store::{BlobHash, BlobRef};
+
+use super::create_tagger;
+use crate::tagging::{
+    StreamId, WINDOW_SIZE,
+    demand::DrainMeter,
+    mailbox::{Mailbox, Recipient},
+    scheduler::{Download, Scheduler},
+};
+
+const TICKS_PER_SECOND: u32 = 20;
+const MAX_LOOKAHEAD: u64 = 256 << 20;
+
+struct Client {
+    download_index: usize,
+    _recipient: Arc<Recipient>,
+    start: u64,
+    bytes_per_tick: u64,
+    meter: DrainMeter,
+    tagged: u64,
+    drained: u64,
+    length: u64,
+}
+
+#[derive(Debug, Default)]
+struct Totals {
+    scanned: f64,
+    tagged: f64,
+    drained: f64,
+    /// Bytes that clients would have drained if they had had tags.
+    shortfall: f64,
+}
+
+struct Simulation {
+    scheduler: Scheduler,
+    generator: StdRng,
+    now: Instant,
+    /// Bytes per second. A task costs its length once for itself and once for each member.
+    capacity: f64,
+    clients: Vec<Client>,
+    client_indexes: FxHashMap<*const Recipient, usize>,
+}
+
+impl Simulation {
+    fn new(capacity: f64) -> Self {
+        Self {
+            scheduler: Scheduler::default(),
+            generator: StdRng::seed_from_u64(1),
+            now: Instant::now(),
+            capacity,
+            clients: Vec::new(),
+            client_indexes: FxHashMap::default(),
+        }
+    }
+
+    /// Adds clients at random offsets of one blob, at 0.25 to 1.75 times `mean_rate`.
+    fn add_clients(&mut self, count: usize, link_index: usize, blob_size: u64, mean_rate: f64) {
+        let blob = BlobRef {
+            hash: BlobHash([0; 32]),
+            size: blob_size,
+        };
+        let mut tagger = create_tagger(0);
+        for _ in 0..count {
+            let window_count = blob.size / WINDOW_SIZE;
+            let remaining = self.generator.random_range(0..window_count) * WINDOW_SIZE
+                ..window_count * WINDOW_SIZE;
+            let recipient = Arc::new(Recipient {
+                mailbox: Arc::new(Mailbox::new(Waker::noop().clone())),
+                stream_id: StreamId::UNUSED,
+                urgent_offset: 0.into(),
+            });
+            self.client_indexes
+                .insert(Arc::as_ptr(&recipient), self.clients.len());
+            let meter = DrainMeter::default();
+            let download = Download {
+                blob,
+                remaining: remaining.clone(),
+                reservation: tagger.reserve(1 << 32),
+                recipient: Arc::clone(&recipient),
+                link_index,
+                demand: meter
+                    .get_demand(MAX_LOOKAHEAD)
+                    .convert_to_offsets(0, remaining.start),
+            };
+            let rate = mean_rate * self.generator.random_range(0.25..1.75);
+            self.clients.push(Client {
+                download_index: self.scheduler.add_download(download, self.now),
+                _recipient: recipient,
+                start: remaining.start,
+                bytes_per_tick: rate as u64 / u64::from(TICKS_PER_SECOND),
+                meter,
+                tagged: 0,
+                drained: 0,
+                length: remaining.end - remaining.start,
+            });
+        }
+    }
+
+    fn run_seconds(&mut self, seconds: u32) -> Totals {
+        let mut totals = Totals::default();
+        for tick in 0..seconds * TICKS_PER_SECOND {
+            self.now += Duration::from_secs(1) / TICKS_PER_SECOND;
+            let mut budget = self.capacity / f64::from(TICKS_PER_SECOND);
+            while budget > 0.0
+                && let Some(task) = self.scheduler.take_task(self.now)
+            {
+                let length = (task.range.end - task.range.start) as f64;
+                budget -= length * (1 + task.members.len()) as f64;
+                totals.scanned += length;
+                for member in task.members {
+                    let client =
+                        &mut self.clients[self.client_indexes[&Arc::as_ptr(&member.recipient)]];
+                    assert_eq!(client.start + client.tagged, task.range.start);
+                    client.tagged = member.end - client.start;
+                    assert!(
+                        client.tagged - client.drained
+                            <= client.drained.min(MAX_LOOKAHEAD) + (5 << 20)
+                    );
+                    totals.tagged += (member.end - task.range.start) as f64;
+                }
+            }
+            for (client, phase) in self.clients.iter_mut().zip(tick..) {
+                let demand = client.bytes_per_tick.min(client.length - client.drained);
+                let length = demand.min(client.tagged - client.drained);
+                client.drained += length;
+                totals.drained += length as f64;
+                totals.shortfall += (demand - length) as f64;
+                // An edge reports once a second, and earlier when it has under 400 ms of tags.
+                if phase % TICKS_PER_SECOND == 0
+                    || client.tagged - client.drained < 8 * client.bytes_per_tick
+                {
+                    client.meter.record_credit(client.drained, self.now);
+                    let demand = client
+                        .meter
+                        .get_demand(MAX_LOOKAHEAD)
+                        .convert_to_offsets(0, client.start);
+                    self.scheduler
+                        .set_demand(client.download_index, demand, self.now);
+                }
+            }
+        }
+        totals
+    }
+
+    fn sum_drained(&self, clients: std::ops::Range<usize>) -> f64 {
+        self.clients[clients]
+            .iter()
+            .map(|client| client.drained as f64)
+            .sum()
+    }
+}
+
+#[test]
+fn staggered_clients_share_scans_without_stalls() {
+    // The last values are the seconds that the lookahead needs to grow.
+    for (image_count, client_count, warmup_seconds) in [(1, 10_000, 20), (4, 5_000, 110)] {
+        let mut simulation = Simulation::new(80e9);
+        let link_index = simulation.scheduler.add_link("edge", Arc::default());
+        for _ in 0..10 {
+            for image in 0..image_count {
+                let count = client_count / image_count / 10;
+                simulation.add_clients(count, link_index, (4 << 30) + image as u64, 1.25e6);
+            }
+            simulation.run_seconds(1);
+        }
+        simulation.run_seconds(warmup_seconds);
+        let totals = simulation.run_seconds(60);
+        assert!(
+            totals.tagged > 12.0 * totals.scanned && totals.shortfall == 0.0,
+            "{totals:?}"
+        );
+    }
+}
+
+#[test]
+fn false_credits_take_only_spare_capacity_from_other_edges() {
+    // The faulty edge reads the honest edge's blob, or another one.
+    for faulty_blob_size in [1 << 36, 1 << 40] {
+        let mut simulation = Simulation::new(5e9);
+        let flags = [(); 2].map(|()| Arc::default());
+        let honest_link = simulation
+            .scheduler
+            .add_link("honest", Arc::clone(&flags[0]));
+        simulation.add_clients(100, honest_link, 1 << 36, 5e6);
+        let honest_rate: u64 = simulation
+            .clients
+            .iter()
+            .map(|client| client.bytes_per_tick)
+            .sum();
+        for _ in 0..8 {
+            let faulty_link = simulation
+                .scheduler
+                .add_link("faulty", Arc::clone(&flags[1]));
+            simulation.add_clients(2000, faulty_link, faulty_blob_size, 1e12);
+        }
+        simulation.run_seconds(60);
+        let expected = (honest_rate * u64::from(60 * TICKS_PER_SECOND)) as f64;
+        let share = simulation.sum_drained(0..100) / expected;
+        assert!(
+            share > 0.97,
+            "honest clients drained {share} of their demand"
+        );
+        assert!(simulation.sum_drained(100..16_100) > 60e9);
+        assert_eq!(
+            flags.map(|flag| flag.load(std::sync::atomic::Ordering::Relaxed)),
+            [false, true]
+        );
+    }
+}
+
+#[test]
+fn sharing_recovers_from_overload() {
+    // Without sharing, these clients would need 25 GB/s.
+    let mut simulation = Simulation::new(16e9);
+    let link_index = simulation.scheduler.add_link("edge", Arc::default());
+    simulation.add_clients(10_000, link_index, 4 << 30, 1.25e6);
+    simulation.run_seconds(60);
+    let totals = simulation.run_seconds(20);
+    assert!(totals.shortfall < 0.01 * totals.drained, "{totals:?}");
+}
