@@ -1,9 +1,9 @@
-//! A TCP proxy that delays, blocks, holds and cuts traffic.
+//! A TCP proxy that delays, blocks, holds, cuts and corrupts traffic.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -32,6 +32,7 @@ struct Shared {
     delay: Mutex<Duration>,
     blocked: [watch::Sender<bool>; 2],
     forwarded_bytes: [AtomicU64; 2],
+    is_corrupting: AtomicBool,
     next_byte_limit: Mutex<Option<u64>>,
     held_count: AtomicU64,
     connection_count: AtomicU64,
@@ -50,7 +51,11 @@ pub struct Proxy {
 impl Proxy {
     /// Listens on a free loopback port and forwards to `server_address`.
     pub fn start(server_address: SocketAddr) -> Result<Self> {
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        Self::start_on(Ipv4Addr::LOCALHOST, server_address)
+    }
+
+    pub fn start_on(listen_address: Ipv4Addr, server_address: SocketAddr) -> Result<Self> {
+        let listener = std::net::TcpListener::bind((listen_address, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let shared = Arc::<Shared>::default();
@@ -86,6 +91,11 @@ impl Proxy {
     /// Models a partition: nothing moves in `direction`, and nothing is lost when it heals.
     pub fn set_blocked(&self, direction: Direction, is_blocked: bool) {
         self.shared.blocked[direction as usize].send_replace(is_blocked);
+    }
+
+    /// Flips one bit of each chunk over 4 KiB, which leaves handshakes and requests intact.
+    pub fn set_corrupting(&self, is_corrupting: bool) {
+        self.shared.is_corrupting.store(is_corrupting, SeqCst);
     }
 
     /// Closes every open connection. New connections are still accepted.
@@ -192,6 +202,9 @@ async fn forward_bytes(
             let mut chunk = Vec::with_capacity(CHUNK_SIZE);
             // A reset is forwarded as an end of stream (an empty chunk), after the bytes before it.
             let length = reader.read_buf(&mut chunk).await.unwrap_or(0);
+            if length > 4096 && shared.is_corrupting.load(SeqCst) {
+                chunk[length / 2] ^= 1;
+            }
             let delivery_time = Instant::now() + *shared.delay.lock();
             if sender.send((delivery_time, chunk)).await.is_err() || length == 0 {
                 return Ok(());
