@@ -38,12 +38,11 @@ impl Nginx {
             hostname: "localhost".into(),
             ca_certificate: group.directory.join("site.pem"),
         };
-        let certified_key = rcgen::generate_simple_self_signed([target.hostname.clone()])?;
-        fs::write(&target.ca_certificate, certified_key.cert.pem())?;
-        fs::write(
-            group.directory.join("site.key"),
-            certified_key.signing_key.serialize_pem(),
-        )?;
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let certificate =
+            rcgen::CertificateParams::new([target.hostname.clone()])?.self_signed(&key)?;
+        fs::write(&target.ca_certificate, certificate.pem())?;
+        fs::write(group.directory.join("site.key"), key.serialize_pem())?;
         fs::write(
             group.directory.join("nginx.conf"),
             format_config(settings, address, tree)?,
