@@ -25,8 +25,8 @@ use crate::metrics;
 /// Memory charged for a connection apart from its buffered input.
 const CONNECTION_MEMORY: f64 = 32.0 * 1024.0;
 
-/// An edge whose fill waits this long for the uplink gets no new downloads.
-const FILL_DELAY_LIMIT: Duration = Duration::from_millis(500);
+/// An edge whose segments take this long because of the cap gets no downloads that need more fill.
+const FILL_DELAY_LIMIT: Duration = Duration::from_secs(1);
 
 /// The `[admission]` table. Every limit applies to one origin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,7 +174,7 @@ impl Admission {
                 index,
                 budgets: self.budgets.clone(),
                 fill_queues: Default::default(),
-                delayed_fill_count: AtomicUsize::new(0),
+                delayed_fill_counts: Default::default(),
                 statistics: Mutex::new(EdgeStatistics {
                     name: edge_name.to_owned(),
                     ..Default::default()
@@ -201,8 +201,8 @@ struct EdgeState {
     index: EdgeIndex,
     budgets: Arc<Budgets>,
     fill_queues: FillQueues,
-    /// Fill chunks that have waited longer than `FILL_DELAY_LIMIT`.
-    delayed_fill_count: AtomicUsize,
+    /// Small and bulk transfers that wait for the uplink and are older than `FILL_DELAY_LIMIT`.
+    delayed_fill_counts: [AtomicUsize; 2],
     statistics: Mutex<EdgeStatistics>,
 }
 
@@ -213,7 +213,13 @@ pub struct EdgeShare(Arc<EdgeState>);
 impl EdgeShare {
     /// Waits until `payload_length` bytes of fill may be sent. Edges are served in round-robin
     /// order, and a package never queues behind the chunks of images, for which `is_bulk` is true.
-    pub async fn acquire_uplink(&self, payload_length: usize, is_bulk: bool) {
+    /// `requested_at` is when the edge asked for the segment.
+    pub async fn acquire_uplink(
+        &self,
+        payload_length: usize,
+        is_bulk: bool,
+        requested_at: Instant,
+    ) {
         let edge = &*self.0;
         let Some(uplink) = &edge.budgets.uplink else {
             return;
@@ -230,11 +236,19 @@ impl EdgeShare {
                 tokio::time::sleep(delay).await;
             }
         });
-        if (tokio::time::timeout(FILL_DELAY_LIMIT, &mut acquisition).await).is_err() {
-            edge.delayed_fill_count.fetch_add(1, Relaxed);
-            scopeguard::defer! { edge.delayed_fill_count.fetch_sub(1, Relaxed); }
+        if futures::poll!(&mut acquisition).is_pending() {
+            let delayed_count = &edge.delayed_fill_counts[usize::from(is_bulk)];
+            let increment = usize::from(requested_at.elapsed() > FILL_DELAY_LIMIT);
+            delayed_count.fetch_add(increment, Relaxed);
+            scopeguard::defer! { delayed_count.fetch_sub(increment, Relaxed); }
             acquisition.await;
         }
+    }
+
+    /// Returns the largest `payload_length` for which `acquire_uplink` keeps the cap in every second.
+    pub fn get_max_fill_length(&self) -> usize {
+        let uplink = self.0.budgets.uplink.as_ref();
+        uplink.map_or(usize::MAX, |uplink| uplink.lock().max_fill_length)
     }
 
     /// Returns how many of `wire_length` bytes a link may send now.
@@ -265,8 +279,8 @@ impl EdgeShare {
     }
 
     /// Whether downloads in progress on this edge already wait for fill.
-    pub(crate) fn has_delayed_fill(&self) -> bool {
-        self.0.delayed_fill_count.load(Relaxed) > 0
+    pub(crate) fn has_delayed_fill(&self, is_bulk: bool) -> bool {
+        self.0.delayed_fill_counts[usize::from(is_bulk)].load(Relaxed) > 0
     }
 
     /// Takes a handshake, a connection and its memory from the budgets.

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use super::budget::{Budget, EdgeIndex};
 
 /// A token bucket emits at most its rate plus its burst in any second. The two fractions leave 1% of
-/// the cap for heartbeat replies and for one fill chunk whose tokens were collected earlier.
+/// the cap for heartbeat replies and for the two fill chunks whose tokens were collected earlier.
 const RATE_FRACTION: f64 = 0.96;
 const BURST_FRACTION: f64 = 0.03;
+const FILL_CHUNK_FRACTION: f64 = 0.003;
 
 /// New work is refused when relay traffic stays above this fraction of the cap.
 const RELAY_FRACTION: f64 = 0.8;
@@ -55,12 +56,14 @@ pub(super) struct Uplink {
     bucket: TokenBucket,
     body_bucket: TokenBucket,
     relay_budget: Budget,
+    pub max_fill_length: usize,
 }
 
 impl Uplink {
     pub fn new(bytes_per_second: f64) -> Self {
         Self {
             bucket: TokenBucket::new(bytes_per_second),
+            max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
             body_bucket: TokenBucket::new(bytes_per_second * BODY_FRACTION),
             relay_budget: Budget::new(
                 bytes_per_second * 2.0 * BURST_FRACTION,

@@ -16,8 +16,8 @@ use crate::{
     tls::SiteCertificates,
 };
 
-/// Bounds a worker's record of the blobs that it has found in the store, at about 5 MB.
-const MAX_PRESENT_BLOB_COUNT: usize = 100_000;
+/// Bounds `Environment::served_blobs` at about 5 MB.
+const MAX_SERVED_BLOB_COUNT: usize = 100_000;
 
 /// The edge at the other end of a link.
 pub(crate) struct Peer {
@@ -63,21 +63,19 @@ pub(crate) struct Environment {
     pub token_signer: Arc<TokenSigner>,
     pub log: Option<LogBuffer>,
     pub response_counts: ResponseCounts,
-    pub present_blobs: FxHashSet<BlobRef>,
+    /// Blobs served since the last new link or read error. They are known to be in the store, and
+    /// serving them again probably causes no more fill.
+    pub served_blobs: FxHashSet<BlobRef>,
     /// The value of the `Date` field.
     pub date: String,
 }
 
 impl Environment {
-    /// A publish is confirmed by a majority of the origins, so this one may not have its blobs yet.
-    pub fn has_blob(&mut self, blob: BlobRef) -> bool {
-        if self.present_blobs.contains(&blob) {
-            return true;
+    pub fn record_served_blob(&mut self, blob: BlobRef) {
+        if self.served_blobs.len() == MAX_SERVED_BLOB_COUNT {
+            self.served_blobs.clear();
         }
-        if self.present_blobs.len() == MAX_PRESENT_BLOB_COUNT {
-            self.present_blobs.clear();
-        }
-        self.store.contains(blob) && self.present_blobs.insert(blob)
+        self.served_blobs.insert(blob);
     }
 }
 

@@ -3,7 +3,12 @@
 use std::{mem, time::Duration};
 
 use splitkey_catalog::FreshState;
-use splitkey_link::digest::{BODY_HEADER, Part};
+use splitkey_link::{
+    digest::{BODY_HEADER, Part},
+    fill::is_bulk,
+};
+
+use splitkey_store::Segment;
 
 use super::{Connection, Context, PIPELINE_WINDOW, Phase, Shutdown, body::OriginBody};
 use crate::{
@@ -87,47 +92,44 @@ impl Connection {
         mut response: Response,
         context: &mut Context,
     ) -> usize {
-        let sends_body = request.method != "HEAD";
         if let Body::Listing(listing) = &mut response.body
             && !listing.measure_slice()
         {
             self.phase = Phase::Measuring(Box::new(response));
             return 0;
         }
-        match &mut response.body {
-            Body::Blob(blob, parts) if sends_body && self.transport.get_mode() == Mode::Digest => {
-                let signer = &context.environment.token_signer;
-                let manifest =
-                    signer.create_manifest(&context.peer.identity, *blob, mem::take(parts));
-                response.body =
-                    Body::Text(serde_json::to_vec(&manifest).expect("a manifest is valid JSON"));
-                response.add_field(BODY_HEADER, &[b"manifest"]);
-                if context.peer.share.has_delayed_fill() {
-                    response = refuse(Refusal::Uplink, context);
-                }
-            }
-            Body::Blob(blob, _) if sends_body && !context.environment.has_blob(*blob) => {
-                context.environment.store.report_damage(*blob);
-                if context.now
-                    < *self.blob_missing_since.get_or_insert(context.now) + MISSING_BLOB_TIMEOUT
-                {
-                    self.phase = Phase::AwaitingBlob;
-                    return 0;
-                }
-                request.keep_alive = false;
-                response = refuse(Refusal::BlobUnavailable, context);
-            }
-            _ => {}
-        }
-        let admission = if sends_body {
-            self.admit_body(&response.body, context)
-        } else {
+        let admission = if request.method == "HEAD" {
             Ok(None)
+        } else {
+            self.admit_body(&response.body, context)
         };
-        match admission {
-            Ok(permit) => self.start_response(&request, response, permit, context),
-            Err(refusal) => self.start_response(&request, refuse(refusal, context), None, context),
+        let permit = match admission {
+            Ok(permit) => permit,
+            Err(Refusal::BlobUnavailable)
+                if context.now
+                    < *self.blob_missing_since.get_or_insert(context.now)
+                        + MISSING_BLOB_TIMEOUT =>
+            {
+                self.phase = Phase::AwaitingBlob;
+                return 0;
+            }
+            Err(refusal) => {
+                request.keep_alive &= refusal != Refusal::BlobUnavailable;
+                response = refuse(refusal, context);
+                None
+            }
+        };
+        if let Body::Blob(blob, parts) = &mut response.body
+            && self.transport.get_mode() == Mode::Digest
+            && request.method != "HEAD"
+        {
+            let signer = &context.environment.token_signer;
+            let manifest = signer.create_manifest(&context.peer.identity, *blob, mem::take(parts));
+            response.body =
+                Body::Text(serde_json::to_vec(&manifest).expect("a manifest is valid JSON"));
+            response.add_field(BODY_HEADER, &[b"manifest"]);
         }
+        self.start_response(&request, response, permit, context);
         request.length
     }
 
@@ -136,25 +138,41 @@ impl Connection {
         body: &Body,
         context: &mut Context,
     ) -> Result<Option<BodyPermit>, Refusal> {
-        let (peer, length) = (&context.peer, body.get_length());
-        match body {
-            Body::None | Body::Text(_) => Ok(None),
-            _ if peer.overdraws_uplink => Err(Refusal::Uplink),
-            Body::Blob(..) if self.transport.get_mode() == Mode::Split => {
-                if peer.share.has_delayed_fill() {
-                    Err(Refusal::Uplink)
-                } else if length > INLINE_LIMIT
-                    && context.environment.port.is_overloaded(peer.tag_link)
-                {
-                    Err(Refusal::TagWork)
-                } else {
-                    Ok(None)
-                }
+        let Context {
+            peer,
+            environment,
+            now,
+        } = context;
+        let length = body.get_length();
+        let blob = match body {
+            Body::None | Body::Text(_) => return Ok(None),
+            _ if peer.overdraws_uplink => return Err(Refusal::Uplink),
+            Body::Listing(_) if length <= SMALL_LISTING_LENGTH => return Ok(None),
+            Body::Listing(_) => return peer.share.admit_body(length, *now).map(Some),
+            Body::Blob(blob, _) => *blob,
+        };
+        if !environment.served_blobs.contains(&blob) {
+            if peer
+                .share
+                .has_delayed_fill(is_bulk(&Segment { blob, index: 0 }))
+            {
+                return Err(Refusal::Uplink);
             }
-            Body::Listing(_) if length <= SMALL_LISTING_LENGTH => Ok(None),
-            Body::Blob(..) | Body::Listing(_) => {
-                peer.share.admit_body(length, context.now).map(Some)
+            // A majority of the origins confirms a publish, so this one may not have its blobs yet.
+            if !environment.store.contains(blob) {
+                environment.store.report_damage(blob);
+                return Err(Refusal::BlobUnavailable);
             }
+            environment.record_served_blob(blob);
+        }
+        match self.transport.get_mode() {
+            Mode::Passthrough => peer.share.admit_body(length, *now).map(Some),
+            Mode::Split
+                if length > INLINE_LIMIT && environment.port.is_overloaded(peer.tag_link) =>
+            {
+                Err(Refusal::TagWork)
+            }
+            Mode::Split | Mode::Digest => Ok(None),
         }
     }
 

@@ -10,6 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use axum::{
@@ -123,6 +124,7 @@ struct Transfer {
     server: Arc<Server>,
     edge: Arc<Edge>,
     segment: Segment,
+    requested_at: Instant,
     permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -140,6 +142,7 @@ impl Transfer {
             server,
             edge,
             segment,
+            requested_at: Instant::now(),
             permit: None,
         };
         transfer.permit = permits.acquire_owned().await.ok();
@@ -147,11 +150,11 @@ impl Transfer {
     }
 
     async fn charge_uplink(&self, length: usize) {
-        let mut acquisition = pin!(
-            self.edge
-                .share
-                .acquire_uplink(length, is_bulk(&self.segment))
-        );
+        let mut acquisition = pin!(self.edge.share.acquire_uplink(
+            length,
+            is_bulk(&self.segment),
+            self.requested_at
+        ));
         if futures::poll!(&mut acquisition).is_pending() {
             self.edge.throttled_count.fetch_add(1, Relaxed);
             scopeguard::defer! { self.edge.throttled_count.fetch_sub(1, Relaxed); }
@@ -199,8 +202,17 @@ async fn serve_segment(
         ReadError::Missing(_) | ReadError::Corrupt(_) => StatusCode::NOT_FOUND,
         ReadError::Io(_) => StatusCode::SERVICE_UNAVAILABLE,
     })?;
+    let max_length = transfer.edge.share.get_max_fill_length();
     let body = stream::iter(first_chunk.map(Ok))
         .chain(chunks)
+        .map_ok(move |mut chunk| {
+            let piece_indexes = 0..chunk.len().div_ceil(max_length);
+            stream::iter(
+                piece_indexes
+                    .map(move |_| Ok::<_, ReadError>(chunk.split_to(max_length.min(chunk.len())))),
+            )
+        })
+        .try_flatten()
         .and_then(move |chunk| {
             let transfer = transfer.clone();
             async move {

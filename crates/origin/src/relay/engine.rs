@@ -82,7 +82,7 @@ impl Engine {
                 token_signer: dependencies.token_signer.clone(),
                 log: LogBuffer::new(&dependencies.access_log),
                 response_counts: Default::default(),
-                present_blobs: Default::default(),
+                served_blobs: Default::default(),
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
@@ -124,6 +124,8 @@ impl Engine {
             response_count: 0,
             offloaded_length: 0,
         };
+        // The edge may have restarted with an empty cache.
+        self.environment.served_blobs.clear();
         METRICS.open_links.inc();
         let index = self.links.insert(Link::new(peer, now));
         self.send_status(index);
@@ -381,7 +383,7 @@ impl Engine {
         };
         let has_tag_work = self.environment.port.run(now, &mut sink);
         if sink.has_failure {
-            self.environment.present_blobs.clear();
+            self.environment.served_blobs.clear();
         }
         for key in sink.changed_connections {
             self.update(key, now, |_, _| {});
