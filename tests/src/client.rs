@@ -86,18 +86,7 @@ impl Client {
     }
 
     pub fn read_head(&mut self) -> Result<ResponseHead> {
-        let mut bytes = Vec::new();
-        loop {
-            let length = self.stream.read_until(b'\n', &mut bytes)?;
-            ensure!(
-                length > 0,
-                "connection closed after {} bytes of a response head",
-                bytes.len()
-            );
-            if let Some((head, _)) = ResponseHead::parse(&bytes)? {
-                return Ok(head);
-            }
-        }
+        read_head(&mut self.stream)
     }
 
     pub fn read_bytes(&mut self, length: u64) -> Result<Vec<u8>> {
@@ -124,5 +113,20 @@ impl Client {
     pub fn head(&mut self, target: &str, headers: &[(&str, &str)]) -> Result<ResponseHead> {
         self.send_request("HEAD", target, headers)?;
         self.read_head()
+    }
+}
+
+pub(crate) fn read_head(stream: &mut impl BufRead) -> Result<ResponseHead> {
+    let mut bytes = Vec::new();
+    loop {
+        let length = stream.read_until(b'\n', &mut bytes)?;
+        ensure!(
+            length > 0,
+            "connection closed after {} bytes of a response head",
+            bytes.len()
+        );
+        if let Some((head, _)) = ResponseHead::parse(&bytes)? {
+            return Ok(head);
+        }
     }
 }

@@ -5,6 +5,7 @@
 mod client;
 mod cluster;
 mod command;
+pub mod programs;
 mod proxy;
 
 pub use client::{Client, Response};

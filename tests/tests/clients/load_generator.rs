@@ -1,0 +1,117 @@
+//! The load generator detects what it claims to detect.
+
+use std::process::Command;
+
+use anyhow::Result;
+use splitkey_load::history::read_history;
+use splitkey_load::report::Report;
+use splitkey_tests::{
+    Cluster, Content, Load, LoadOptions, Outcome, RunCommand, find_binary, wait_until,
+};
+
+#[test]
+fn several_processes_report_and_record_every_download() -> Result<()> {
+    let cluster = Cluster::start(1, 2)?;
+    let directory = cluster.create_directory()?;
+    let run_tool = |arguments: &str| {
+        Command::new(find_binary("splitkey-load")?)
+            .current_dir(&directory)
+            .args(arguments.split_whitespace())
+            .run_checked()
+    };
+    run_tool("corpus tree --packages 20 --images 0 --version 5")?;
+    cluster.publish_directory(&directory.join("tree"))?;
+    std::fs::copy(&cluster.ca_certificate, directory.join("ca.pem"))?;
+    run_tool(&format!(
+        "run {},{} --cacert ca.pem --packages 20 --images 0 --clients 6 --downloads 200 --duration 1h \
+         --modes sha1,sha256,tls13 --processes 2 --source-addresses 127.0.0.2,127.0.0.3 \
+         --history history.jsonl --report report.json",
+        cluster.addresses[0], cluster.addresses[1]
+    ))?;
+    run_tool("merge report.json report.json --report merged.json")?;
+
+    let merged: Report = serde_json::from_slice(&std::fs::read(directory.join("merged.json"))?)?;
+    assert_eq!(merged.count_downloads(Outcome::Complete), 400);
+    assert_eq!(merged.ciphers.len(), 3, "{merged}");
+    assert!(merged.statuses[&304] > 0);
+    let history = read_history(&directory.join("history.jsonl"))?;
+    let verified_bytes: u64 = history.iter().map(|entry| entry.verified_bytes).sum();
+    assert_eq!(2 * verified_bytes, merged.sum_timeline().verified_bytes);
+    assert!(
+        history
+            .iter()
+            .all(|entry| entry.status != Some(200) || entry.version == Some(5))
+    );
+    Ok(())
+}
+
+#[test]
+fn one_wrong_bit_is_reported() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let options: LoadOptions =
+        "--mix image --image-size 1MB --clients 1 --downloads 1 --duration 1h".parse()?;
+    let file = options.corpus.get_nth_file(0);
+    let mut content = Content::new(&file.path, 1).generate_bytes(0, file.size as usize);
+    content[777_777] ^= 1;
+    cluster.publish_files(&[(&file.path, content)])?;
+    let report = Load::start(&cluster.get_target(), &options)?.wait_for_report()?;
+    assert!(
+        report
+            .ensure_correct()
+            .unwrap_err()
+            .to_string()
+            .contains("offset 777777")
+    );
+    Ok(())
+}
+
+#[test]
+fn a_lower_version_is_reported_as_stale() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let options: LoadOptions = "--packages 1 --indexes 0 --images 0 --rate 100 --max-in-flight 1 --threads 1 --duration 1h".parse()?;
+    cluster.publish_corpus(&options.corpus, 2)?;
+    let load = Load::start(&cluster.get_target(), &options)?;
+    wait_until("version 2 is downloaded", || {
+        load.count_complete_downloads() > 0
+    })?;
+    cluster.publish_corpus(&options.corpus, 1)?;
+    let expected_count = load.count_complete_downloads() + 2;
+    wait_until("version 1 is downloaded", || {
+        load.count_complete_downloads() >= expected_count
+    })?;
+    assert!(load.stop_and_report()?.stale_responses > 0);
+    Ok(())
+}
+
+#[test]
+fn paced_downloads_resume_at_another_edge() -> Result<()> {
+    let cluster = Cluster::start(1, 2)?;
+    let mut options: LoadOptions =
+        "--packages 0 --indexes 0 --image-size 16MB --clients 8 --downloads 8 \
+        --slow 1 --hold 1h --duration 1h"
+            .parse()?;
+    let history_path = options
+        .history
+        .insert(cluster.create_directory()?.join("history.jsonl"))
+        .clone();
+    cluster.publish_corpus(&options.corpus, 1)?;
+    let load = Load::start(&cluster.get_target(), &options)?;
+    wait_until("every download has begun", || {
+        load.count_active_responses() == 8
+    })?;
+    cluster.edges[0].kill()?;
+    let report = load.stop_and_report()?;
+    assert_eq!(report.count_downloads(Outcome::Complete), 8, "{report}");
+    assert_eq!(
+        report.sum_timeline().verified_bytes,
+        8 * options.corpus.image_size,
+        "{report}"
+    );
+    assert!(report.interrupted_responses > 0, "{report}");
+    let history = read_history(&history_path)?;
+    let resumed = history
+        .iter()
+        .filter(|entry| entry.status == Some(206) && entry.if_range.is_some());
+    assert_eq!(resumed.count() as u64, report.interrupted_responses);
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! Clients that resume without a validator cannot be made to join two versions of a file.
+
+use anyhow::Result;
+use splitkey_tests::programs::{Download, Downloader};
+use splitkey_tests::{Cluster, Direction, Proxy, identify_version, wait_until};
+
+const PATH: &str = "/image.iso";
+const SIZE: u64 = 16 << 20;
+/// Bytes on the wire: after the handshake and the first record, and in aria2's second piece.
+const CUT_OFFSETS: [u64; 2] = [24_000, 1_500_000];
+
+#[derive(Clone, Copy)]
+struct Scenario {
+    downloader: Downloader,
+    arguments: &'static [&'static str],
+    /// Bytes that other connections receive before the first one is cut.
+    other_bytes: u64,
+}
+
+impl Scenario {
+    /// Holds the first connection at `cut_offset`, publishes `next_version`, and cuts it.
+    fn download_with_cut(self, cut_offset: u64, next_version: u32) -> Result<Download> {
+        let cluster = Cluster::start(1, 1)?;
+        cluster.publish_seeded_file(PATH, 1, SIZE)?;
+        let proxy = Proxy::start(cluster.addresses[0])?;
+        proxy.hold_next_connection_after(cut_offset);
+        let url = format!(
+            "https://{}:{}{PATH}",
+            cluster.hostname,
+            proxy.address.port()
+        );
+        let directory = cluster.create_directory()?;
+        let download = || {
+            self.downloader.download_with_arguments(
+                &url,
+                &cluster.ca_certificate,
+                &directory,
+                self.arguments,
+            )
+        };
+        let first_run = std::thread::scope(|scope| {
+            let client = scope.spawn(download);
+            proxy.wait_until_held()?;
+            wait_until("the other segments have arrived", || {
+                proxy.get_forwarded_bytes(Direction::ToClient) >= cut_offset + self.other_bytes
+            })?;
+            cluster.publish_seeded_file(PATH, next_version, SIZE)?;
+            proxy.cut_held_connections();
+            client.join().unwrap()
+        })?;
+        println!(
+            "cut at {cut_offset}, version {next_version}: {}",
+            first_run.log
+        );
+        // A user runs a failed command again.
+        if first_run.is_success {
+            Ok(first_run)
+        } else {
+            download()
+        }
+    }
+
+    fn check_resumption(self) -> Result<()> {
+        let unchanged = self.download_with_cut(CUT_OFFSETS[1], 1)?;
+        assert!(
+            unchanged.is_success,
+            "an unchanged file must resume: {}",
+            unchanged.log
+        );
+        assert_single_version(&unchanged);
+        for cut_offset in CUT_OFFSETS {
+            let download = self.download_with_cut(cut_offset, 2)?;
+            if download.is_success {
+                assert_single_version(&download);
+            } else {
+                let is_guard_error = ["412", "Cannot resume"]
+                    .iter()
+                    .any(|text| download.log.contains(text));
+                assert!(is_guard_error, "{}", download.log);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn assert_single_version(download: &Download) {
+    let version = identify_version(PATH, 0, &download.content);
+    assert!(
+        version.is_ok(),
+        "exit status 0 with a mixed file: {version:?}\n{}",
+        download.log
+    );
+    assert_eq!(download.content.len() as u64, SIZE, "{}", download.log);
+}
+
+#[test]
+fn wget_cannot_mix_versions() -> Result<()> {
+    Scenario {
+        downloader: Downloader::Wget,
+        arguments: &["--continue"],
+        other_bytes: 0,
+    }
+    .check_resumption()
+}
+
+#[test]
+fn curl_cannot_mix_versions() -> Result<()> {
+    Scenario {
+        downloader: Downloader::Curl,
+        arguments: &["-C", "-"],
+        other_bytes: 0,
+    }
+    .check_resumption()
+}
+
+#[test]
+fn aria2_cannot_mix_versions() -> Result<()> {
+    Scenario {
+        downloader: Downloader::Aria2,
+        arguments: &[],
+        other_bytes: 0,
+    }
+    .check_resumption()
+}
+
+#[test]
+fn aria2_with_four_segments_cannot_mix_versions() -> Result<()> {
+    Scenario {
+        downloader: Downloader::Aria2,
+        arguments: &["-x4", "--min-split-size=4M", "--log=-", "--log-level=info"],
+        other_bytes: SIZE / 2,
+    }
+    .check_resumption()
+}
