@@ -128,8 +128,8 @@ fn start_backends(
     cluster
         .origin_set
         .splice(0..0, workload.get_origin_setting().map(String::from));
-    cluster.origin_set.insert(0, workers.clone());
-    cluster.edge_set.insert(0, workers);
+    cluster.edge_set.insert(0, format!("relay.{workers}"));
+    cluster.origin_set.insert(0, workers);
 
     let mut backends = Vec::new();
     if options.only.as_deref() != Some("splitkey") {
