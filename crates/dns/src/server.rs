@@ -1,6 +1,11 @@
 //! Answers DNS queries and serves the same choice of edges as JSON.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr, TcpListener, UdpSocket},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
@@ -24,7 +29,6 @@ use hickory_server::{
 };
 use serde::{Deserialize, Serialize};
 use splitkey_link::{Credentials, Endpoint, rpc};
-use tokio::net::{TcpListener, UdpSocket};
 
 use crate::{
     DnsConfig,
@@ -73,26 +77,15 @@ impl Settings {
 
 impl DnsServer {
     /// Starts to probe and to answer on the current tokio runtime.
-    pub async fn start(config: &DnsConfig, credentials: Credentials) -> anyhow::Result<Self> {
+    pub fn start(config: &DnsConfig, credentials: Credentials) -> anyhow::Result<Self> {
         let handler = Self(Arc::new(Shared {
             settings: ArcSwap::new(Settings::load(config)?),
             table: ArcSwap::default(),
         }));
         let mut server = Server::new(handler.clone());
         for address in &config.listen_addresses {
-            let describe_failure = || format!("key `listen_addresses`: cannot listen on {address}");
-            server.register_socket(
-                UdpSocket::bind(address)
-                    .await
-                    .with_context(describe_failure)?,
-            );
-            server.register_listener(
-                TcpListener::bind(address)
-                    .await
-                    .with_context(describe_failure)?,
-                TCP_TIMEOUT,
-                TCP_RESPONSE_QUEUE_LENGTH,
-            );
+            register_sockets(&mut server, *address)
+                .with_context(|| format!("key `listen_addresses`: cannot listen on {address}"))?;
         }
         tokio::spawn(async move {
             server
@@ -173,6 +166,15 @@ impl DnsServer {
             addresses.map(|address| Record::from_rdata(name.clone(), zone.soa.ttl, address.into()));
         Ok((zone.soa.clone(), Some(records.collect())))
     }
+}
+
+fn register_sockets(server: &mut Server<DnsServer>, address: SocketAddr) -> io::Result<()> {
+    let (socket, listener) = (UdpSocket::bind(address)?, TcpListener::bind(address)?);
+    socket.set_nonblocking(true)?;
+    listener.set_nonblocking(true)?;
+    server.register_socket(socket.try_into()?);
+    server.register_listener(listener.try_into()?, TCP_TIMEOUT, TCP_RESPONSE_QUEUE_LENGTH);
+    Ok(())
 }
 
 #[async_trait::async_trait]

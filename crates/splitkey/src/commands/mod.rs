@@ -3,12 +3,15 @@
 mod bootstrap;
 mod completions;
 mod dev;
+mod dns;
 mod edge;
 mod export;
+mod get;
 mod history;
 mod ls;
 mod origin;
 mod origins;
+mod proxy;
 pub mod publish;
 mod recover;
 mod remove;
@@ -45,6 +48,12 @@ pub enum Command {
     Origins(origins::Arguments),
     /// Restart a cluster that waits for origins or disks that are lost for good
     Recover(recover::Arguments),
+    /// Run a DNS server that steers clients to healthy edges
+    Dns(daemon::Arguments),
+    /// Download a file and verify every byte
+    Get(get::Arguments),
+    /// Serve sites to this machine's package managers, verified in digest mode
+    Proxy(proxy::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -64,6 +73,9 @@ impl Command {
             Self::History(arguments) => history::run(arguments).await,
             Self::Ls(arguments) => ls::run(arguments).await,
             Self::Export(arguments) => export::run(arguments).await,
+            Self::Dns(arguments) => daemon::run::<splitkey_dns::DnsServer>(arguments).await,
+            Self::Get(arguments) => get::run(arguments).await,
+            Self::Proxy(arguments) => proxy::run(arguments).await,
             Self::Completions(arguments) => completions::run(arguments),
         }
     }
