@@ -31,7 +31,7 @@ impl Authority {
             create_parameters("splitkey cluster CA", Vec::new(), AUTHORITY_LIFETIME)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         Ok(Self {
             certificate_pem: parameters.self_signed(&key)?.pem(),
             issuer: Issuer::new(parameters, key),
@@ -60,7 +60,7 @@ impl Authority {
         name: &str,
         lifetime: Duration,
     ) -> anyhow::Result<IssuedCredential> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         Ok(IssuedCredential {
             certificate_pem: self.issue_certificate(
                 role,
