@@ -18,7 +18,7 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Runtime,
     sync::{mpsc, watch},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -364,7 +364,11 @@ impl Link {
         let write_chunks = async {
             while let Some((delivery_time, chunk)) = receiver.recv().await {
                 if delivery_time > Instant::now() {
-                    sleep_until(delivery_time).await;
+                    // tokio's timer would round the delay up to a millisecond.
+                    tokio::task::spawn_blocking(move || {
+                        std::thread::sleep(delivery_time - Instant::now())
+                    })
+                    .await?;
                 }
                 let _ = self
                     .blocked_links
