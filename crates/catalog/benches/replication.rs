@@ -1,6 +1,6 @@
 //! Measures replicas in one process.
 //!
-//! `cargo bench -p splitkey-catalog --bench replication -- barrier ORIGINS ROUND_TRIP_MS RATE...`
+//! `cargo bench -p splitkey-catalog --bench replication -- barrier ORIGINS RTT_MS INTERVAL_US RATE...`
 //! `cargo bench -p splitkey-catalog --bench replication -- catalog PATH_COUNT`
 
 #[allow(dead_code)]
@@ -64,10 +64,16 @@ fn describe_latencies(latencies: &[Duration]) -> String {
     format!("p50 {p50:.2?}, p99 {p99:.2?}, max {maximum:.2?}")
 }
 
-async fn measure_barrier(count: usize, round_trip_time: Duration, rates: &[u32]) {
+async fn measure_barrier(
+    count: usize,
+    round_trip_time: Duration,
+    barrier_interval: Duration,
+    rates: &[u32],
+) {
     let duration = Duration::from_secs(2);
     let mut cluster =
         Cluster::create(count, Some(round_trip_time).filter(|time| !time.is_zero())).await;
+    cluster.config.barrier_interval = barrier_interval;
     cluster.start_origins(0..count).await;
     cluster.bootstrap().await;
     tokio::time::sleep(duration / 2).await;
@@ -208,15 +214,16 @@ async fn main() {
     let mode = arguments.next();
     let numbers = Vec::from_iter(arguments.map(|number| number.parse::<u32>().unwrap()));
     match (mode.as_deref(), numbers.as_slice()) {
-        (Some("barrier"), [count, milliseconds, rates @ ..]) => {
+        (Some("barrier"), [count, milliseconds, microseconds, rates @ ..]) => {
             measure_barrier(
                 *count as usize,
                 Duration::from_millis((*milliseconds).into()),
+                Duration::from_micros((*microseconds).into()),
                 rates,
             )
             .await
         }
         (Some("catalog"), [path_count]) => measure_catalog(*path_count as usize).await,
-        _ => eprintln!("usage: barrier ORIGINS ROUND_TRIP_MS RATE... | catalog PATH_COUNT"),
+        _ => eprintln!("usage: barrier ORIGINS RTT_MS INTERVAL_US RATE... | catalog PATH_COUNT"),
     }
 }

@@ -29,7 +29,7 @@ impl Default for ConsensusConfig {
         Self {
             election_timeout: Duration::from_millis(600),
             barrier_timeout: Duration::from_millis(1500),
-            barrier_interval: Duration::from_micros(500),
+            barrier_interval: Duration::from_millis(2),
             voter_replacement_timeout: Duration::from_secs(30),
         }
     }

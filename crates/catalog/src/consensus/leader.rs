@@ -66,7 +66,7 @@ impl Node {
     /// Leaves a former leader time to reply for entries that its successor commits.
     async fn wait_for_leader_loss(&self, leader: &Endpoint) {
         while self.find_leader().as_ref() == Some(leader) {
-            sleep(self.config.get_heartbeat_interval()).await;
+            self.wait_for_tick().await;
         }
         sleep(self.config.election_timeout).await;
     }

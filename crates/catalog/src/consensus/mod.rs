@@ -28,7 +28,7 @@ use splitkey_link::{Credentials, Endpoint, ServerStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::{
-    barrier::{run_barrier, wait_for_barrier},
+    barrier::{Timer, run_barrier, wait_for_barrier},
     leader::LeaderRequest,
     node::Node,
     storage::Applied,
@@ -104,7 +104,11 @@ impl Catalog {
             runtime: runtime.handle().clone(),
             _stop_sender: Arc::new(stop_sender),
         };
-        runtime.spawn(run_barrier(node.clone(), barrier_requests));
+        let timer = {
+            let _context = runtime.enter();
+            Timer::create()?
+        };
+        runtime.spawn(run_barrier(node.clone(), barrier_requests, timer));
         std::thread::Builder::new()
             .name("consensus".into())
             .spawn(move || {

@@ -1,6 +1,9 @@
 //! One origin's replica, and the life cycle of its incarnations.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use futures::future::{BoxFuture, join_all};
@@ -9,7 +12,7 @@ use parking_lot::Mutex;
 use splitkey_link::{Credentials, Endpoint};
 use tokio::{
     sync::{Mutex as AsyncMutex, mpsc, watch},
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use super::{
@@ -21,6 +24,8 @@ use super::{
     transport::Transport,
     types::{NodeId, Raft, RaftMetrics, generate_node_id},
 };
+
+const SUPERVISION_TICK_COUNT: usize = 10;
 
 pub type BlobCheck = Box<dyn Fn(Vec<Endpoint>) -> BoxFuture<'static, bool> + Send + Sync>;
 
@@ -37,6 +42,7 @@ pub struct Node {
     /// Why the last attempt at recovery did not proceed.
     pub recovery_obstacle: Mutex<Option<String>>,
     position: SharedPosition,
+    start_time: std::time::Instant,
     raft_config: Arc<openraft::Config>,
     /// `None` while the storage is loading and between incarnations.
     raft: Mutex<Option<Raft>>,
@@ -65,6 +71,7 @@ impl Node {
             config,
             position,
             barrier_requests,
+            start_time: std::time::Instant::now(),
             view: watch::Sender::default(),
             blob_check: OnceLock::new(),
             leaving_origin: Mutex::default(),
@@ -88,6 +95,14 @@ impl Node {
             self.run_admission(),
             self.run_promotion(),
         );
+    }
+
+    /// Waits for the next multiple of the heartbeat interval, so that all periodic tasks share one
+    /// wake-up of the thread.
+    pub async fn wait_for_tick(&self) {
+        let interval = self.config.get_heartbeat_interval();
+        let phase = self.start_time.elapsed().as_nanos() % interval.as_nanos();
+        sleep(interval - Duration::from_nanos(phase as u64)).await;
     }
 
     pub fn get_position(&self) -> Position {
@@ -221,10 +236,16 @@ impl Node {
                     .update_metadata(|metadata| metadata.condition = DiskCondition::Intact);
             }
             drop(applied);
-            if timeout(self.config.get_heartbeat_interval(), receiver.changed())
-                .await
-                .is_ok()
-                && self.storage.state.is_snapshot_due(&self.storage.log)
+            let wait_for_leader_change = async {
+                while self.find_leader().map(|leader| leader.name) == self.view.borrow().leader {
+                    self.wait_for_tick().await;
+                }
+            };
+            tokio::select! {
+                _ = receiver.changed() => {}
+                () = wait_for_leader_change => {}
+            }
+            if self.storage.state.is_snapshot_due(&self.storage.log)
                 && let Some(raft) = self.get_raft()
             {
                 let _ = raft.trigger().snapshot().await;
@@ -236,7 +257,9 @@ impl Node {
     /// so that an election waits for no handshake.
     async fn run_supervisor(&self) {
         loop {
-            sleep(self.config.election_timeout).await;
+            for _ in 0..SUPERVISION_TICK_COUNT {
+                self.wait_for_tick().await;
+            }
             let Some(raft) = self.get_raft() else {
                 continue;
             };

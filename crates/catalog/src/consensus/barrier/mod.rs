@@ -3,6 +3,7 @@
 
 mod peer;
 mod rule;
+mod timer;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -13,11 +14,14 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep_until},
+    time::Instant,
 };
 
 use self::peer::{Peer, Reply};
-pub use self::rule::{Position, is_fresh};
+pub use self::{
+    rule::{Position, is_fresh},
+    timer::Timer,
+};
 use super::{
     Unavailable,
     metrics::METRICS,
@@ -84,7 +88,11 @@ struct Driver {
     next_retry_time: Instant,
 }
 
-pub async fn run_barrier(node: Arc<Node>, mut requests: mpsc::UnboundedReceiver<Waiter>) {
+pub async fn run_barrier(
+    node: Arc<Node>,
+    mut requests: mpsc::UnboundedReceiver<Waiter>,
+    mut timer: Timer,
+) {
     let (reply_sender, mut replies) = mpsc::unbounded_channel();
     let mut applied = node.storage.state.subscribe_applied();
     applied.mark_changed();
@@ -99,21 +107,16 @@ pub async fn run_barrier(node: Arc<Node>, mut requests: mpsc::UnboundedReceiver<
         next_sampling_time: Instant::now(),
         next_retry_time: Instant::now(),
     };
-    let mut timer = std::pin::pin!(sleep_until(Instant::now()));
     loop {
-        let wake_time = driver.get_wake_time();
-        if let Some(wake_time) = wake_time.filter(|time| *time != timer.deadline()) {
-            timer.as_mut().reset(wake_time);
-        }
         let mut waiters = Vec::new();
         tokio::select! {
             biased;
             _ = applied.changed() => driver.update_peers(),
             Some(reply) = replies.recv() => driver.handle_reply(reply),
-            () = &mut timer, if wake_time.is_some() => driver.handle_timer(),
             _ = requests.recv_many(&mut waiters, usize::MAX), if driver.next_round_time.is_none() => {
                 driver.start_round(waiters)
             }
+            () = timer.wait_until(driver.get_wake_time()) => driver.handle_timer(),
         }
         // A caller that overlaps with no other gains nothing from waiting for a batch.
         if driver.finish_rounds() == 1 && driver.rounds.is_empty() && requests.is_empty() {
@@ -184,9 +187,8 @@ impl Driver {
             positions: vec![position],
             waiters,
         });
-        // Rounds overlap when voters are far away. Their interval then grows with the square root
-        // of the round-trip time.
-        let interval = config.barrier_interval * (1 + self.rounds.len() as u32 / 8);
+        // Rounds overlap when voters are far away. The interval grows to bound their number.
+        let interval = config.barrier_interval * (1 + self.rounds.len() as u32 / 32);
         self.next_round_time = (!interval.is_zero()).then_some(now + interval);
     }
 

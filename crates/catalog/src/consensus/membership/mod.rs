@@ -16,7 +16,7 @@ use super::{
     barrier::wait_for_barrier,
     leader::COMMIT_TIMEOUT,
     node::Node,
-    transport::{IncarnationRequest, Request, run_with_timeout},
+    transport::{IncarnationRequest, RETRY_INTERVAL, Request, run_with_timeout},
     types::{
         Member, Membership, NodeId, Raft, RaftMetrics, get_epoch, get_name, get_newest_members,
     },
@@ -92,7 +92,7 @@ impl Node {
     pub async fn run_admission(&self) {
         let interval = self.config.get_heartbeat_interval();
         loop {
-            sleep(interval).await;
+            self.wait_for_tick().await;
             let Some((raft, metrics)) = self.get_leadership() else {
                 continue;
             };
@@ -171,7 +171,7 @@ impl Node {
                 }
                 Err(error) if Instant::now() > deadline => return Err(error),
                 // Another membership change came first.
-                Err(_) => sleep(Duration::from_millis(10)).await,
+                Err(_) => sleep(RETRY_INTERVAL).await,
             }
         }
     }
@@ -192,7 +192,7 @@ impl Node {
                     Err(error) => tracing::debug!("voters not changed: {error:#}"),
                 }
             }
-            sleep(self.config.get_heartbeat_interval()).await;
+            self.wait_for_tick().await;
         }
     }
 
@@ -253,7 +253,7 @@ impl Node {
                 self.leaving_origin
                     .lock()
                     .get_or_insert_with(|| name.to_owned());
-                sleep(self.config.get_heartbeat_interval()).await;
+                self.wait_for_tick().await;
             }
             Ok(())
         };

@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 pub use self::plan::RecoveryOverride;
 use self::plan::{Obstacle, Plan, Report, Reports, plan_bootstrap, plan_recovery};
@@ -137,7 +137,7 @@ impl Node {
             {
                 tracing::warn!("no quorum: {obstacle}");
             }
-            sleep(self.config.get_heartbeat_interval()).await;
+            self.wait_for_tick().await;
         }
     }
 
