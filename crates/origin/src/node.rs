@@ -83,7 +83,7 @@ impl OriginNode {
         let router = catalog
             .router()
             .merge(fleet.router())
-            .merge(publishing::router(replicator))
+            .merge(publishing::router(replicator, fleet.clone()))
             .merge(fill::router(store, admission, catalog.subscribe()));
         let state = catalog.subscribe();
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());

@@ -14,6 +14,7 @@ use splitkey_link::rpc::Postcard;
 use splitkey_store::BlobRef;
 
 use super::{Replicator, get_unix_time, protocol::*};
+use crate::{fill, fleet::Fleet};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
@@ -24,7 +25,9 @@ fn describe_unavailable(error: impl std::fmt::Display) -> HttpError {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
 }
 
-fn route<R: Request, F>(handler: fn(Replicator, R) -> F) -> Router<Replicator>
+fn route<R: Request, F>(
+    handler: impl FnOnce(Replicator, R) -> F + Clone + Send + Sync + 'static,
+) -> Router<Replicator>
 where
     F: Future<Output = Result<R::Reply>> + Send + 'static,
 {
@@ -41,7 +44,7 @@ where
 }
 
 /// Serves `/admin/publishing/*` and `/origin/publishing/*`.
-pub fn router(replicator: Replicator) -> Router {
+pub fn router(replicator: Replicator, fleet: Fleet) -> Router {
     Replicator::build_peer_router()
         .route(UPLOAD_PATH, post(upload_pack))
         .route(DOWNLOAD_PATH, post(download_pack))
@@ -98,6 +101,12 @@ pub fn router(replicator: Replicator) -> Router {
         ))
         .merge(route(|replicator, FindMissing { blobs }| async move {
             Ok(replicator.find_missing(blobs).await)
+        }))
+        .merge(route(|replicator, GetLostBlobs {}| async move {
+            Ok(replicator.0.lost_blobs.lock().clone())
+        }))
+        .merge(route(|replicator, request| {
+            prefetch(replicator, fleet, request)
         }))
         .merge(route(commit))
         .merge(route(abort))
@@ -180,6 +189,27 @@ async fn download_pack(
         ))),
         None => Ok(replicator.send_pack(blobs, None)),
     }
+}
+
+async fn prefetch(
+    replicator: Replicator,
+    fleet: Fleet,
+    request: Prefetch,
+) -> Result<fill::PrefetchReport> {
+    let shared = &replicator.0;
+    let state = shared.catalog.read_barrier().await?;
+    let blobs = state
+        .get_reserved_blobs(request.id)
+        .ok_or(Rejection::UnknownPublication)?
+        .concat();
+    Ok(fill::prefetch(
+        &shared.control_client,
+        &shared.store,
+        fleet.get_edges(),
+        blobs,
+        request.timeout,
+    )
+    .await)
 }
 
 /// Counts the copies afresh: since the upload, a voter may have returned with an older disk.

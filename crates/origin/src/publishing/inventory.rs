@@ -133,3 +133,25 @@ impl Inventory {
         Ok(deleted_count)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn audit_spares_a_blob_that_was_counted_after_its_state_was_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let [counted, garbage] = [b"a", b"b"].map(|content| store.insert(content).unwrap());
+        let inventory = Inventory::new(store.clone());
+        assert!(inventory.run_audit(|| anyhow::bail!("no quorum")).is_err());
+        assert!(store.contains(garbage));
+
+        let deleted_count = inventory.run_audit(|| {
+            assert_eq!(inventory.find_missing(vec![counted]), []);
+            Ok(CatalogState::default())
+        });
+        assert_eq!(deleted_count.unwrap(), 1);
+        assert!(store.contains(counted) && !store.contains(garbage));
+    }
+}

@@ -1,13 +1,15 @@
 //! Messages between a publisher and an origin. Any origin answers any request, and every request
 //! may be repeated. Status 503 means that another attempt may succeed.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_catalog::state::{
     CatalogPath, Change, Content, Entry, GenerationSummary, PublicationId,
 };
 use splitkey_store::BlobRef;
+
+use crate::fill::PrefetchReport;
 
 /// Takes a [pack](super::pack), and answers once a majority of the voters has stored it.
 pub const UPLOAD_PATH: &str = "/admin/publishing/upload";
@@ -52,6 +54,10 @@ define_requests! {
     "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
     /// Returns the blobs that this origin lacks.
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
+    /// Returns the retained blobs that this origin lacks and could not get from any other.
+    "lost": GetLostBlobs {} -> Vec<BlobRef>;
+    /// Has the edges fetch the blobs of an open publication.
+    "prefetch": Prefetch { id: PublicationId, timeout: Duration } -> PrefetchReport;
     /// Returns the new generation, once its blobs and its log entry are durable on a majority.
     "commit": Commit { id: PublicationId, batch_count: usize, description: String } -> u64;
     /// Settles a publication: returns its generation if it had been committed.

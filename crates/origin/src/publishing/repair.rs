@@ -88,6 +88,7 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         MISSING_BLOBS.set(missing_count as i64);
         let remaining = replicator.store_locally(missing).await;
         MISSING_BLOBS.set(remaining.len() as i64);
+        replicator.0.lost_blobs.lock().clone_from(&remaining);
         if remaining.is_empty() || remaining.len() < missing_count {
             retry_delay = MIN_RETRY_DELAY;
         } else if retry_delay < MAX_RETRY_DELAY {

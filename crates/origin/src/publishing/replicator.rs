@@ -52,6 +52,8 @@ pub(super) struct Shared {
     pub store: BlobStore,
     pub catalog: Catalog,
     pub inventory: Inventory,
+    /// The blobs that the last round of repair could not fetch.
+    pub lost_blobs: Mutex<Vec<BlobRef>>,
     pub control_client: rpc::Client,
     /// Store requests wait for packs, so they must not be able to use up the streams of packs.
     store_client: rpc::Client,
@@ -83,6 +85,7 @@ impl Replicator {
             pack_client: rpc::Client::new(credentials.clone()),
             bulk_permits: Semaphore::new(MAX_BULK_TRANSFERS),
             transfers: Mutex::default(),
+            lost_blobs: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
         }));
         let checker = replicator.clone();
@@ -97,9 +100,9 @@ impl Replicator {
         replicator
     }
 
-    /// Fetches `blob` from another origin if it is missing or corrupt here. It may be called from
-    /// any runtime, and never queues behind bulk transfers of other blobs.
-    pub async fn ensure_blob(&self, blob: BlobRef) -> anyhow::Result<()> {
+    /// Fetches `blob` from another origin if it is missing or corrupt here. It never queues behind
+    /// bulk transfers of other blobs.
+    pub(super) async fn ensure_blob(&self, blob: BlobRef) -> anyhow::Result<()> {
         // The first transfer may be another caller's, begun before any peer held the blob.
         for _ in 0..2 {
             if self

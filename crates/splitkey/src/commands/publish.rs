@@ -34,6 +34,12 @@ pub struct Arguments {
     /// Neither publish nor delete the paths that match this rsync pattern
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
+    /// Have the edges fetch the new files before they become visible
+    #[arg(long)]
+    prefetch: bool,
+    /// Longest time for which --prefetch delays the publish
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    prefetch_timeout: Duration,
     /// Read every file; for file systems that do not maintain inode change times
     #[arg(long)]
     checksum: bool,
@@ -59,7 +65,8 @@ pub async fn publish_directory(admin_config: &Path, directory: &Path) -> Result<
     .await
 }
 
-pub async fn run(arguments: Arguments) -> Result<()> {
+pub async fn run(mut arguments: Arguments) -> Result<()> {
+    arguments.commit.prefetch_timeout = arguments.prefetch.then_some(arguments.prefetch_timeout);
     let Arguments {
         directory, prefix, ..
     } = &arguments;

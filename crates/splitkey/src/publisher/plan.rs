@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use rayon::prelude::*;
 use splitkey_catalog::state::{CatalogPath, Change, Content, Entry};
-use splitkey_origin::publishing::protocol::{GetDigests, Scope, compute_digest};
+use splitkey_origin::publishing::protocol::{GetDigests, GetLostBlobs, Scope, compute_digest};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -127,6 +127,24 @@ impl Planner<'_> {
                     plan.sources.push((blob, directory.get_file(child)));
                 }
                 plan.changes.push(Change::Put(path, entry));
+            }
+        }
+
+        // Restores content of which every origin has lost its copy.
+        let mut lost: HashSet<_> = session
+            .call(GetLostBlobs {})
+            .await?
+            .into_iter()
+            .filter(|blob| !planned_blobs.contains(blob))
+            .collect();
+        for directory in directories {
+            for child in &directory.children {
+                if let Content::File(blob) = child.content
+                    && !lost.is_empty()
+                    && lost.remove(&blob)
+                {
+                    plan.sources.push((blob, directory.get_file(child)));
+                }
             }
         }
 

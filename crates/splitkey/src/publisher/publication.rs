@@ -19,7 +19,8 @@ use splitkey_link::{Endpoint, Role};
 use splitkey_origin::publishing::{
     get_unix_time, pack,
     protocol::{
-        Abort, Begin, Commit, FindMissing, GetGeneration, Stage, UPLOAD_PATH, split_changes,
+        Abort, Begin, Commit, FindMissing, GetGeneration, Prefetch, Stage, UPLOAD_PATH,
+        split_changes,
     },
 };
 use splitkey_store::BlobRef;
@@ -34,7 +35,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// Attempts that may lose to another publisher, however long each one takes.
 const MIN_ATTEMPT_COUNT: u32 = 5;
 
-#[derive(clap::Args, Default)]
+#[derive(clap::Args)]
 pub struct CommitOptions {
     /// Print the changes without making them
     #[arg(long)]
@@ -42,6 +43,9 @@ pub struct CommitOptions {
     /// Exit with code 3 unless this is the current generation; makes a retry safe
     #[arg(long, value_name = "GENERATION")]
     if_generation: Option<u64>,
+    /// Longest wait for the edges to fetch new blobs before the commit.
+    #[arg(skip)]
+    pub prefetch_timeout: Option<Duration>,
 }
 
 /// Commits the plan that `build_plan` makes for the current generation and prints a summary. When
@@ -55,6 +59,7 @@ pub async fn publish_plan(
     let mut publication = Publication {
         session,
         description,
+        prefetch_timeout: options.prefetch_timeout,
         opened_ids: Vec::new(),
         uploaded_count: 0,
         uploaded_size: 0,
@@ -176,6 +181,8 @@ fn print_changes(changes: &[Change]) -> Result<()> {
 struct Publication<'a> {
     session: &'a Session,
     description: &'a str,
+    /// Taken by the first attempt that gets that far, so that edges cannot delay the retries too.
+    prefetch_timeout: Option<Duration>,
     /// Attempts that lost a conflict stay open, so that their uploads remain reserved.
     opened_ids: Vec<PublicationId>,
     uploaded_count: usize,
@@ -219,6 +226,13 @@ impl Publication<'_> {
                     .await?;
             }
             self.upload_missing(&plan.sources).await?;
+            if let Some(timeout) = self.prefetch_timeout.take() {
+                let report = session.call(Prefetch { id, timeout }).await?;
+                eprintln!(
+                    "prefetched {} of {} segments, counted once per region",
+                    report.cached_segment_count, report.requested_segment_count
+                );
+            }
             self.commit(id, batches.len()).await
         };
         tokio::select! {
