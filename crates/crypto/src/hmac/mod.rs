@@ -1,6 +1,11 @@
 //! HMAC over TLS records: a 13-byte header followed by a borrowed body.
 
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
 use aws_lc_rs::hmac;
+
+use crate::Backend;
 
 /// Length of a record's MAC header: sequence number, type, version and plaintext length.
 pub const HEADER_LENGTH: usize = 13;
@@ -27,18 +32,36 @@ impl MacAlgorithm {
 /// An HMAC key. It cannot be cloned, printed or serialized, and is zeroized on drop.
 pub struct HmacKey {
     algorithm: MacAlgorithm,
-    library_key: hmac::Key,
+    material: KeyMaterial,
+}
+
+enum KeyMaterial {
+    Library(Box<hmac::Key>),
+    #[cfg(target_arch = "x86_64")]
+    Kernel(x86::KernelKey),
 }
 
 impl HmacKey {
+    /// `key` has at most 64 bytes.
     pub fn new(algorithm: MacAlgorithm, key: &[u8]) -> Self {
+        Self::with_backend(Backend::detect(), algorithm, key)
+    }
+
+    pub fn with_backend(backend: Backend, algorithm: MacAlgorithm, key: &[u8]) -> Self {
         let library_algorithm = match algorithm {
             MacAlgorithm::Sha1 => hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY,
             MacAlgorithm::Sha256 => hmac::HMAC_SHA256,
         };
+        let material = match backend.0 {
+            #[cfg(target_arch = "x86_64")]
+            level if level != crate::backend::Level::Library => {
+                KeyMaterial::Kernel(x86::KernelKey::new(backend, algorithm, key))
+            }
+            _ => KeyMaterial::Library(Box::new(hmac::Key::new(library_algorithm, key))),
+        };
         Self {
             algorithm,
-            library_key: hmac::Key::new(library_algorithm, key),
+            material,
         }
     }
 
@@ -58,11 +81,19 @@ pub struct HmacJob<'a> {
 /// Writes the HMAC of `jobs[i]` to `tags[i]`. Keys, algorithms and lengths may differ between jobs.
 pub fn sign_batch(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
     assert_eq!(jobs.len(), tags.len(), "jobs and tags differ in length");
+    #[cfg(target_arch = "x86_64")]
+    x86::sign_batch(jobs, tags);
     for (job, tag) in jobs.iter().zip(tags) {
-        let mut context = hmac::Context::with_key(&job.key.library_key);
-        context.update(&job.header);
-        context.update(job.body);
-        tag[..job.key.algorithm.tag_length()].copy_from_slice(context.sign().as_ref());
+        match &job.key.material {
+            KeyMaterial::Library(key) => {
+                let mut context = hmac::Context::with_key(key);
+                context.update(&job.header);
+                context.update(job.body);
+                tag[..job.key.algorithm.tag_length()].copy_from_slice(context.sign().as_ref());
+            }
+            #[cfg(target_arch = "x86_64")]
+            KeyMaterial::Kernel(_) => {}
+        }
     }
 }
 
@@ -76,12 +107,6 @@ pub struct WindowSigner<'a> {
     pub key: &'a HmacKey,
     pub first_sequence: u64,
     pub tags: &'a mut [u8],
-}
-
-impl WindowSigner<'_> {
-    fn build_header(&self, record_index: usize, suffix: [u8; 5]) -> [u8; HEADER_LENGTH] {
-        build_header(self.first_sequence + record_index as u64, suffix)
-    }
 }
 
 /// Returns a MAC header; `suffix` holds the record's type, version and plaintext length.
@@ -100,10 +125,12 @@ pub fn sign_window(
     header_suffix: [u8; 5],
     signers: &mut [WindowSigner<'_>],
 ) {
+    #[cfg(target_arch = "x86_64")]
+    let signers = x86::sign_window(window, header_suffix, signers);
     for signer in signers {
         let jobs: [_; WINDOW_RECORD_COUNT] = std::array::from_fn(|index| HmacJob {
             key: signer.key,
-            header: signer.build_header(index, header_suffix),
+            header: build_header(signer.first_sequence + index as u64, header_suffix),
             body: &window[index * FULL_RECORD_LENGTH..][..FULL_RECORD_LENGTH],
         });
         let mut tags = [Tag::default(); WINDOW_RECORD_COUNT];

@@ -1,0 +1,146 @@
+//! Prints the throughput of every backend on one core, in GB per CPU-second: median (range) of 9 alternating runs.
+//!
+//! Usage: `cargo run --release -p splitkey-crypto --example kernel_throughput [FILTER]`
+
+use std::hint::black_box;
+
+use rustix::time::{ClockId, clock_gettime};
+use splitkey_crypto::{
+    Backend, CbcJob, CbcKey, HmacJob, HmacKey, MacAlgorithm, Tag, WINDOW_LENGTH, WindowSigner,
+    encrypt_batch, sign_batch, sign_window,
+};
+
+type Window = [u8; WINDOW_LENGTH];
+/// Processes a part of a window and returns the number of bytes that it signed or encrypted.
+type Operation = Box<dyn FnMut(&Window) -> usize>;
+
+/// Record count and record length.
+const BATCH_SHAPES: [(usize, usize); 9] = [
+    (1, 256),
+    (16, 256),
+    (1, 16_384),
+    (2, 16_384),
+    (3, 16_384),
+    (4, 16_384),
+    (6, 16_384),
+    (8, 16_384),
+    (16, 16_384),
+];
+
+fn create_window_operation(key: HmacKey, signer_count: usize) -> Operation {
+    let mut outputs = vec![vec![0; 16 * key.algorithm().tag_length()]; signer_count];
+    Box::new(move |window| {
+        let mut signers: Vec<_> = outputs
+            .iter_mut()
+            .map(|tags| WindowSigner {
+                key: &key,
+                first_sequence: 1,
+                tags,
+            })
+            .collect();
+        sign_window(window, [0; 5], &mut signers);
+        signer_count * WINDOW_LENGTH
+    })
+}
+
+fn create_batch_operation(key: HmacKey, count: usize, length: usize) -> Operation {
+    let mut tags = vec![Tag::default(); count];
+    Box::new(move |window| {
+        let jobs: Vec<_> = window
+            .chunks(length)
+            .take(count)
+            .map(|body| HmacJob {
+                key: &key,
+                header: [0; 13],
+                body,
+            })
+            .collect();
+        sign_batch(&jobs, black_box(&mut tags));
+        count * length
+    })
+}
+
+fn create_cbc_operation(key: CbcKey, count: usize, length: usize) -> Operation {
+    let wire_length = 21 + length + 32;
+    let mut wire = vec![0; count * wire_length];
+    Box::new(move |window| {
+        let records = window
+            .chunks(length)
+            .zip(black_box(&mut wire).chunks_mut(wire_length));
+        encrypt_batch(records.map(|(body, wire)| CbcJob {
+            key: &key,
+            iv: [0; 16],
+            body,
+            tail: [0; 48],
+            output: &mut wire[21..],
+        }));
+        count * length
+    })
+}
+
+fn list_operations() -> Vec<(String, Operation)> {
+    let mut operations = Vec::new();
+    for backend in Backend::list_supported() {
+        for algorithm in [MacAlgorithm::Sha1, MacAlgorithm::Sha256] {
+            let create_key = || HmacKey::with_backend(backend, algorithm, &[1; 20]);
+            for (count, length) in BATCH_SHAPES {
+                let name = format!("{backend:?} {algorithm:?} batch {count}x{length}");
+                operations.push((name, create_batch_operation(create_key(), count, length)));
+            }
+            for count in [1, 2, 3, 4, 8, 16, 48] {
+                let name = format!("{backend:?} {algorithm:?} window, {count} signers");
+                operations.push((name, create_window_operation(create_key(), count)));
+            }
+        }
+        for (count, length) in BATCH_SHAPES {
+            let key = CbcKey::with_backend(backend, &[1; 16]);
+            operations.push((
+                format!("{backend:?} CBC {count}x{length}"),
+                create_cbc_operation(key, count, length),
+            ));
+        }
+    }
+    operations
+}
+
+fn get_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+fn measure_throughput<'a>(
+    operation: &mut Operation,
+    windows: &mut impl Iterator<Item = &'a Window>,
+) -> f64 {
+    let start = get_cpu_seconds();
+    let mut byte_count = 0;
+    while get_cpu_seconds() - start < 0.02 {
+        byte_count += windows.take(16).map(&mut *operation).sum::<usize>();
+    }
+    byte_count as f64 / (get_cpu_seconds() - start) / 1e9
+}
+
+fn main() {
+    let filter = std::env::args().nth(1).unwrap_or_default();
+    let mut operations = list_operations();
+    operations.retain(|(name, _)| name.contains(&filter));
+    let content = vec![7u8; 512 << 20];
+    let windows = content[content.as_ptr().align_offset(4096)..].as_chunks().0;
+    let mut sources = [windows[..1].iter().cycle(), windows.iter().cycle()];
+    let mut samples = vec![[[0.0; 9]; 2]; operations.len()];
+    for run in 0..9 {
+        for ((_, operation), samples) in operations.iter_mut().zip(&mut samples) {
+            for (source, samples) in sources.iter_mut().zip(samples) {
+                samples[run] = measure_throughput(operation, source);
+            }
+        }
+    }
+    println!("{:46}{:22}streaming", "", "cached");
+    for ((name, _), samples) in operations.iter().zip(samples) {
+        let [cached, streaming] = samples.map(|mut samples| {
+            samples.sort_by(f64::total_cmp);
+            format!("{:.2} ({:.2}-{:.2})", samples[4], samples[0], samples[8])
+        });
+        println!("{name:46}{cached:22}{streaming}");
+    }
+}

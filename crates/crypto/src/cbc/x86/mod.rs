@@ -1,0 +1,124 @@
+//! Multi-buffer CBC. One message's blocks depend on each other, so AES's latency is hidden by
+//! encrypting a block of each of several messages at once, one message per *lane*.
+
+#![allow(unsafe_code)]
+
+mod kernels;
+
+use std::mem::MaybeUninit;
+
+use zeroize::Zeroizing;
+
+use self::kernels::{Block, LANE_COUNT, LaneState, ROUND_KEY_COUNT};
+use super::{AES_BLOCK_LENGTH, CbcJob};
+use crate::{Backend, backend::Level};
+
+/// Lanes of the AES-NI kernel, which has 16 registers.
+const SSE_LANE_COUNT: usize = 8;
+/// Bounds one kernel call, and with it the scratch buffer to which vacant lanes write.
+const MAX_STEP_LENGTH: usize = 4096;
+
+/// A key schedule. Its existence proves that the CPU supports `level`, which is at least `Sse`.
+pub(super) struct KernelKey {
+    level: Level,
+    round_keys: Zeroizing<[Block; ROUND_KEY_COUNT]>,
+}
+
+impl KernelKey {
+    pub fn new(backend: Backend, key: &Block) -> Self {
+        assert!(backend.0 >= Level::Sse, "{backend:?} has no kernels");
+        // SAFETY: `backend` proves that the CPU has AES-NI.
+        let round_keys = Zeroizing::new(unsafe { kernels::expand_key(key) });
+        Self {
+            level: backend.0,
+            round_keys,
+        }
+    }
+}
+
+/// Assigns jobs to lanes. A lane takes the next job as soon as its own is finished.
+#[derive(Default)]
+pub(super) struct Lanes<'a> {
+    state: LaneState,
+    /// Each lane's job and the number of its bytes that are encrypted.
+    jobs: [Option<(CbcJob<'a>, usize)>; LANE_COUNT],
+    occupied_mask: u32,
+    has_vaes: bool,
+}
+
+impl<'a> Lanes<'a> {
+    pub fn push_job(&mut self, key: &KernelKey, job: CbcJob<'a>) {
+        assert!(
+            job.body.len().is_multiple_of(AES_BLOCK_LENGTH)
+                && job.output.len().is_multiple_of(AES_BLOCK_LENGTH),
+            "the lengths of body and output must be multiples of {AES_BLOCK_LENGTH}"
+        );
+        self.has_vaes |= key.level == Level::Avx512;
+        let lane_count = if self.has_vaes {
+            LANE_COUNT
+        } else {
+            SSE_LANE_COUNT
+        };
+        while self.occupied_mask.trailing_ones() as usize == lane_count {
+            self.run_step();
+        }
+        let lane = self.occupied_mask.trailing_ones() as usize;
+        self.occupied_mask |= 1 << lane;
+        for (lane_keys, round_key) in self.state.round_keys.iter_mut().zip(&*key.round_keys) {
+            lane_keys[lane] = *round_key;
+        }
+        self.state.chaining_values[lane] = job.iv;
+        self.jobs[lane] = Some((job, 0));
+    }
+
+    pub fn finish_jobs(&mut self) {
+        while self.occupied_mask != 0 {
+            self.run_step();
+        }
+    }
+
+    /// Advances all lanes until one of them reaches the end of its body or tail.
+    fn run_step(&mut self) {
+        let mut scratch = MaybeUninit::<[u8; MAX_STEP_LENGTH]>::uninit();
+        static ZEROS: [u8; MAX_STEP_LENGTH] = [0; MAX_STEP_LENGTH];
+        let mut inputs = [ZEROS.as_ptr(); LANE_COUNT];
+        let mut outputs = [scratch.as_mut_ptr().cast::<u8>(); LANE_COUNT];
+        let mut length = MAX_STEP_LENGTH;
+        let used_count = self.occupied_mask.ilog2() as usize + 1;
+        for (lane, entry) in self.jobs[..used_count].iter_mut().enumerate() {
+            if let Some((job, position)) = entry {
+                let input = match position.checked_sub(job.body.len()) {
+                    None => &job.body[*position..],
+                    Some(tail_position) => &job.tail[tail_position..],
+                };
+                let output = &mut job.output[*position..];
+                assert!(
+                    !input.is_empty() || output.is_empty(),
+                    "output is longer than body and tail"
+                );
+                length = length.min(input.len()).min(output.len());
+                (inputs[lane], outputs[lane]) = (input.as_ptr(), output.as_mut_ptr());
+            }
+        }
+        let kernel = match (used_count, self.has_vaes) {
+            (..=2, _) => kernels::encrypt_sse::<2>,
+            (..=4, false) => kernels::encrypt_sse::<4>,
+            (_, false) => kernels::encrypt_sse::<SSE_LANE_COUNT>,
+            (..=4, true) => kernels::encrypt_vaes::<1>,
+            (..=8, true) => kernels::encrypt_vaes::<2>,
+            (_, true) => kernels::encrypt_vaes::<4>,
+        };
+        // SAFETY: the jobs' keys prove that the CPU supports the kernel. Every pointer is valid for
+        // `length` bytes, a multiple of the block length.
+        unsafe { kernel(&mut self.state, &inputs, &outputs, length) };
+        for (lane, entry) in self.jobs[..used_count].iter_mut().enumerate() {
+            if let Some((job, position)) = entry {
+                *position += length;
+                if *position == job.output.len() {
+                    *entry = None;
+                    self.occupied_mask &= !(1 << lane);
+                }
+            }
+        }
+    }
+}
