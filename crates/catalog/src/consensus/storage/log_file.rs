@@ -125,7 +125,8 @@ impl LogFile {
         // After a process crash, entries may be in the page cache only, and Raft acknowledges
         // entries that it already has without writing them again.
         file.sync_data()?;
-        write_frames(&file, 0, [length.to_le_bytes()])?;
+        // A disk that refuses writes is not damaged, and the next append updates the header too.
+        let _ = write_frames(&file, 0, [length.to_le_bytes()]);
         Ok(Self { file, length })
     }
 
