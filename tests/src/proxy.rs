@@ -34,6 +34,7 @@ struct Shared {
     forwarded_bytes: [AtomicU64; 2],
     is_corrupting: AtomicBool,
     next_byte_limit: Mutex<Option<u64>>,
+    default_byte_limit: Mutex<Option<u64>>,
     held_count: AtomicU64,
     connection_count: AtomicU64,
     /// Cancels the connections that are open now.
@@ -108,10 +109,17 @@ impl Proxy {
         *self.shared.next_byte_limit.lock() = Some(byte_count);
     }
 
+    /// Like [`Self::hold_next_connection_after`], for every later connection.
+    pub fn hold_new_connections_after(&self, byte_count: Option<u64>) {
+        *self.shared.default_byte_limit.lock() = byte_count;
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.shared.held_count.load(SeqCst) > 0
+    }
+
     pub fn wait_until_held(&self) -> Result<()> {
-        wait_until("the proxy holds a connection", || {
-            self.shared.held_count.load(SeqCst) > 0
-        })
+        wait_until("the proxy holds a connection", || self.is_holding())
     }
 
     /// Closes only the connections that are held.
@@ -139,7 +147,10 @@ async fn accept_connections(
     loop {
         let (client, _) = listener.accept().await?;
         shared.connection_count.fetch_add(1, SeqCst);
-        let byte_limit = shared.next_byte_limit.lock().take().unwrap_or(u64::MAX);
+        let byte_limit = shared.next_byte_limit.lock().take();
+        let byte_limit = byte_limit
+            .or(*shared.default_byte_limit.lock())
+            .unwrap_or(u64::MAX);
         let connection = relay_connection(client, server_address, byte_limit, shared.clone());
         tokio::spawn(
             shared
