@@ -11,7 +11,7 @@ use time::OffsetDateTime;
 use crate::{Role, validate_name};
 
 /// Certificates are backdated so that a node whose clock is behind accepts a new one.
-const BACKDATE: Duration = Duration::from_hours(24);
+pub(crate) const BACKDATE: Duration = Duration::from_hours(24);
 const AUTHORITY_LIFETIME: Duration = Duration::from_hours(20 * 365 * 24);
 
 /// Issues node certificates. Its private key stays with the site.
@@ -39,9 +39,15 @@ impl Authority {
     }
 
     pub fn from_pem(certificate_pem: &str, private_key_pem: &str) -> anyhow::Result<Self> {
+        let key = KeyPair::from_pem(private_key_pem)?;
+        let (_, certificate) = x509_parser::pem::parse_x509_pem(certificate_pem.as_bytes())?;
+        anyhow::ensure!(
+            certificate.parse_x509()?.public_key().raw == key.subject_public_key_info(),
+            "the private key does not match the CA's certificate"
+        );
         Ok(Self {
             certificate_pem: certificate_pem.to_owned(),
-            issuer: Issuer::from_ca_cert_pem(certificate_pem, KeyPair::from_pem(private_key_pem)?)?,
+            issuer: Issuer::from_ca_cert_pem(certificate_pem, key)?,
         })
     }
 

@@ -1,6 +1,10 @@
 //! Roles and names of nodes, as their certificates state them.
 
-use std::{fmt, sync::Arc, time::SystemTime};
+use std::{
+    fmt,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -88,6 +92,13 @@ pub struct PeerIdentity {
 }
 
 impl PeerIdentity {
+    /// Returns the time from the certificate's issuance to its expiry.
+    pub fn get_lifetime(&self) -> Duration {
+        self.not_after
+            .duration_since(self.not_before + crate::authority::BACKDATE)
+            .unwrap_or_default()
+    }
+
     /// Parses a DER certificate without verifying it.
     pub fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
         let (_, certificate) = x509_parser::parse_x509_certificate(der)?;

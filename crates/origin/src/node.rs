@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use splitkey_catalog::Catalog;
-use splitkey_link::{Credentials, NodeListener, Protocol, Role, digest::TokenSigner};
+use splitkey_link::{Credentials, NodeListener, Protocol, Role, digest::TokenSigner, rpc};
 use splitkey_store::BlobStore;
 
 use crate::{
@@ -13,6 +13,7 @@ use crate::{
     config::OriginConfig,
     fill,
     fleet::Fleet,
+    operations::{self, Reporter},
     publishing::{self, Replicator},
     relay::{self, Relay},
     tagging::Tagging,
@@ -21,6 +22,7 @@ use crate::{
 
 /// A running origin. It serves until the process exits.
 pub struct OriginNode {
+    pub status_page: axum::Router,
     certificates: SiteCertificates,
     access_log: AccessLog,
     catalog: Catalog,
@@ -80,8 +82,17 @@ impl OriginNode {
         };
         let relay = relay::start(dependencies, catalog.clone(), config.workers.get())?;
 
+        let reporter = Reporter {
+            catalog: catalog.clone(),
+            fleet: fleet.clone(),
+            admission: admission.clone(),
+            certificates: certificates.clone(),
+        };
         let router = catalog
             .router()
+            .merge(reporter.start()?)
+            .merge(operations::create_router(catalog.clone()))
+            .merge(operations::create_renewal_router(config, catalog.clone())?)
             .merge(fleet.router())
             .merge(publishing::router(replicator, fleet.clone()))
             .merge(fill::router(store, admission, catalog.subscribe()));
@@ -97,6 +108,10 @@ impl OriginNode {
             },
         ));
         Ok(Self {
+            status_page: operations::create_page_router(
+                rpc::Client::new(credentials.clone()),
+                config.origins.clone(),
+            ),
             certificates,
             access_log,
             catalog,

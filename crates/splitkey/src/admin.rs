@@ -6,7 +6,10 @@ use anyhow::Context;
 use serde::Deserialize;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, rpc};
 
-use crate::config::{ConfigFile, get_credential_paths_mut, load_config, validate_origins};
+use crate::{
+    config::{ConfigFile, get_credential_paths_mut, load_config, validate_origins},
+    renewal::{load_credentials, renew_if_due},
+};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,8 +49,9 @@ pub struct Admin {
 impl Admin {
     pub async fn load(config_file: &Path) -> anyhow::Result<Self> {
         let config: AdminConfig = load_config(config_file)?;
-        let credentials = Credentials::load(&config.credentials)
-            .with_context(|| format!("{}: key `credentials`", config_file.display()))?;
+        let credentials = load_credentials(&config.credentials)
+            .with_context(|| config_file.display().to_string())?;
+        renew_if_due(&config.credentials, &config.origins, &credentials).await;
         Ok(Self {
             origins: config.origins,
             rpc: rpc::Client::new(credentials.clone()),

@@ -1,6 +1,9 @@
 //! TOML loader shared by all subcommands.
 
-use std::path::{Path, PathBuf};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, anyhow, ensure};
 use serde::de::DeserializeOwned;
@@ -59,8 +62,9 @@ pub fn get_credential_paths_mut(files: &mut CredentialFiles) -> Vec<&mut PathBuf
 pub fn validate_address(address: &str) -> anyhow::Result<()> {
     let authority = address.parse::<http::uri::Authority>();
     ensure!(
-        authority
-            .is_ok_and(|authority| !authority.host().is_empty() && authority.port_u16().is_some()),
+        authority.is_ok_and(|authority| !authority.host().is_empty()
+            && !address.contains('@')
+            && authority.port_u16().is_some()),
         "invalid address {address:?}: expected HOST:PORT or [IPV6]:PORT"
     );
     Ok(())
@@ -81,4 +85,13 @@ pub fn validate_origins(origins: &[Endpoint]) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// Parses `IP[:PORT]`.
+pub fn parse_socket_address(text: &str, default_port: u16) -> anyhow::Result<SocketAddr> {
+    (text.parse().or_else(|_| {
+        text.parse()
+            .map(|ip_address| SocketAddr::new(ip_address, default_port))
+    }))
+    .map_err(|_| anyhow!("invalid address {text:?}: expected IP, IP:PORT or [IPV6]:PORT"))
 }

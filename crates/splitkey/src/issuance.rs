@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use anyhow::Context;
 use splitkey_link::{Authority, CredentialFiles, Role, read_pem};
 
-use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file};
+use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file, write_file_durably};
 
 pub const CA_CERTIFICATE_FILE: &str = "cluster-ca.pem";
 pub const CA_PRIVATE_KEY_FILE: &str = "cluster-ca.key";
@@ -28,7 +28,7 @@ pub fn write_authority(directory: &Path, authority: &Authority) -> anyhow::Resul
         authority.certificate_pem(),
         PUBLIC_MODE,
     )?;
-    write_file(
+    write_file_durably(
         &directory.join(CA_PRIVATE_KEY_FILE),
         authority.private_key_pem(),
         SECRET_MODE,

@@ -4,11 +4,14 @@ pub mod admin;
 pub mod commands;
 pub mod config;
 mod daemon;
+mod enrollment;
 pub mod exit_code;
-pub mod files;
-pub mod issuance;
+mod files;
+mod issuance;
 mod logging;
 mod publisher;
+mod renewal;
+mod table;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

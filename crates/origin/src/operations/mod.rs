@@ -1,1 +1,74 @@
-//! Status, health and credential endpoints.
+//! Status, revocation and credential renewal.
+
+mod page;
+mod renewal;
+mod report;
+pub mod status;
+mod traffic;
+pub mod view;
+
+use axum::{Router, extract::State, routing::post};
+use http::StatusCode;
+use splitkey_catalog::{Catalog, Command};
+use splitkey_link::{Role, rpc::Postcard, validate_name};
+
+pub(crate) use self::{page::create_page_router, renewal::create_renewal_router, report::Reporter};
+
+/// An edge's name to `()`.
+pub const REVOKE_PATH: &str = "/admin/revoke";
+
+type Rejection = (StatusCode, String);
+
+/// Returns the path that takes `()` and returns a new PEM certificate for a caller with `role`.
+pub fn get_renewal_path(role: Role) -> String {
+    format!("{}/renew", get_path_prefix(role))
+}
+
+/// Returns the path that takes and returns `()` if the origin has a quorum and accepts a caller with `role`.
+pub fn get_probe_path(role: Role) -> String {
+    format!("{}/probe", get_path_prefix(role))
+}
+
+fn get_path_prefix(role: Role) -> &'static str {
+    match role {
+        Role::Origin => "/origin",
+        Role::Edge => "/edge",
+        Role::Publisher => "/admin",
+        Role::Steering => "/steering",
+    }
+}
+
+pub(crate) fn create_router(catalog: Catalog) -> Router {
+    let probe_quorum = async |State(catalog): State<Catalog>| {
+        catalog
+            .read_barrier()
+            .await
+            .map(|_| Postcard(()))
+            .map_err(reject_as_unavailable)
+    };
+    let router = Router::new().route(REVOKE_PATH, post(revoke_edge));
+    (Role::ALL.into_iter())
+        .fold(router, |router, role| {
+            router.route(&get_probe_path(role), post(probe_quorum))
+        })
+        .with_state(catalog)
+}
+
+async fn revoke_edge(
+    State(catalog): State<Catalog>,
+    Postcard(edge): Postcard<String>,
+) -> Result<Postcard<()>, Rejection> {
+    validate_name(&edge).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+    let outcome = catalog
+        .propose(Command::Revoke { edge: edge.clone() })
+        .await;
+    outcome
+        .map_err(reject_as_unavailable)?
+        .map_err(reject_as_unavailable)?;
+    tracing::info!(edge, "revoked an edge");
+    Ok(Postcard(()))
+}
+
+fn reject_as_unavailable(error: impl std::fmt::Display) -> Rejection {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
+}

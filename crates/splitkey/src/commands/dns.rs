@@ -32,10 +32,12 @@ impl ConfigFile for DnsConfig {
 impl Daemon for DnsServer {
     type Config = DnsConfig;
     const ROLE: Role = Role::Steering;
+    const RELOADABLE_KEYS: &[&str] = &["origins", "zone", "health", "location"];
 
     fn get_common_keys(config: &DnsConfig) -> CommonKeys<'_> {
         CommonKeys {
             credentials: &config.credentials,
+            origins: &config.origins,
             metrics_address: config.metrics_address,
             drain_timeout: Duration::ZERO,
         }

@@ -32,6 +32,7 @@ impl Daemon for EdgeNode {
     fn get_common_keys(config: &EdgeConfig) -> CommonKeys<'_> {
         CommonKeys {
             credentials: &config.credentials,
+            origins: &config.origins,
             metrics_address: config.metrics_address,
             drain_timeout: config.drain_timeout,
         }

@@ -4,18 +4,24 @@ mod bootstrap;
 mod completions;
 mod dev;
 mod dns;
+mod doctor;
 mod edge;
+mod enroll;
 mod export;
 mod get;
 mod history;
+mod init;
 mod ls;
+mod man_pages;
 mod origin;
 mod origins;
 mod proxy;
 pub mod publish;
 mod recover;
 mod remove;
+mod revoke;
 mod rollback;
+mod status;
 
 use splitkey_edge::node::EdgeNode;
 use splitkey_origin::node::OriginNode;
@@ -26,6 +32,16 @@ use crate::daemon;
 pub enum Command {
     /// Run a whole cluster on this machine and publish a directory
     Dev(dev::Arguments),
+    /// Create a cluster CA and the configurations of the origins and of a publisher
+    Init(init::Arguments),
+    /// Create the credential and configuration of an edge or another node
+    Enroll(enroll::Arguments),
+    /// Disconnect an edge and refuse its credential
+    Revoke(revoke::Arguments),
+    /// Show the state of the origins and edges
+    Status(status::Arguments),
+    /// Check a configuration, certificates, limits, reachability, quorum and CAA
+    Doctor(doctor::Arguments),
     /// Run an origin in the foreground
     Origin(daemon::Arguments),
     /// Run an edge in the foreground
@@ -56,6 +72,8 @@ pub enum Command {
     Proxy(proxy::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
+    /// Write the manual pages
+    ManPages(man_pages::Arguments),
 }
 
 impl Command {
@@ -65,6 +83,11 @@ impl Command {
             Self::Origins(arguments) => origins::run(arguments).await,
             Self::Recover(arguments) => recover::run(arguments).await,
             Self::Dev(arguments) => dev::run(arguments).await,
+            Self::Init(arguments) => init::run(arguments),
+            Self::Enroll(arguments) => enroll::run(arguments),
+            Self::Revoke(arguments) => revoke::run(arguments).await,
+            Self::Status(arguments) => status::run(arguments).await,
+            Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Origin(arguments) => daemon::run::<OriginNode>(arguments).await,
             Self::Edge(arguments) => daemon::run::<EdgeNode>(arguments).await,
             Self::Publish(arguments) => publish::run(arguments).await,
@@ -77,6 +100,7 @@ impl Command {
             Self::Get(arguments) => get::run(arguments).await,
             Self::Proxy(arguments) => proxy::run(arguments).await,
             Self::Completions(arguments) => completions::run(arguments),
+            Self::ManPages(arguments) => man_pages::run(arguments),
         }
     }
 }

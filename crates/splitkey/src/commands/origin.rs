@@ -30,10 +30,12 @@ impl ConfigFile for OriginConfig {
 impl Daemon for OriginNode {
     type Config = OriginConfig;
     const ROLE: Role = Role::Origin;
+    const RELOADABLE_KEYS: &[&str] = &["tls"];
 
     fn get_common_keys(config: &OriginConfig) -> CommonKeys<'_> {
         CommonKeys {
             credentials: &config.credentials,
+            origins: &config.origins,
             metrics_address: config.metrics_address,
             drain_timeout: config.drain_timeout,
         }
@@ -41,6 +43,10 @@ impl Daemon for OriginNode {
 
     fn start(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<Self> {
         Self::start(config, credentials)
+    }
+
+    fn create_monitoring_router(&self) -> axum::Router {
+        self.status_page.clone()
     }
 
     async fn check_ready(&self) -> anyhow::Result<()> {

@@ -4,7 +4,10 @@ use anyhow::ensure;
 use splitkey_catalog::admin::{self, ClusterStatus, OriginRole};
 use splitkey_link::{Endpoint, validate_name};
 
-use crate::admin::{Admin, AdminArguments};
+use crate::{
+    admin::{Admin, AdminArguments},
+    table::format_table,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -102,14 +105,7 @@ fn print_status(status: &ClusterStatus) {
                 .map_or("-".into(), |index| index.to_string()),
         ]
     }));
-    let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    for row in &rows {
-        let cells = row
-            .iter()
-            .enumerate()
-            .map(|(column, cell)| format!("{cell:0$}  ", get_width(column)));
-        println!("{}", String::from_iter(cells).trim_end());
-    }
+    print!("{}", format_table(&rows));
     if let Some(problem) = &status.problem {
         println!("\n{} has no leader: {problem}", status.reporter);
     }

@@ -1,8 +1,9 @@
-//! What origin and edge processes share: signals, monitoring endpoints and credential renewal.
+//! What all node processes share: signals, monitoring endpoints and credential renewal.
 
 mod monitoring;
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -10,14 +11,17 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use splitkey_link::{CredentialFiles, Credentials, Role};
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, Role};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::config::{ConfigFile, load_config};
+use crate::{
+    config::{ConfigFile, load_config},
+    renewal,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,13 +33,16 @@ pub struct Arguments {
 /// The keys that every node's configuration has.
 pub struct CommonKeys<'a> {
     pub credentials: &'a CredentialFiles,
+    pub origins: &'a [Endpoint],
     pub metrics_address: SocketAddr,
     pub drain_timeout: Duration,
 }
 
 pub trait Daemon: Sized + Send + Sync + 'static {
-    type Config: ConfigFile;
+    type Config: ConfigFile + Clone;
     const ROLE: Role;
+    /// The top-level keys that [`Self::reload`] applies.
+    const RELOADABLE_KEYS: &[&str] = &[];
 
     fn get_common_keys(config: &Self::Config) -> CommonKeys<'_>;
 
@@ -53,7 +60,6 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         Ok(())
     }
 
-    /// Applies the reloadable keys of `config`, other than `credentials`.
     fn reload(&self, _config: &Self::Config) -> anyhow::Result<()> {
         Ok(())
     }
@@ -77,6 +83,7 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
 
     let file = &arguments.config;
     let config: D::Config = load_config(file)?;
+    let initial_table: toml::Table = load_config(file)?;
     let keys = D::get_common_keys(&config);
     let start = async {
         let credentials = load_credentials(keys.credentials, D::ROLE)?;
@@ -109,17 +116,26 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
         "{} started", D::ROLE
     );
 
+    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot write to NOTIFY_SOCKET")?;
+
     let handle_hangups = async {
-        while hangups.recv().await.is_some() {
-            let result = node
-                .reopen_logs()
-                .and(reload_config(&*node, file, &credentials));
+        let mut current_config = config.clone();
+        loop {
+            let keys = D::get_common_keys(&current_config);
+            tokio::select! {
+                _ = renewal::renew_periodically(keys.credentials, keys.origins, &credentials) => {}
+                _ = hangups.recv() => {}
+            }
+            let result =
+                node.reopen_logs()
+                    .and(reload_config(&*node, file, &initial_table, &credentials));
             monitoring::LAST_RELOAD_SUCCESSFUL.set(result.is_ok().into());
             match result {
-                Ok(()) => tracing::info!("reloaded"),
-                Err(error) => {
-                    tracing::error!("reload failed; the previous settings stay in use: {error:#}")
+                Ok(config) => {
+                    current_config = config;
+                    tracing::info!("reloaded");
                 }
+                Err(error) => tracing::error!("reload failed: {error:#}"),
             }
         }
     };
@@ -145,8 +161,8 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Loads the `[credentials]` table and checks that it has `role`.
-pub fn load_credentials(files: &CredentialFiles, role: Role) -> anyhow::Result<Credentials> {
-    let credentials = Credentials::load(files).context("key `credentials`")?;
+fn load_credentials(files: &CredentialFiles, role: Role) -> anyhow::Result<Credentials> {
+    let credentials = renewal::load_credentials(files)?;
     let actual_role = credentials.identity().role;
     ensure!(
         actual_role == role,
@@ -159,8 +175,9 @@ pub fn load_credentials(files: &CredentialFiles, role: Role) -> anyhow::Result<C
 fn reload_config<D: Daemon>(
     node: &D,
     file: &Path,
+    initial_table: &toml::Table,
     credentials: &Credentials,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<D::Config> {
     let config: D::Config = load_config(file)?;
     let files = D::get_common_keys(&config).credentials;
     let (name, new_name) = (
@@ -172,7 +189,23 @@ fn reload_config<D: Daemon>(
         "key `credentials.certificate`: a change of name from {name} to {new_name} needs a restart"
     );
     node.reload(&config)?;
-    credentials.reload(files)
+    credentials.reload(files)?;
+
+    let table: toml::Table = load_config(file)?;
+    let unapplied_keys: BTreeSet<_> = (table.keys().chain(initial_table.keys()))
+        .filter(|key| *key != "credentials" && !D::RELOADABLE_KEYS.contains(&key.as_str()))
+        .filter(|key| table.get(*key) != initial_table.get(*key))
+        .collect();
+    if !unapplied_keys.is_empty() {
+        tracing::warn!("changes to the keys {unapplied_keys:?} need a restart");
+    }
+    Ok(config)
+}
+
+impl ConfigFile for toml::Table {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        Vec::new()
+    }
 }
 
 /// A node that has lost a data-path thread would stall that thread's clients while it reports

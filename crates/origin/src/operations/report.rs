@@ -1,0 +1,123 @@
+//! What one origin reports about itself and the edges.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use axum::{Router, routing::post};
+use parking_lot::Mutex;
+use prometheus::{register_int_gauge, register_int_gauge_vec};
+use serde::{Deserialize, Serialize};
+use splitkey_catalog::{Catalog, ClusterView};
+use splitkey_link::{fleet::EdgeStatus, rpc::Postcard};
+
+use super::traffic::{TrafficRates, TrafficWindow};
+use crate::{
+    admission::{Admission, EdgeStatistics},
+    fleet::Fleet,
+    metrics::METRICS,
+    tls::{CertificateSummary, SiteCertificates},
+};
+
+/// `()` to [`OriginReport`].
+pub const REPORT_PATH: &str = "/admin/report";
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub struct OriginReport {
+    pub version: String,
+    /// Read after a barrier; the error says why there is no quorum.
+    pub catalog: Result<CatalogSummary, String>,
+    pub cluster: ClusterView,
+    pub rates: TrafficRates,
+    pub certificates: Vec<CertificateSummary>,
+    pub edges: Vec<EdgeStatus>,
+    pub edge_statistics: Vec<EdgeStatistics>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CatalogSummary {
+    pub generation: u64,
+    pub file_count: u64,
+    pub byte_count: u64,
+    pub revoked_edges: Vec<String>,
+}
+
+#[derive(Clone)]
+pub struct Reporter {
+    pub catalog: Catalog,
+    pub fleet: Fleet,
+    pub admission: Admission,
+    pub certificates: SiteCertificates,
+}
+
+impl Reporter {
+    /// Starts sampling on the current tokio runtime, and returns the route of [`REPORT_PATH`].
+    pub fn start(self) -> prometheus::Result<Router> {
+        let edge_counts = register_int_gauge_vec!(
+            "splitkey_origin_edges",
+            "Edges heard from in the last day, by whether their heartbeats arrive.",
+            &["state"]
+        )?;
+        let certificate_expiry = register_int_gauge!(
+            "splitkey_origin_certificate_expiry_timestamp_seconds",
+            "When the first of the site's certificates expires."
+        )?;
+        let traffic = Arc::new(Mutex::new(TrafficWindow::default()));
+        let (reporter, reported_traffic) = (self.clone(), traffic.clone());
+        tokio::spawn(async move {
+            loop {
+                let edges = self.fleet.get_edges();
+                for (state, is_live) in [("up", true), ("down", false)] {
+                    let count = edges.iter().filter(|edge| edge.is_live == is_live).count();
+                    edge_counts.with_label_values(&[state]).set(count as i64);
+                }
+                let expiry = self
+                    .certificates
+                    .describe()
+                    .iter()
+                    .map(|summary| summary.expires_at)
+                    .min();
+                let expiry = expiry.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+                certificate_expiry.set(expiry.unwrap_or_default().as_secs() as i64);
+                traffic.lock().record_counters(
+                    Instant::now(),
+                    METRICS.sent_bytes.iter().map(|counter| counter.get()).sum(),
+                    edges
+                        .into_iter()
+                        .map(|edge| (edge.name, edge.load.sent_bytes))
+                        .collect(),
+                );
+                tokio::time::sleep(SAMPLE_INTERVAL).await;
+            }
+        });
+        let send_report = move || async move {
+            let rates = reported_traffic.lock().get_rates();
+            Postcard(reporter.create_report(rates).await)
+        };
+        Ok(Router::new().route(REPORT_PATH, post(send_report)))
+    }
+
+    async fn create_report(&self, rates: TrafficRates) -> OriginReport {
+        let catalog = self
+            .catalog
+            .read_barrier()
+            .await
+            .map(|state| CatalogSummary {
+                generation: state.generation(),
+                file_count: state.get_totals().file_count,
+                byte_count: state.get_totals().byte_count,
+                revoked_edges: state.get_revoked_edges().iter().cloned().collect(),
+            });
+        OriginReport {
+            version: env!("CARGO_PKG_VERSION").into(),
+            catalog: catalog.map_err(|error| error.to_string()),
+            cluster: self.catalog.subscribe_cluster().borrow().clone(),
+            rates,
+            certificates: self.certificates.describe(),
+            edges: self.fleet.get_edges(),
+            edge_statistics: self.admission.get_edge_statistics(),
+        }
+    }
+}

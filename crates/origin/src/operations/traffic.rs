@@ -1,0 +1,90 @@
+//! Recent rates of the bytes that this origin sends and that the fleet delivers.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+
+pub const WINDOW: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TrafficRates {
+    pub sent_bytes_per_second: f64,
+    pub delivered_bytes_per_second: f64,
+}
+
+struct Interval {
+    end: Instant,
+    sent_bytes: f64,
+    delivered_bytes: f64,
+}
+
+#[derive(Default)]
+pub struct TrafficWindow {
+    intervals: VecDeque<Interval>,
+    origin_counter: u64,
+    edge_counters: HashMap<String, u64>,
+}
+
+impl TrafficWindow {
+    /// Takes this origin's and each edge's cumulative count of sent bytes. The first count of an
+    /// edge adds nothing, and neither does one that a restart has reset.
+    pub fn record_counters(
+        &mut self,
+        now: Instant,
+        origin_counter: u64,
+        edge_counters: HashMap<String, u64>,
+    ) {
+        let increases = (edge_counters.iter())
+            .filter_map(|(name, counter)| counter.checked_sub(*self.edge_counters.get(name)?));
+        self.intervals.push_back(Interval {
+            end: now,
+            sent_bytes: (origin_counter - self.origin_counter) as f64,
+            delivered_bytes: increases.fold(0.0, |sum, increase| sum + increase as f64),
+        });
+        self.intervals
+            .retain(|interval| now - interval.end < WINDOW);
+        (self.origin_counter, self.edge_counters) = (origin_counter, edge_counters);
+    }
+
+    /// Returns the means over the whole [`WINDOW`], so that the rates of origins with different
+    /// start times can be added.
+    pub fn get_rates(&self) -> TrafficRates {
+        let mut rates = TrafficRates::default();
+        for interval in &self.intervals {
+            rates.sent_bytes_per_second += interval.sent_bytes / WINDOW.as_secs_f64();
+            rates.delivered_bytes_per_second += interval.delivered_bytes / WINDOW.as_secs_f64();
+        }
+        rates
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rates_skip_first_counts_resets_and_old_intervals() {
+        let (mut window, start) = (TrafficWindow::default(), Instant::now());
+        let mut record_counters = |seconds, origin_counter, edge_counter| {
+            let edge_counters = [("edge".to_owned(), edge_counter)].into();
+            window.record_counters(
+                start + Duration::from_secs(seconds),
+                origin_counter,
+                edge_counters,
+            );
+            let rates = window.get_rates();
+            (
+                rates.sent_bytes_per_second,
+                rates.delivered_bytes_per_second,
+            )
+        };
+        assert_eq!(record_counters(0, 0, 1_000_000), (0.0, 0.0));
+        assert_eq!(record_counters(10, 60, 1_006_000), (1.0, 100.0));
+        assert_eq!(record_counters(20, 60, 0), (1.0, 100.0));
+        assert_eq!(record_counters(30, 180, 600), (3.0, 110.0));
+        assert_eq!(record_counters(75, 180, 600), (2.0, 10.0));
+    }
+}

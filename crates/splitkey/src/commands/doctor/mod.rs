@@ -1,0 +1,329 @@
+//! `splitkey doctor`: checks a configuration, its machine and the cluster that it names.
+
+mod caa;
+mod findings;
+
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use futures::{StreamExt, future::join_all, stream};
+use rustix::process::{Resource, getrlimit};
+use splitkey_edge::config::EdgeConfig;
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role, rpc};
+use splitkey_origin::{
+    config::OriginConfig,
+    operations::{
+        get_probe_path,
+        status::{CertificateStatus, EdgeStatus, collect_status},
+    },
+    tls::{KeyType, SiteCertificates},
+};
+use tokio::{net::TcpStream, time::timeout};
+
+use self::findings::{Findings, Severity};
+use crate::{
+    admin::AdminConfig,
+    config::{ConfigFile, get_credential_paths_mut, load_config},
+    renewal::load_credentials,
+};
+
+const NETWORK_TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_EDGE_CHECKS: usize = 256;
+const CERTIFICATE_WARNING_TIME: Duration = Duration::from_hours(14 * 24);
+/// Links from 1,000 edges with 32 workers each, plus open blobs.
+const ORIGIN_DESCRIPTORS: u64 = 65_536;
+/// Descriptors for links, peers and cache files. No node should run with fewer.
+const RESERVED_DESCRIPTORS: u64 = 4096;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Configuration of an origin, an edge, a DNS server or a publisher
+    #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
+    config: PathBuf,
+    /// Recursive resolver for the CAA check [default: those in /etc/resolv.conf]
+    #[arg(long, value_name = "IP[:PORT]", value_parser = |text: &str| crate::config::parse_socket_address(text, 53))]
+    resolver: Option<SocketAddr>,
+    /// Name whose CAA to check; repeatable [default: the names in the site's certificates]
+    #[arg(long, value_name = "NAME")]
+    hostname: Vec<String>,
+    /// A zone that only the site controls, into which a CNAME may point; repeatable
+    #[arg(long, value_name = "ZONE")]
+    own_zone: Vec<hickory_resolver::proto::rr::Name>,
+}
+
+/// The keys that every kind of configuration has. The credential's role tells the kind.
+#[derive(serde::Deserialize)]
+struct AnyConfig {
+    origins: Vec<Endpoint>,
+    credentials: CredentialFiles,
+}
+
+impl ConfigFile for AnyConfig {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        get_credential_paths_mut(&mut self.credentials)
+    }
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let file = &arguments.config;
+    let config: AnyConfig = load_config(file)?;
+    let credentials =
+        load_credentials(&config.credentials).with_context(|| file.display().to_string())?;
+    let identity = credentials.identity();
+    let mut findings = Findings::default();
+    let mut certificates = Vec::new();
+    match identity.role {
+        Role::Origin => certificates = check_origin(&mut findings, &load_config(file)?),
+        Role::Edge => {
+            let max_connections = load_config::<EdgeConfig>(file)?.relay.max_connections as u64;
+            check_descriptor_limit(
+                &mut findings,
+                max_connections.saturating_add(RESERVED_DESCRIPTORS),
+            );
+        }
+        Role::Publisher => drop(load_config::<AdminConfig>(file)?),
+        Role::Steering => drop(load_config::<splitkey_dns::DnsConfig>(file)?),
+    }
+    findings.report(
+        Severity::Ok,
+        "configuration",
+        format!("valid for {} {}", identity.role, identity.name),
+    );
+    check_expiry(
+        &mut findings,
+        "credential",
+        identity.not_after,
+        identity.get_lifetime() / 2,
+    );
+    check_key_permissions(&mut findings, &config.credentials.private_key);
+
+    let client = rpc::Client::new(credentials.clone());
+    check_quorum(&mut findings, &client, &config.origins, identity.role).await;
+    if matches!(identity.role, Role::Origin | Role::Publisher) {
+        let status = collect_status(&client, &config.origins).await;
+        check_edges(&mut findings, &credentials, &status.edges).await;
+        for origin in status.origins {
+            check_certificates(
+                &mut findings,
+                &format!("in use on {}", origin.endpoint.name),
+                &origin.certificates,
+            );
+            certificates.extend(origin.certificates);
+        }
+        if certificates.is_empty() && arguments.hostname.is_empty() {
+            findings.report(
+                Severity::Failure,
+                "CAA",
+                "the site's names are unknown; pass --hostname",
+            );
+        }
+    }
+    let hostnames: BTreeSet<_> = match arguments.hostname.is_empty() {
+        true => certificates
+            .iter()
+            .flat_map(|certificate| &certificate.host_names)
+            .collect(),
+        false => arguments.hostname.iter().collect(),
+    };
+    for hostname in hostnames {
+        let subject = format!("CAA of {hostname}");
+        match caa::check_hostname(hostname, arguments.resolver, &arguments.own_zone).await {
+            Ok(message) if hostname.starts_with("*.") => findings.report(
+                Severity::Warning,
+                &subject,
+                format!("{message}, but a name under it may have its own CAA or CNAME; pass each with --hostname"),
+            ),
+            Ok(message) => findings.report(Severity::Ok, &subject, message),
+            Err(error) => findings.report(Severity::Failure, &subject, error),
+        }
+    }
+    findings.conclude()
+}
+
+/// Returns the certificates that the origin would load now.
+fn check_origin(findings: &mut Findings, config: &OriginConfig) -> Vec<CertificateStatus> {
+    check_descriptor_limit(findings, ORIGIN_DESCRIPTORS);
+    let site_keys = config
+        .tls
+        .certificates
+        .iter()
+        .map(|files| &files.private_key);
+    for path in site_keys.chain(&config.ca_private_key) {
+        check_key_permissions(findings, path);
+    }
+    if config.ca_private_key.is_none() {
+        findings.report(
+            Severity::Warning,
+            "ca_private_key",
+            "not set, so this origin renews no credentials",
+        );
+    }
+    let summaries = SiteCertificates::load(&config.tls).map(|certificates| certificates.describe());
+    if let Err(error) = &summaries {
+        findings.report(Severity::Failure, "certificates on disk", error);
+    }
+    let certificates: Vec<_> = summaries
+        .iter()
+        .flatten()
+        .map(CertificateStatus::from)
+        .collect();
+    check_certificates(findings, "on disk", &certificates);
+    certificates
+}
+
+fn check_certificates(findings: &mut Findings, location: &str, certificates: &[CertificateStatus]) {
+    let mut names_without_rsa: BTreeSet<_> = certificates
+        .iter()
+        .flat_map(|certificate| &certificate.host_names)
+        .collect();
+    for CertificateStatus {
+        host_names,
+        key_type,
+        expires_at,
+    } in certificates
+    {
+        let key_name = format!("{key_type:?}").to_uppercase();
+        let subject = format!(
+            "{key_name} certificate for {} {location}",
+            host_names.join(", ")
+        );
+        check_expiry(findings, &subject, *expires_at, CERTIFICATE_WARNING_TIME);
+        names_without_rsa.retain(|name| *key_type != KeyType::Rsa || !host_names.contains(name));
+    }
+    for name in names_without_rsa {
+        let message =
+            "missing, so browsers get passthrough mode, in which the origin sends every byte";
+        findings.report(
+            Severity::Warning,
+            &format!("RSA certificate for {name} {location}"),
+            message,
+        );
+    }
+}
+
+fn check_expiry(
+    findings: &mut Findings,
+    subject: &str,
+    expiry: SystemTime,
+    warning_time: Duration,
+) {
+    let (severity, verb) = match expiry.duration_since(SystemTime::now()) {
+        Err(_) => (Severity::Failure, "expired at"),
+        Ok(remaining) if remaining < warning_time => {
+            (Severity::Warning, "has not been renewed and expires at")
+        }
+        Ok(_) => (Severity::Ok, "valid until"),
+    };
+    findings.report(
+        severity,
+        subject,
+        format!("{verb} {}", humantime::format_rfc3339_seconds(expiry)),
+    );
+}
+
+fn check_key_permissions(findings: &mut Findings, path: &Path) {
+    let subject = path.display().to_string();
+    match path.metadata() {
+        Ok(metadata) if metadata.permissions().mode() & 0o007 == 0 => {}
+        Ok(_) => findings.report(
+            Severity::Warning,
+            &subject,
+            "other users have access to this key; run chmod o= on it",
+        ),
+        Err(error) => findings.report(Severity::Failure, &subject, error),
+    }
+}
+
+/// A node raises its soft limit to the hard limit, which it would inherit from this shell.
+fn check_descriptor_limit(findings: &mut Findings, recommended_limit: u64) {
+    let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    let message = format!("the hard limit is {limit}");
+    if limit >= recommended_limit {
+        return findings.report(Severity::Ok, "open files", message);
+    }
+    let severity = if limit < RESERVED_DESCRIPTORS {
+        Severity::Failure
+    } else {
+        Severity::Warning
+    };
+    let advice = "raise `ulimit -Hn`, or LimitNOFILE= in the service's unit";
+    findings.report(
+        severity,
+        "open files",
+        format!("{message} and full load needs {recommended_limit}; {advice}"),
+    );
+}
+
+async fn check_quorum(
+    findings: &mut Findings,
+    client: &rpc::Client,
+    origins: &[Endpoint],
+    role: Role,
+) {
+    let path = get_probe_path(role);
+    let probe_origin = async |origin| match timeout(
+        NETWORK_TIMEOUT,
+        client.call(origin, Role::Origin, &path, &()),
+    )
+    .await?
+    {
+        // In TLS 1.3 a client learns that its certificate was refused only from the closed connection.
+        Err(error @ rpc::Error::Transport(_)) => {
+            Err(error).context("closed the connection, as it does for a revoked credential")
+        }
+        result => Ok(result?),
+    };
+    let results = join_all(origins.iter().map(probe_origin)).await;
+    for (origin, result) in origins.iter().zip(&results) {
+        match result {
+            Ok(()) => findings.report(Severity::Ok, &origin.name, "reachable, with a quorum"),
+            Err(error) => findings.report(Severity::Failure, &origin.name, error),
+        }
+    }
+}
+
+async fn check_edges(findings: &mut Findings, credentials: &Credentials, edges: &[EdgeStatus]) {
+    let probe_edge = async |edge: &EdgeStatus| {
+        anyhow::ensure!(edge.state == "up", "{}", edge.state);
+        let endpoint = Endpoint {
+            name: edge.name.clone(),
+            address: edge.link_address.clone(),
+        };
+        credentials
+            .connect(&endpoint, Role::Edge, Protocol::Http)
+            .await?;
+        for address in &edge.public_addresses {
+            let connection = timeout(NETWORK_TIMEOUT, TcpStream::connect(address)).await;
+            (connection.unwrap_or_else(|elapsed| Err(elapsed.into())))
+                .with_context(|| format!("cannot connect to {address}"))?;
+        }
+        Ok(())
+    };
+    let results: Vec<_> = stream::iter(edges)
+        .map(probe_edge)
+        .buffered(CONCURRENT_EDGE_CHECKS)
+        .collect()
+        .await;
+    for (edge, result) in edges.iter().zip(&results) {
+        if let Err(error) = result {
+            findings.report(Severity::Warning, &edge.name, error);
+        }
+    }
+    let reachable_count = results.iter().flatten().count();
+    let severity = if reachable_count == 0 {
+        Severity::Failure
+    } else {
+        Severity::Ok
+    };
+    findings.report(
+        severity,
+        "edges",
+        format!("{reachable_count} of {} reachable", edges.len()),
+    );
+}

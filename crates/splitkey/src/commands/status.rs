@@ -1,0 +1,88 @@
+//! `splitkey status`.
+
+use std::io::Write;
+
+use anyhow::ensure;
+use splitkey_origin::operations::{
+    status::{EdgeStatus, OriginStatus, SiteStatus, collect_status},
+    view::{Cell, Row},
+};
+
+use crate::{
+    admin::{Admin, AdminArguments},
+    table::format_table,
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let admin = Admin::load(&arguments.admin.config).await?;
+    let status = collect_status(&admin.rpc, &admin.origins).await;
+    let text = match arguments.json {
+        true => serde_json::to_string_pretty(&status)? + "\n",
+        false => format_status(&status),
+    };
+    std::io::stdout().write_all(text.as_bytes())?;
+    ensure!(
+        status.generation.is_some(),
+        "no reachable origin has a quorum"
+    );
+    Ok(())
+}
+
+fn format_status(status: &SiteStatus) -> String {
+    let figures = status.list_figures().into_iter();
+    let figures: Vec<_> = figures
+        .map(|figure| {
+            [
+                figure.label.into(),
+                format_cell(&figure.value),
+                figure.detail,
+            ]
+        })
+        .collect();
+    let errors = (status.origins.iter()).filter_map(|origin| {
+        Some(format!(
+            "{}: {}\n",
+            origin.endpoint.name,
+            origin.error.as_ref()?
+        ))
+    });
+    let mut sections = vec![
+        format_table(&figures),
+        format_rows(
+            status
+                .origins
+                .iter()
+                .map(OriginStatus::create_row)
+                .collect(),
+        ),
+        errors.collect(),
+        format_rows(status.edges.iter().map(EdgeStatus::create_row).collect()),
+    ];
+    sections.retain(|section| !section.is_empty());
+    sections.join("\n")
+}
+
+fn format_rows(rows: Vec<Row>) -> String {
+    let headings = rows.first().map(|row| {
+        row.iter()
+            .map(|(heading, _)| heading.to_uppercase())
+            .collect()
+    });
+    let cells = rows
+        .iter()
+        .map(|row| row.iter().map(|(_, cell)| format_cell(cell)).collect());
+    format_table(&headings.into_iter().chain(cells).collect::<Vec<Vec<_>>>())
+}
+
+fn format_cell(cell: &Cell) -> String {
+    cell.text.clone() + if cell.is_problem { " (!)" } else { "" }
+}

@@ -1,0 +1,148 @@
+//! Writes a node's directory: its credential and a commented configuration.
+
+use std::{
+    fs::DirBuilder,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::unix::fs::DirBuilderExt,
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use splitkey_link::{Authority, Endpoint, Role, validate_name};
+
+use crate::{
+    config::validate_address,
+    files::{PUBLIC_MODE, write_file},
+    issuance,
+};
+
+pub const ADMIN_CONFIG_FILE: &str = "admin.toml";
+pub const ORIGIN_LINK_PORT: u16 = 7400;
+pub const EDGE_LINK_PORT: u16 = 7401;
+
+pub struct Enrollment {
+    pub authority: Authority,
+    pub origins: Vec<Endpoint>,
+    pub lifetime: Duration,
+}
+
+impl Enrollment {
+    /// Only an origin's directory gets the CA's private key.
+    pub fn write_origin(&self, directory: &Path, origin: &Endpoint) -> anyhow::Result<()> {
+        issuance::write_authority(directory, &self.authority)?;
+        let values = [("link_address", get_listening_address(&origin.address)?)];
+        self.write_node(directory, Role::Origin, &origin.name, &values)
+    }
+
+    pub fn write_edge(
+        &self,
+        directory: &Path,
+        edge: &Endpoint,
+        region: &str,
+        public_addresses: &[SocketAddr],
+    ) -> anyhow::Result<()> {
+        // An IPv6 listener accepts IPv4 clients too, and IPv6 addresses sort last.
+        let listened_address = public_addresses
+            .iter()
+            .max()
+            .context("an edge needs --address")?;
+        let public_addresses: Vec<_> = public_addresses.iter().map(SocketAddr::to_string).collect();
+        let values = [
+            ("region", region.into()),
+            (
+                "https_address",
+                get_listening_address(&listened_address.to_string())?,
+            ),
+            (
+                "public_addresses",
+                toml::Value::from(public_addresses).to_string(),
+            ),
+            ("link_address", get_listening_address(&edge.address)?),
+            ("advertised_link_address", edge.address.clone()),
+        ];
+        self.write_node(directory, Role::Edge, &edge.name, &values)
+    }
+
+    /// `values` replace the placeholders that are particular to the role's template.
+    pub fn write_node(
+        &self,
+        directory: &Path,
+        role: Role,
+        name: &str,
+        values: &[(&str, String)],
+    ) -> anyhow::Result<()> {
+        let (file_name, template) = match role {
+            Role::Origin => ("origin.toml", include_str!("templates/origin.toml")),
+            Role::Edge => ("edge.toml", include_str!("templates/edge.toml")),
+            Role::Publisher => (ADMIN_CONFIG_FILE, include_str!("templates/admin.toml")),
+            Role::Steering => ("dns.toml", include_str!("templates/dns.toml")),
+        };
+        let credentials =
+            issuance::write_credential(directory, &self.authority, role, name, self.lifetime)?;
+        let origins = (self.origins.iter()).map(|Endpoint { name, address }| {
+            format!("  {{ name = \"{name}\", address = \"{address}\" }},\n")
+        });
+        let common_values = [
+            (
+                "cluster",
+                include_str!("templates/cluster.toml").trim_end().into(),
+            ),
+            ("name", name.into()),
+            ("origins", origins.collect()),
+            ("credentials", toml::to_string(&credentials)?),
+        ];
+        let text = (common_values.iter().chain(values))
+            .fold(template.to_owned(), |text, (key, value)| {
+                text.replace(&format!("{{{key}}}"), value)
+            });
+        write_file(
+            &directory.join(file_name),
+            text.trim_end().to_owned() + "\n",
+            PUBLIC_MODE,
+        )
+    }
+}
+
+/// Creates `directory` with access for its owner only. It may already exist if it is empty.
+pub fn create_private_directory(directory: &Path) -> anyhow::Result<()> {
+    let mut entries = (DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory))
+    .and_then(|()| directory.read_dir())
+    .with_context(|| format!("cannot create {}", directory.display()))?;
+    ensure!(
+        entries.next().is_none(),
+        "{} is not empty; nothing was changed",
+        directory.display()
+    );
+    Ok(())
+}
+
+pub fn parse_name(name: &str) -> anyhow::Result<String> {
+    validate_name(name).map(|()| name.into())
+}
+
+/// Parses `HOST[:PORT]` into `HOST:PORT`.
+pub fn parse_address(text: &str, default_port: u16) -> anyhow::Result<String> {
+    let address = match text.parse::<IpAddr>() {
+        Ok(ip_address) => SocketAddr::new(ip_address, default_port).to_string(),
+        Err(_) if text.contains(':') && !text.ends_with(']') => text.into(),
+        Err(_) => format!("{text}:{default_port}"),
+    };
+    validate_address(&address).map(|()| address)
+}
+
+/// Returns the wildcard address with the port of `advertised_address`. A host name gets IPv4.
+fn get_listening_address(advertised_address: &str) -> anyhow::Result<String> {
+    let (host, port) = advertised_address
+        .rsplit_once(':')
+        .context("the address has no port")?;
+    let wildcard: IpAddr = if host.starts_with('[') {
+        Ipv6Addr::UNSPECIFIED.into()
+    } else {
+        Ipv4Addr::UNSPECIFIED.into()
+    };
+    Ok(SocketAddr::new(wildcard, port.parse()?).to_string())
+}
