@@ -12,6 +12,7 @@ use openraft::{
         TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
+use rustix::net::sockopt::set_tcp_user_timeout;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_link::Endpoint;
 use tokio_util::io::SyncIoBridge;
@@ -24,6 +25,7 @@ use super::{
     types::{LogId, Member, NodeId, Types, Vote},
 };
 
+const SNAPSHOT_STALL_TIMEOUT_MILLISECONDS: u32 = 10_000;
 const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The wire format of [`AppendResult`].
@@ -121,6 +123,7 @@ impl PeerClient {
         applied: Arc<Applied>,
     ) -> anyhow::Result<SnapshotResponse<Types>> {
         let mut stream = self.network.transport.connect(&self.endpoint).await?;
+        set_tcp_user_timeout(stream.get_ref().0, SNAPSHOT_STALL_TIMEOUT_MILLISECONDS)?;
         let request = IncarnationRequest::InstallSnapshot(vote);
         write_message(&mut stream, &Request::ToIncarnation(self.node_id, request)).await?;
         let mut stream = tokio::task::spawn_blocking(move || {

@@ -140,6 +140,7 @@ impl LogFile {
             )?;
             write_frames(file, 0, [length.to_le_bytes()]).map(drop)
         })?;
+        reserve_space(&file, length);
         Ok(Self { file, length })
     }
 
@@ -149,15 +150,14 @@ impl LogFile {
         self.file.sync_data()?;
         write_frames(&self.file, 0, [length.to_le_bytes()])?;
         self.length = length;
-        // Fails on a full disk, which is when the earlier reservation is used.
-        let _ = fallocate(
-            &self.file,
-            FallocateFlags::KEEP_SIZE,
-            length,
-            RESERVED_LENGTH,
-        );
+        reserve_space(&self.file, length);
         Ok(())
     }
+}
+
+/// Has no effect on a full disk, which is when the earlier reservation is used.
+fn reserve_space(file: &File, length: u64) {
+    let _ = fallocate(file, FallocateFlags::KEEP_SIZE, length, RESERVED_LENGTH);
 }
 
 /// Returns the offset after the last frame.

@@ -57,6 +57,16 @@ impl Storage {
         handle
             .try_lock()
             .with_context(|| format!("{} is in use by another origin", path.display()))?;
+        // A file that this process may not open must not be taken for damaged and replaced.
+        for path in [LOG_FILE, SNAPSHOT_FILE].map(|name| path.join(name)) {
+            if path.try_exists()? {
+                File::options()
+                    .read(true)
+                    .write(true)
+                    .open(&path)
+                    .with_context(|| format!("cannot open {}", path.display()))?;
+            }
+        }
         let directory = Arc::new(Directory {
             path: path.to_owned(),
             handle,
