@@ -3,18 +3,19 @@
 use std::{
     net::SocketAddr,
     ops::Range,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::Shared, stream::BoxStream};
 use http::{HeaderMap, Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use splitkey_link::digest::{MANIFEST_ALPN, Manifest};
-use tokio::{io::BufReader, net::TcpStream, time::timeout};
+use tokio::{io::BufReader, net::TcpStream, sync::oneshot, time::timeout};
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
 
@@ -38,8 +39,14 @@ pub(crate) struct Session {
     pub is_digest: bool,
     server_name: ServerName<'static>,
     stall_timeout: Duration,
-    site: SendRequest<Empty<Bytes>>,
-    edge: Option<SendRequest<Empty<Bytes>>>,
+    site: Connection,
+    edge: Option<Connection>,
+}
+
+struct Connection {
+    sender: SendRequest<Empty<Bytes>>,
+    /// The error that ended the connection. A body reports some errors without their cause.
+    failure: Shared<oneshot::Receiver<Arc<hyper::Error>>>,
 }
 
 impl Session {
@@ -65,7 +72,7 @@ impl Session {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.site.is_closed()
+        self.site.sender.is_closed()
     }
 
     pub async fn send_request(
@@ -100,8 +107,8 @@ impl Session {
         manifest: &Manifest,
         range: &Range<u64>,
     ) -> Result<ByteStream, Error> {
-        let sender = match self.edge.take().filter(|sender| !sender.is_closed()) {
-            Some(sender) => sender,
+        let edge = match self.edge.take().filter(|edge| !edge.sender.is_closed()) {
+            Some(edge) => edge,
             None => {
                 let connector = create_edge_connector(manifest.edge_key);
                 run_with_timeout(
@@ -121,8 +128,7 @@ impl Session {
         ))
         .header(header::HOST, self.address.to_string())
         .header(header::AUTHORIZATION, format!("Bearer {}", manifest.token));
-        let response =
-            exchange_messages(self.edge.insert(sender), request, self.stall_timeout).await;
+        let response = exchange_messages(self.edge.insert(edge), request, self.stall_timeout).await;
         // A status from the edge is not authentic, so it never reaches the caller as the site's.
         match response {
             Ok(response) if response.status() == StatusCode::OK => Ok(response.into_body()),
@@ -139,7 +145,7 @@ async fn open_connection(
     connector: &TlsConnector,
     server_name: ServerName<'static>,
     address: SocketAddr,
-) -> anyhow::Result<(SendRequest<Empty<Bytes>>, bool)> {
+) -> anyhow::Result<(Connection, bool)> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let stream = connector
@@ -150,12 +156,19 @@ async fn open_connection(
         .await?;
     let is_digest = stream.get_ref().1.alpn_protocol() == Some(MANIFEST_ALPN.as_bytes());
     let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(connection);
-    Ok((sender, is_digest))
+    let (failure_sender, failure) = oneshot::channel();
+    tokio::spawn(connection.map_err(|error| failure_sender.send(Arc::new(error))));
+    Ok((
+        Connection {
+            sender,
+            failure: failure.shared(),
+        },
+        is_digest,
+    ))
 }
 
 async fn exchange_messages(
-    sender: &mut SendRequest<Empty<Bytes>>,
+    Connection { sender, failure }: &mut Connection,
     request: http::request::Builder,
     stall_timeout: Duration,
 ) -> Result<Response<ByteStream>, Error> {
@@ -178,10 +191,16 @@ async fn exchange_messages(
         });
     }
     Ok(response.map(|body| {
-        futures::stream::try_unfold(body.into_data_stream(), move |mut body| async move {
-            let chunk =
-                run_with_timeout(stall_timeout, async { body.next().await.transpose() }).await?;
-            Ok(chunk.map(|chunk| (chunk, body)))
+        let state = (body.into_data_stream(), failure.clone());
+        futures::stream::try_unfold(state, move |(mut body, failure)| async move {
+            let read_chunk = async {
+                match body.next().await.transpose() {
+                    Ok(chunk) => Ok(chunk),
+                    Err(error) => Err(failure.clone().await.unwrap_or_else(|_| error.into())),
+                }
+            };
+            let chunk = run_with_timeout(stall_timeout, read_chunk).await?;
+            Ok(chunk.map(|chunk| (chunk, (body, failure))))
         })
         .boxed()
     }))

@@ -19,7 +19,6 @@ use openssl::{
 };
 use tokio::{net::TcpStream, time::timeout};
 use tokio_openssl::SslStream;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::{HealthConfig, health::ProbeError};
 
@@ -90,18 +89,24 @@ impl Prober {
         Pin::new(&mut stream).connect().await?;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
         let request = Request::get(self.path.clone())
             .header(HOST, &self.hostname)
             .header("user-agent", "splitkey-dns");
-        let mut response = sender.send_request(request.body(Body::empty())?).await?;
-        let mut length = 0;
-        while length < MAX_BODY_LENGTH
-            && let Some(frame) = response.frame().await
-        {
-            length += frame?.data_ref().map_or(0, |data| data.len());
+        let exchange = async move {
+            let mut response = sender.send_request(request.body(Body::empty())?).await?;
+            let mut length = 0;
+            while length < MAX_BODY_LENGTH
+                && let Some(frame) = response.frame().await
+            {
+                length += frame?.data_ref().map_or(0, |data| data.len());
+            }
+            Ok(response.status())
+        };
+        // A body reports some errors without their cause, which the connection's result has.
+        match tokio::join!(exchange, connection) {
+            (Err(_), Err(cause)) => Err(cause.into()),
+            (result, _) => result,
         }
-        Ok(response.status())
     }
 }
 
