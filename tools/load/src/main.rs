@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use splitkey_load::benchmark::digest::{DigestBenchmarkOptions, run_digest_benchmark};
 use splitkey_load::benchmark::{BenchmarkOptions, run_benchmark};
 use splitkey_load::corpus::Corpus;
 use splitkey_load::generator::{LoadOptions, LoadProcesses, Target, run_child_process};
@@ -42,6 +43,8 @@ enum Command {
     },
     /// Runs workloads against splitkey and nginx alternately
     Bench(BenchmarkOptions),
+    /// Runs `splitkey get` against splitkey and curl against nginx alternately
+    BenchDigest(DigestBenchmarkOptions),
     #[command(hide = true)]
     Child,
 }
@@ -119,6 +122,7 @@ fn main() -> Result<()> {
             output.write_report(&reports.iter().map(read_report).collect::<Result<_>>()?)
         }
         Command::Bench(options) => run_benchmark(&options),
+        Command::BenchDigest(options) => run_digest_benchmark(&options),
         Command::Child => run_child_process(),
     }
 }

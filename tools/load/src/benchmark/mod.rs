@@ -1,5 +1,6 @@
 //! Runs a workload against nginx and splitkey alternately, with the same client.
 
+pub mod digest;
 mod measurement;
 mod nginx;
 mod summary;
