@@ -1,0 +1,81 @@
+//! Serves corrupted verified streams to peers and to digest-mode clients.
+
+use std::{io, ops::Range};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{Path, State},
+    routing::get,
+};
+use futures::{TryStreamExt, stream};
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use splitkey_edge::relay::DigestClient;
+use splitkey_link::{
+    Credentials,
+    fill::{SEGMENT_ROUTE, SegmentPath},
+};
+use splitkey_store::{BlobHash, BlobRef};
+use tokio::{io::AsyncReadExt, net::TcpStream, sync::mpsc};
+
+use crate::FaultyCache;
+
+const RECORD_LENGTH: usize = 16 << 10;
+
+pub fn create_router(cache: FaultyCache) -> Router {
+    Router::new()
+        .route(SEGMENT_ROUTE, get(serve_segment))
+        .route("/blob/{hash}/{size}/{offset}/{length}", get(serve_range))
+        .with_state(cache)
+}
+
+pub async fn serve_digest_clients(
+    mut clients: mpsc::Receiver<DigestClient>,
+    credentials: Credentials,
+    router: Router,
+) {
+    while let Some(client) = clients.recv().await {
+        let acceptor = credentials.create_public_acceptor();
+        let service = TowerToHyperService::new(router.clone());
+        tokio::spawn(async move {
+            let (reader, writer) = TcpStream::from_std(client.socket)?.into_split();
+            let socket = tokio::io::join(io::Cursor::new(client.received).chain(reader), writer);
+            let stream = TokioIo::new(acceptor.accept(socket).await?);
+            anyhow::Ok(
+                http1::Builder::new()
+                    .serve_connection(stream, service)
+                    .await?,
+            )
+        });
+    }
+}
+
+async fn serve_segment(State(cache): State<FaultyCache>, Path(path): Path<SegmentPath>) -> Body {
+    let segment = path.to_segment().expect("peers request existing segments");
+    create_body(&cache, segment.blob, segment.range())
+}
+
+async fn serve_range(
+    State(cache): State<FaultyCache>,
+    Path((hash, size, offset, length)): Path<(BlobHash, u64, u64, u64)>,
+) -> Body {
+    create_body(&cache, BlobRef { hash, size }, offset..offset + length)
+}
+
+/// The body declares no length, so a truncated one is valid HTTP and only verification can reject it.
+fn create_body(cache: &FaultyCache, blob: BlobRef, range: Range<u64>) -> Body {
+    let injection = cache.get_injection();
+    let chunks = cache
+        .cache
+        .serve_stream(injection.substitute_blob(blob), range);
+    let content_injection = injection.clone();
+    let records = chunks.map_err(io::Error::other).map_ok(move |chunk| {
+        let chunk = content_injection.alter_content(chunk);
+        let records = chunk
+            .chunks(RECORD_LENGTH)
+            .map(|record| Ok(chunk.slice_ref(record)));
+        stream::iter(records.collect::<Vec<_>>())
+    });
+    Body::from_stream(injection.tamper_with_records(records.try_flatten()))
+}
