@@ -39,17 +39,16 @@ impl Scenario {
             }
             Self::KillHalf => {
                 "--origins 3 --edges 12 --regions 2 --packages 300 --package-size 2MB --mix package --images 0 \
-                 --rate 100 --slow 1 --slow-rate 1MB --new-connections 1 --retries 0 --duration 30s \
-                 --origin-set admission.uplink_megabits_per_second=100 --edge-set relay.max_connections=24"
+                 --rate 100 --slow 1 --slow-rate 1MB --new-connections 1 --retries 0 --duration 15s \
+                 --edge-set relay.max_connections=24"
             }
             Self::RestartEmpty => {
-                "--origins 3 --edges 12 --regions 2 --packages 1000 --images 0 --rate 400 --retries 0 --duration 30s \
-                 --origin-set admission.uplink_megabits_per_second=100 \
+                "--origins 3 --edges 12 --regions 2 --packages 700 --images 0 --rate 300 --retries 0 --duration 30s \
                  --edge-set cache.disk_size=512MB --edge-set cache.memory_size=128MB"
             }
             Self::Overload => {
-                "--origins 3 --edges 4 --packages 50 --package-size 200kB --mix package --images 0 --rate 1000 --retries 0 \
-                 --duration 15s --origin-set admission.uplink_megabits_per_second=4"
+                "--origins 3 --edges 4 --packages 50 --package-size 200kB --mix package --images 0 --rate 330 --retries 0 \
+                 --duration 15s --uplink-cap 1"
             }
         }
     }
@@ -66,6 +65,9 @@ struct Arguments {
     /// Edges that are paused just before the cold image is requested
     #[arg(long, default_value_t = 0)]
     paused_edges: usize,
+    /// Megabits per second of each origin in kill-half, restart-empty and overload
+    #[arg(long, default_value_t = 100)]
+    uplink_cap: u32,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
@@ -86,7 +88,7 @@ fn main() -> Result<()> {
     match arguments.scenario {
         Scenario::ColdImage => origin_share::run_cold_image(&cluster, &arguments),
         Scenario::Zipf => origin_share::run_zipf(&cluster, &arguments.load),
-        scenario => overload::run_scenario(&cluster, scenario, &arguments.load),
+        _ => overload::run_scenario(&cluster, &arguments),
     }
 }
 

@@ -1,5 +1,5 @@
-//! Scenarios in which demand exceeds capacity. Each has four phases: warm-up, normal load, the
-//! fault, and recovery.
+//! Scenarios in which demand exceeds capacity. Each starts with warm caches and has three phases:
+//! normal load, the fault, and recovery.
 
 use std::{
     fs,
@@ -9,14 +9,14 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use splitkey_load::{
     history::read_history,
     report::{Histogram, Merge},
 };
 use splitkey_tests::{Cluster, Load, LoadOptions, Node, Outcome};
 
-use crate::Scenario;
+use crate::{Arguments, Scenario};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -34,7 +34,9 @@ struct Samples {
     peak_memory: [u64; 2],
 }
 
-pub fn run_scenario(cluster: &Cluster, scenario: Scenario, options: &LoadOptions) -> Result<()> {
+pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
+    let (scenario, options) = (arguments.scenario, &arguments.load);
+    warm_caches_and_cap_uplink(cluster, arguments)?;
     let phase_duration = options.duration;
     let history_path = cluster.create_directory()?.join("history");
     let options = LoadOptions {
@@ -56,19 +58,22 @@ pub fn run_scenario(cluster: &Cluster, scenario: Scenario, options: &LoadOptions
     let load = Load::start(
         &cluster.get_target(),
         &LoadOptions {
-            duration: 4 * phase_duration,
+            duration: 3 * phase_duration,
             ..options.clone()
         },
     )?;
     let (samples, mut report) = thread::scope(|scope| {
-        let sampler = scope.spawn(|| collect_samples(cluster, 4 * phase_duration));
-        thread::sleep(2 * phase_duration);
+        let sampler = scope.spawn(|| collect_samples(cluster, 3 * phase_duration));
+        thread::sleep(phase_duration);
         victims().try_for_each(Node::kill)?;
         let mut report = Default::default();
         match scenario {
-            Scenario::RestartEmpty => {
-                victims().try_for_each(|edge| fs::remove_dir_all(&edge.data_directory))?
-            }
+            Scenario::RestartEmpty => victims().try_for_each(|edge| {
+                fs::rename(
+                    &edge.data_directory,
+                    edge.data_directory.with_extension("lost"),
+                )
+            })?,
             Scenario::Overload => {
                 let excess = LoadOptions {
                     rate: 4 * options.rate,
@@ -85,10 +90,7 @@ pub fn run_scenario(cluster: &Cluster, scenario: Scenario, options: &LoadOptions
     report.merge(load.wait_for_report()?);
     print!("{report}");
     let phase_seconds = phase_duration.as_secs();
-    for (phase, index) in ["warm-up", "normal", "fault", "recovery"]
-        .into_iter()
-        .zip(0..)
-    {
+    for (phase, index) in ["normal", "fault", "recovery"].into_iter().zip(0..) {
         let seconds = (start_second + 1 + index * phase_seconds..).take(phase_seconds as usize - 1);
         let totals: Vec<_> = seconds
             .map(|second| report.timeline.get(&second).cloned().unwrap_or_default())
@@ -110,13 +112,41 @@ pub fn run_scenario(cluster: &Cluster, scenario: Scenario, options: &LoadOptions
             megabytes.iter().sum::<u64>() / megabytes.len() as u64,
         );
     }
-    print_samples(cluster, &samples)?;
+    print_samples(&samples, f64::from(arguments.uplink_cap) * 1e6 / 8.0);
     let killed_addresses: Vec<_> = (0..cluster.edges.len())
         .filter(|index| is_victim(*index))
         .map(|index| cluster.addresses[index])
         .collect();
     print_history(&history_path, &killed_addresses)?;
     report.ensure_correct()
+}
+
+fn warm_caches_and_cap_uplink(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
+    let corpus = arguments.load.corpus.clone();
+    let options = format!(
+        "--clients 8 --sequential --downloads {} --duration 10m",
+        corpus.count_all_files()
+    );
+    Load::start(
+        &cluster.get_target(),
+        &LoadOptions {
+            corpus,
+            ..options.parse()?
+        },
+    )?
+    .wait_for_report()?;
+    for origin in &cluster.origins {
+        origin.set_config("admission.uplink_megabits_per_second", arguments.uplink_cap)?;
+        origin.kill()?;
+        origin.start()?;
+    }
+    cluster
+        .origins
+        .iter()
+        .try_for_each(Node::wait_until_ready)?;
+    // Edges reconnect with a backoff.
+    thread::sleep(Duration::from_secs(2));
+    Ok(())
 }
 
 fn collect_samples(cluster: &Cluster, duration: Duration) -> Result<Samples> {
@@ -149,13 +179,7 @@ fn collect_samples(cluster: &Cluster, duration: Duration) -> Result<Samples> {
     Ok(samples)
 }
 
-fn print_samples(cluster: &Cluster, samples: &Samples) -> Result<()> {
-    let config = cluster.origins[0].read_config()?;
-    let cap = config["admission"]["uplink_megabits_per_second"]
-        .as_integer()
-        .context("no uplink cap")? as f64
-        * 1e6
-        / 8.0;
+fn print_samples(samples: &Samples, cap: f64) {
     let mut peak_rate = 0.0_f64;
     for egress in &samples.egress_by_origin {
         for first in egress {
@@ -175,7 +199,6 @@ fn print_samples(cluster: &Cluster, samples: &Samples) -> Result<()> {
         100.0 * peak_rate / cap
     );
     println!("peak memory: origin {origin_memory} MB, edge {edge_memory} MB");
-    Ok(())
 }
 
 fn print_history(path: &Path, killed_addresses: &[SocketAddr]) -> Result<()> {
