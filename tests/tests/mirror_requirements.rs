@@ -455,7 +455,7 @@ fn all_origins_give_a_version_the_same_validators() -> Result<()> {
 fn a_5_gib_image_has_exact_lengths_offsets_and_bytes() -> Result<()> {
     const SIZE: u64 = 5 << 30;
     let cluster =
-        Cluster::start_with(ClusterOptions::new(1, 1).with_edge_setting("cache.capacity=512MiB"))?;
+        Cluster::start_with(ClusterOptions::new(1, 1).with_edge_setting("cache.disk_size=512MiB"))?;
     // A sparse file, with seeded content at the start of every 16 MiB.
     const STRIDE: usize = 16 << 20;
     let generate_marker = |offset| Content::new("/dvd.iso", 1).generate_bytes(offset, 4096);

@@ -6,8 +6,8 @@ use splitkey_tests::{Cluster, Direction, Proxy, identify_version, wait_until};
 
 const PATH: &str = "/image.iso";
 const SIZE: u64 = 16 << 20;
-/// Bytes on the wire: after the handshake and the first record, and in aria2's second piece.
-const CUT_OFFSETS: [u64; 2] = [24_000, 1_500_000];
+/// Bytes on the wire: in the first body record, in the second, and in aria2's second piece.
+const CUT_OFFSETS: [u64; 3] = [8_000, 24_000, 1_500_000];
 
 #[derive(Clone, Copy)]
 struct Scenario {
@@ -61,7 +61,7 @@ impl Scenario {
     }
 
     fn check_resumption(self) -> Result<()> {
-        let unchanged = self.download_with_cut(CUT_OFFSETS[1], 1)?;
+        let unchanged = self.download_with_cut(CUT_OFFSETS[2], 1)?;
         assert!(
             unchanged.is_success,
             "an unchanged file must resume: {}",

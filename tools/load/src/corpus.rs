@@ -30,6 +30,7 @@ pub struct CorpusFile {
 /// The writer and every client of a corpus must be given the same values.
 #[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Corpus")]
+#[group(skip)]
 pub struct Corpus {
     /// Number of packages
     #[arg(long, default_value_t = 1000)]

@@ -160,7 +160,7 @@ impl Download<'_> {
             }
         };
         let mut recorder = worker.recorder.borrow_mut();
-        if exchange.is_accepted() {
+        if exchange.verified_bytes > 0 {
             worker.run.progress.active_responses.fetch_sub(1, Relaxed);
         }
         recorder.record_response(&self.plan.file, exchange, outcome, error.as_deref());
@@ -284,7 +284,8 @@ impl Download<'_> {
                     + Duration::from_secs_f64(byte_count as f64 / read_rate);
             }
             record_count += 1;
-            if next_read_time > now + PACING_SLACK && !worker.stop.is_cancelled() {
+            if byte_count > 0 && next_read_time > now + PACING_SLACK && !worker.stop.is_cancelled()
+            {
                 self.waiting_since = next_read_time;
                 worker
                     .stop
@@ -309,12 +310,14 @@ impl Download<'_> {
         recorder.update_totals(now, |totals| totals.verified_bytes += byte_count);
         self.longest_stall = self.longest_stall.max(now - self.waiting_since);
         self.waiting_since = now;
-        if is_new_head {
+        if byte_count > 0 && byte_count == exchange.verified_bytes {
             self.worker
                 .run
                 .progress
                 .active_responses
                 .fetch_add(1, Relaxed);
+        }
+        if is_new_head {
             if let Some(failure_time) = self.first_failure_time.take() {
                 recorder.report.resume_time.record(now - failure_time);
             }

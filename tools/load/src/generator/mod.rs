@@ -114,7 +114,7 @@ impl Load {
         Ok(load)
     }
 
-    /// Responses whose head has arrived and whose body has not ended.
+    /// Responses whose body has begun to arrive and has not ended.
     pub fn count_active_responses(&self) -> u64 {
         self.run.progress.active_responses.load(Relaxed)
     }

@@ -87,7 +87,7 @@ pub struct LoadOptions {
     /// Mean bytes per second of a paced client; each draws from 0.5 to 1.5 times this
     #[arg(long, default_value = "1.25MB", value_parser = parse_size)]
     pub slow_rate: u64,
-    /// Paced clients stop reading after the response head until this time after the start
+    /// Paced clients stop reading after their first body bytes, until this time after the start
     #[arg(long, default_value = "0s", value_parser = parse_duration)]
     pub hold: Duration,
     /// Retries of a download without progress. Each resumes at another address
