@@ -239,6 +239,8 @@ fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
     builder.set_num_tickets(0)?;
     builder.set_min_proto_version(Some(SslVersion::TLS1_2))?;
     builder.set_cipher_list(CIPHER_LIST)?;
+    // With the default order, TLS 1.2 would use P-256, which is slower than X25519.
+    builder.set_groups_list("X25519MLKEM768:X25519:P-256:P-384:P-521")?;
     builder.set_ciphersuites(
         "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256",
     )?;

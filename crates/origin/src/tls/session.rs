@@ -33,10 +33,13 @@ pub(super) struct Buffers {
 impl Read for Buffers {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.input.is_empty() {
-            self.input = VecDeque::new();
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        self.input.read(buffer)
+        let length = self.input.read(buffer)?;
+        if self.input.is_empty() {
+            self.input = VecDeque::new();
+        }
+        Ok(length)
     }
 }
 
@@ -143,9 +146,14 @@ impl RecordReader {
         self.0.get_mut().input.extend(ciphertext);
         let mut buffer = [0; 1024];
         let error = loop {
-            match self.0.ssl_read(&mut buffer) {
-                Ok(length) => plaintext.extend_from_slice(&buffer[..length]),
+            let length = match self.0.ssl_read(&mut buffer) {
+                Ok(length) => length,
                 Err(error) => break error,
+            };
+            plaintext.extend_from_slice(&buffer[..length]);
+            // The library does not read ahead, so a short read of the last input leaves nothing in it.
+            if length < buffer.len() && self.0.get_ref().input.is_empty() {
+                return Ok(());
             }
         };
         let causes = error.ssl_error().map_or(&[][..], |stack| stack.errors());
