@@ -60,7 +60,7 @@ struct Output {
 }
 
 impl Output {
-    /// Fails on a wrong or stale response, or on a completion under 99.9%.
+    /// Fails on a wrong or stale response, on no content, or on a completion under 99.9%.
     fn write_report(&self, report: &Report) -> Result<()> {
         for (second, totals) in report.timeline.iter().filter(|_| self.timeline) {
             let package_time = report
@@ -76,6 +76,10 @@ impl Output {
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
         report.ensure_correct()?;
+        ensure!(
+            report.sum_timeline().verified_bytes > 0,
+            "no content was received"
+        );
         ensure!(
             report.compute_completion() >= 0.999,
             "completion is under 99.9%"

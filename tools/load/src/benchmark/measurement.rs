@@ -186,6 +186,9 @@ impl Server {
             ("requests", request_rate)
         };
 
+        // Not the client count, which would include clients that the server has refused.
+        let open_download_count = report.count_downloads(Outcome::Unfinished);
+
         let mut figures = Figures::new();
         let mut add_figure = |name: &str, value: f64| figures.push((name.into(), value));
         for (
@@ -199,11 +202,11 @@ impl Server {
             let cores = (cpu_seconds - start.usage[index].0) / sampled_seconds;
             add_figure(&format!("{name} {unit}/CPU-s"), work_rate / cores);
             add_figure(&format!("{name} cores"), cores);
-            if options.clients >= 1000 {
+            if open_download_count >= 1000 {
                 let kibibytes = memory.saturating_sub(*idle_memory) as f64 / 1024.0;
                 add_figure(
                     &format!("{name} KiB/connection"),
-                    kibibytes / options.clients as f64,
+                    kibibytes / open_download_count as f64,
                 );
             }
         }
@@ -225,6 +228,7 @@ impl Server {
                 add_figure(name, duration.as_secs_f64() * 1e3);
             }
         }
+        add_figure("unfinished downloads", open_download_count as f64);
         add_figure("completion %", 100.0 * report.compute_completion());
         add_figure(
             "failed requests",
