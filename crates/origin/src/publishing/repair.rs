@@ -1,10 +1,6 @@
 //! Background tasks that keep every retained blob, and nothing else, on every origin.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::LazyLock, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use prometheus::{IntGauge, register_int_gauge};
@@ -13,10 +9,7 @@ use rustc_hash::FxHashSet;
 use splitkey_catalog::CatalogState;
 use splitkey_link::{Endpoint, Role};
 use splitkey_store::{BlobRef, ReadError};
-use tokio::{
-    sync::Notify,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use super::Replicator;
 
@@ -50,7 +43,7 @@ async fn list_missing(replicator: &Replicator) -> std::io::Result<Vec<BlobRef>> 
 }
 
 /// A client may be waiting for these blobs, so they do not queue behind a catch-up.
-async fn repair_reported_blobs(replicator: Replicator, unrepaired: Arc<Notify>) {
+async fn repair_reported_blobs(replicator: Replicator) {
     let reports = futures::stream::unfold(
         replicator.0.store.subscribe_to_damage(),
         |mut receiver| async { Some((receiver.recv().await, receiver)) },
@@ -61,7 +54,7 @@ async fn repair_reported_blobs(replicator: Replicator, unrepaired: Arc<Notify>) 
             && replicator.ensure_blob(blob).await.is_err()
         {
             replicator.0.inventory.record_damage(blob);
-            unrepaired.notify_one();
+            replicator.0.repair_signal.notify_one();
         }
     };
     reports
@@ -72,11 +65,8 @@ async fn repair_reported_blobs(replicator: Replicator, unrepaired: Arc<Notify>) 
 pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     let mut states = replicator.0.catalog.subscribe();
     let mut views = replicator.0.catalog.subscribe_cluster();
-    let unrepaired = Arc::new(Notify::new());
-    tokio::spawn(repair_reported_blobs(
-        replicator.clone(),
-        unrepaired.clone(),
-    ));
+
+    tokio::spawn(repair_reported_blobs(replicator.clone()));
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {
         let generation = states.borrow().generation();
@@ -100,7 +90,7 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         tokio::select! {
             _ = async { states.wait_for(|state| state.generation() != generation).await.is_ok() } => {}
             _ = views.changed() => {}
-            () = unrepaired.notified() => {}
+            () = replicator.0.repair_signal.notified() => {}
             () = sleep(retry_delay), if !remaining.is_empty() => {}
         }
     }
@@ -122,6 +112,7 @@ pub(super) async fn audit_periodically(replicator: Replicator) {
             Ok(deleted_count) => tracing::info!(deleted_count, "deleted unreferenced blobs"),
             Err(error) => tracing::warn!("cannot audit the blob store: {error:#}"),
         }
+        replicator.0.repair_signal.notify_one();
     }
 }
 

@@ -19,7 +19,7 @@ use splitkey_link::{
     rpc::{self, Postcard},
 };
 use splitkey_store::{BlobRef, BlobStore};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -54,6 +54,8 @@ pub(super) struct Shared {
     pub inventory: Inventory,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
+    /// Signals that `inventory` has new missing blobs.
+    pub repair_signal: Notify,
     pub control_client: rpc::Client,
     /// Store requests wait for packs, so they must not be able to use up the streams of packs.
     store_client: rpc::Client,
@@ -85,6 +87,7 @@ impl Replicator {
             pack_client: rpc::Client::new(credentials.clone()),
             bulk_permits: Semaphore::new(MAX_BULK_TRANSFERS),
             transfers: Mutex::default(),
+            repair_signal: Notify::new(),
             lost_blobs: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
         }));
