@@ -6,7 +6,7 @@ use seq_macro::seq;
 
 use super::{
     Block, HashFunction, LANE_COUNT, Schedule, State, VectorState,
-    vector::{CHOOSE, MAJORITY, PARITY, Vector, add, load_words},
+    vector::{CHOOSE, MAJORITY, PARITY, Vector, add, iterate_blocks},
 };
 use crate::MacAlgorithm;
 
@@ -81,10 +81,12 @@ impl HashFunction for Sha256 {
 
     #[target_feature(enable = "avx512f,avx512bw")]
     unsafe fn compress_vector(state: &mut VectorState, inputs: &[&[Block]; LANE_COUNT]) {
-        for block_index in 0..inputs[0].len() {
-            let mut words = load_words(inputs, block_index);
+        for cursor in iterate_blocks(inputs) {
+            // SAFETY: this function has the required target features.
+            let mut words = unsafe { cursor.load_words() };
             let mut working = *state;
             seq!(ROUND in 0..64 {
+                cursor.prefetch_for_round(ROUND);
                 run_round(&mut working, expand_word::<ROUND>(&mut words));
             });
             add_state(state, &working);
@@ -95,9 +97,11 @@ impl HashFunction for Sha256 {
     unsafe fn compress_shared(states: &mut [VectorState], inputs: &[&[Block]; LANE_COUNT]) {
         let mut schedule = [_mm512_setzero_si512(); 80];
         let (triples, pairs) = states.split_at_mut(states.len() % 2 * 3);
-        for block_index in 0..inputs[0].len() {
-            let mut words = load_words(inputs, block_index);
+        for cursor in iterate_blocks(inputs) {
+            // SAFETY: this function has the required target features.
+            let mut words = unsafe { cursor.load_words() };
             seq!(ROUND in 0..64 {
+                cursor.prefetch_for_round(ROUND);
                 schedule[ROUND] = expand_word::<ROUND>(&mut words);
             });
             for states in triples.as_chunks_mut::<3>().0 {

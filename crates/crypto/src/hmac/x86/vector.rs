@@ -28,44 +28,86 @@ pub fn add(left: Vector, right: Vector) -> Vector {
     sum
 }
 
-/// Returns the 16 big-endian words of each lane's block `block_index`.
-#[inline]
-#[target_feature(enable = "avx512f,avx512bw")]
-pub fn load_words(inputs: &[&[Block]; LANE_COUNT], block_index: usize) -> [Vector; 16] {
-    let byte_order = _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203);
-    let mut rows = [_mm512_setzero_si512(); LANE_COUNT];
-    seq_macro::seq!(LANE in 0..16 {
-        let block = inputs[LANE][block_index].as_ptr();
-        _mm_prefetch::<_MM_HINT_T0>(block.wrapping_add(192).cast());
-        // SAFETY: a block has 64 bytes.
-        rows[LANE] = _mm512_shuffle_epi8(unsafe { _mm512_loadu_si512(block.cast()) }, byte_order);
-    });
-    for rows in rows.as_chunks_mut::<4>().0 {
-        let low_01 = _mm512_unpacklo_epi32(rows[0], rows[1]);
-        let high_01 = _mm512_unpackhi_epi32(rows[0], rows[1]);
-        let low_23 = _mm512_unpacklo_epi32(rows[2], rows[3]);
-        let high_23 = _mm512_unpackhi_epi32(rows[2], rows[3]);
-        *rows = [
-            _mm512_unpacklo_epi64(low_01, low_23),
-            _mm512_unpackhi_epi64(low_01, low_23),
-            _mm512_unpacklo_epi64(high_01, high_23),
-            _mm512_unpackhi_epi64(high_01, high_23),
-        ];
+/// One block of each of 16 inputs.
+#[derive(Clone, Copy)]
+pub struct BlockCursor<'a> {
+    inputs: &'a [&'a [Block]; LANE_COUNT],
+    /// Below the length of every input.
+    block_index: usize,
+}
+
+#[inline(always)]
+pub fn iterate_blocks<'a>(
+    inputs: &'a [&'a [Block]; LANE_COUNT],
+) -> impl Iterator<Item = BlockCursor<'a>> {
+    let block_count = inputs[0].len();
+    assert!(
+        inputs.iter().all(|input| input.len() == block_count),
+        "inputs differ in length"
+    );
+    (0..block_count).map(move |block_index| BlockCursor {
+        inputs,
+        block_index,
+    })
+}
+
+impl BlockCursor<'_> {
+    #[inline(always)]
+    fn get_pointer(self, lane: usize) -> *const Block {
+        self.inputs[lane].as_ptr().wrapping_add(self.block_index)
     }
-    for index in 0..4 {
-        [
-            rows[index],
-            rows[index + 4],
-            rows[index + 8],
-            rows[index + 12],
-        ] = transpose_blocks([
-            rows[index],
-            rows[index + 4],
-            rows[index + 8],
-            rows[index + 12],
-        ]);
+
+    /// Prefetches for one lane in every fourth round. A burst of 16 would exhaust the miss buffers.
+    #[inline]
+    #[target_feature(enable = "sse")]
+    pub fn prefetch_for_round(self, round: usize) {
+        if round.is_multiple_of(4) && round / 4 < LANE_COUNT {
+            _mm_prefetch::<_MM_HINT_T0>(self.get_pointer(round / 4).wrapping_add(3).cast());
+        }
     }
-    rows
+
+    /// Returns each lane's 16 big-endian words.
+    ///
+    /// # Safety
+    /// The CPU must have AVX-512F and AVX-512BW. (`target_feature` excludes `inline(always)`.)
+    #[inline(always)]
+    pub unsafe fn load_words(self) -> [Vector; 16] {
+        // SAFETY: the caller guarantees the CPU features, and each pointer is to a whole block.
+        unsafe {
+            let byte_order = _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203);
+            let mut rows = [_mm512_setzero_si512(); LANE_COUNT];
+            seq_macro::seq!(LANE in 0..16 {
+                let block = _mm512_loadu_si512(self.get_pointer(LANE).cast());
+                rows[LANE] = _mm512_shuffle_epi8(block, byte_order);
+            });
+            for rows in rows.as_chunks_mut::<4>().0 {
+                let low_01 = _mm512_unpacklo_epi32(rows[0], rows[1]);
+                let high_01 = _mm512_unpackhi_epi32(rows[0], rows[1]);
+                let low_23 = _mm512_unpacklo_epi32(rows[2], rows[3]);
+                let high_23 = _mm512_unpackhi_epi32(rows[2], rows[3]);
+                *rows = [
+                    _mm512_unpacklo_epi64(low_01, low_23),
+                    _mm512_unpackhi_epi64(low_01, low_23),
+                    _mm512_unpacklo_epi64(high_01, high_23),
+                    _mm512_unpackhi_epi64(high_01, high_23),
+                ];
+            }
+            for index in 0..4 {
+                [
+                    rows[index],
+                    rows[index + 4],
+                    rows[index + 8],
+                    rows[index + 12],
+                ] = transpose_blocks([
+                    rows[index],
+                    rows[index + 4],
+                    rows[index + 8],
+                    rows[index + 12],
+                ]);
+            }
+            rows
+        }
+    }
 }
 
 #[inline]
