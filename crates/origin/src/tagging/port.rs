@@ -186,7 +186,7 @@ impl TagPort {
         );
     }
 
-    /// Queues `length` bytes of a blob, which stays pinned until their last tag is emitted.
+    /// Queues `length` bytes of a blob, which stays pinned until they are drained.
     pub fn push_blob_range(&mut self, id: StreamId, pin: BlobPin, offset: u64, length: u64) {
         let (range, size) = (offset..offset + length, pin.blob().size);
         assert!(
@@ -219,6 +219,11 @@ impl TagPort {
                 self.mark_ready(id);
             }
         }
+    }
+
+    /// Tells whether closing the stream would unpin a blob that the edge may still have to fetch.
+    pub fn has_undrained_content(&mut self, id: StreamId) -> bool {
+        find_stream(&mut self.links, id).is_some_and(|stream| stream.has_undrained_content())
     }
 
     /// Returns verified bytes from `offset` to the next multiple of 256 KiB or the blob's end. On a

@@ -19,6 +19,9 @@ use super::{
     task::{LoadTask, Requester},
 };
 
+/// With this many undrained blob ranges, a stream waits for a credit before it starts another.
+const MAX_UNDRAINED_RANGE_COUNT: usize = 1024;
+
 pub(super) enum Output {
     Literal(ContentType, Bytes),
     Blob {
@@ -59,7 +62,7 @@ enum State {
 
 /// A range that the scheduler's threads tag, in any order.
 struct ScheduledRange {
-    pin: BlobPin,
+    blob: BlobRef,
     unemitted: Range<u64>,
     download_index: usize,
     recipient: Arc<Recipient>,
@@ -77,6 +80,8 @@ pub(super) struct Stream {
     /// Plaintext bytes emitted so far.
     position: u64,
     meter: DrainMeter,
+    /// The end position and pin of each blob range whose content the edge may still have to fetch.
+    undrained_pins: VecDeque<(u64, BlobPin)>,
 }
 
 impl Stream {
@@ -90,6 +95,7 @@ impl Stream {
             state: State::Inline(None),
             position: 0,
             meter: DrainMeter::default(),
+            undrained_pins: VecDeque::new(),
         }
     }
 
@@ -105,6 +111,10 @@ impl Stream {
 
     pub fn is_idle(&self) -> bool {
         matches!(self.state, State::Inline(_)) && self.outputs.is_empty()
+    }
+
+    pub fn has_undrained_content(&self) -> bool {
+        !self.undrained_pins.is_empty()
     }
 
     pub fn has_inline_work(&self) -> bool {
@@ -129,12 +139,12 @@ impl Stream {
                 is_started: true,
             } if range.end - range.start > INLINE_LIMIT => {
                 let windows = range.start..range.end - range.end % WINDOW_SIZE;
-                let pin = pin.clone();
+                let blob = pin.blob();
                 range.start = windows.end;
                 if range.is_empty() {
-                    self.outputs.pop_front();
+                    self.finish_output(windows.end - windows.start);
                 }
-                self.schedule_range(pin, windows, context);
+                self.schedule_range(blob, windows, context);
                 return None;
             }
             Output::Blob {
@@ -142,7 +152,9 @@ impl Stream {
                 range,
                 is_started,
             } => {
-                if self.position >= self.meter.get_demand(context.shared.max_lookahead).limit {
+                if self.position >= self.meter.get_demand(context.shared.max_lookahead).limit
+                    || self.undrained_pins.len() >= MAX_UNDRAINED_RANGE_COUNT
+                {
                     return None;
                 }
                 let (blob, offset) = (pin.blob(), range.start);
@@ -172,7 +184,7 @@ impl Stream {
             }
         };
         if is_last {
-            self.outputs.pop_front();
+            self.finish_output(plaintext.len() as u64);
         }
         let range = start..start + plaintext.len() as u64;
         self.position += plaintext.len() as u64;
@@ -189,7 +201,14 @@ impl Stream {
         ))
     }
 
-    fn schedule_range(&mut self, pin: BlobPin, range: Range<u64>, context: Context<'_>) {
+    /// Removes the first output, which ends `length` bytes after the current position.
+    fn finish_output(&mut self, length: u64) {
+        if let Some(Output::Blob { pin, .. }) = self.outputs.pop_front() {
+            self.undrained_pins.push_back((self.position + length, pin));
+        }
+    }
+
+    fn schedule_range(&mut self, blob: BlobRef, range: Range<u64>, context: Context<'_>) {
         let demand = self.meter.get_demand(context.shared.max_lookahead);
         let demand = demand.convert_to_offsets(self.position, range.start);
         let recipient = Arc::new(Recipient {
@@ -198,7 +217,7 @@ impl Stream {
             urgent_offset: demand.urgent.into(),
         });
         let download = Download {
-            blob: pin.blob(),
+            blob,
             remaining: range.clone(),
             reservation: self.tagger.reserve(count_records(range.clone())),
             recipient: Arc::clone(&recipient),
@@ -208,7 +227,7 @@ impl Stream {
         let download_index = (context.shared)
             .update_scheduler(|scheduler| scheduler.add_download(download, context.now));
         self.state = State::Scheduled(Box::new(ScheduledRange {
-            pin,
+            blob,
             unemitted: range,
             download_index,
             recipient,
@@ -218,7 +237,13 @@ impl Stream {
 
     /// Returns true if the edge will soon need tags that may be waiting in the mailbox.
     pub fn handle_credit(&mut self, drained: u64, shared: &Shared, now: Instant) -> bool {
-        self.meter.record_credit(drained.min(self.position), now);
+        let drained = drained.min(self.position);
+        self.meter.record_credit(drained, now);
+        while self
+            .undrained_pins
+            .pop_front_if(|(end, _)| *end <= drained)
+            .is_some()
+        {}
         let State::Scheduled(scheduled) = &self.state else {
             return false;
         };
@@ -257,7 +282,7 @@ impl Stream {
             scheduled.reorder_buffer.remove(&scheduled.unemitted.start)
         {
             let length = (range.end - range.start) as u32;
-            sink.on_splice(self.token, scheduled.pin.blob(), range.start, length, &tags);
+            sink.on_splice(self.token, scheduled.blob, range.start, length, &tags);
             scheduled.unemitted.start = range.end;
         }
         let emitted_length = scheduled.unemitted.start - start;

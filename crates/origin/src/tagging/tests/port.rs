@@ -343,6 +343,19 @@ fn work_stops_without_credits_and_on_a_paused_link() {
 }
 
 #[test]
+fn blob_stays_pinned_until_its_last_byte_is_drained() {
+    for size in [100, 8 * MIB, 8 * MIB + 1] {
+        let fixture = Fixture::new(&[size]);
+        let mut download = SingleDownload::start(&fixture);
+        assert_eq!(download.run_until_blocked(size - 1), size);
+        assert!(download.port.has_undrained_content(download.id));
+        assert!(fixture.store.is_pinned(fixture.get_first_blob()));
+        download.run_until_blocked(size);
+        assert!(!fixture.store.is_pinned(fixture.get_first_blob()));
+    }
+}
+
+#[test]
 fn closing_a_link_cancels_its_work_and_releases_its_pins() {
     let fixture = Fixture::new(&[16 * MIB]);
     let mut download = SingleDownload::start(&fixture);
