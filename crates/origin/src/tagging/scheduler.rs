@@ -4,8 +4,10 @@
 //! task also serves the other downloads whose cursor it reaches, as far as their lookahead allows.
 //! These end at a common cursor, so that their later sweeps are shared from the start.
 //!
-//! Sweeps run in deadline order. Once deadlines are missed, the edge that has received the least
-//! work goes first, so false credits gain an edge no more than an equal share.
+//! Sweeps run in the order of their *virtual finish time*, which favours early deadlines and short
+//! refills, so a package does not queue behind fast image downloads. Once a deadline is missed, the
+//! edge that has received the least work goes first, so false credits gain an edge no more than an
+//! equal share.
 
 use std::{
     collections::BTreeSet,
@@ -17,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use splitkey_record::{Reservation, count_records};
 use splitkey_store::BlobRef;
@@ -40,7 +42,10 @@ const TARGET_MEMBER_COUNT: usize = 16;
 const FOLLOWER_REACH: u64 = 32;
 /// An edge that has received this many more bytes of work cannot join another edge's late sweep.
 const FAIRNESS_TOLERANCE: u64 = 4 << 30;
-/// A link whose next sweep is this far past its deadline should start no more long ranges.
+/// A sweep's virtual finish time is its deadline plus the duration of its refill at this rate in
+/// bytes per second (100 Mbit/s). Faster downloads slow down to it before any is refused.
+const GUARANTEED_RATE: f64 = 12.5e6;
+/// A link whose next sweep is this far past its virtual finish time should start no more long ranges.
 const OVERLOAD_LATENESS: Duration = Duration::from_secs(2);
 
 /// The whole windows of one response's blob range.
@@ -59,12 +64,22 @@ struct Entry {
     sweep: Option<Sweep>,
 }
 
-#[derive(Clone, Copy)]
+/// Ordered by priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Sweep {
     /// Fixed for the whole sweep. Interleaved sweeps would never reach each other's cursors, so
     /// sharing would collapse under overload.
+    virtual_finish_time: Instant,
+    /// When the leader's client will have used half of the tags that it had.
     deadline: Instant,
+    leader_index: usize,
     goal: u64,
+}
+
+impl Sweep {
+    fn is_overdue(&self, now: Instant) -> bool {
+        self.deadline < now && self.virtual_finish_time + OVERLOAD_LATENESS < now
+    }
 }
 
 /// The downloads of one blob.
@@ -76,8 +91,7 @@ struct Scan {
 
 struct Link {
     edge_index: usize,
-    /// Deadline and download index of each sweep.
-    sweeps: BTreeSet<(Instant, usize)>,
+    sweeps: BTreeSet<Sweep>,
     is_paused: bool,
     is_overloaded: Arc<AtomicBool>,
 }
@@ -94,8 +108,8 @@ pub(super) struct Scheduler {
     entries: Slab<Entry>,
     scans: FxHashMap<BlobRef, Scan>,
     links: Slab<Link>,
-    /// The links that have a sweep and are not paused.
-    runnable_links: FxHashSet<usize>,
+    /// The first sweep of each link that is not paused, by link index.
+    next_sweeps: FxHashMap<usize, Sweep>,
     edges: Slab<Edge>,
     edge_indexes: FxHashMap<String, usize>,
     /// The highest virtual time at which an edge was chosen.
@@ -163,12 +177,16 @@ impl Scheduler {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.runnable_links.is_empty()
+        !self.next_sweeps.is_empty()
     }
 
     /// Returns the next task. Consecutive tasks of one sweep may run concurrently.
     pub fn take_task(&mut self, now: Instant) -> Option<BulkTask> {
-        let (deadline, leader_index) = self.choose_sweep(now)?;
+        let Sweep {
+            deadline,
+            leader_index,
+            ..
+        } = self.choose_sweep(now)?;
         let leader = &self.entries[leader_index].download;
         let (blob, start) = (leader.blob, leader.remaining.start);
         let end = (start + 1)
@@ -200,21 +218,29 @@ impl Scheduler {
         })
     }
 
-    /// Returns the deadline and the download index of the sweep that runs next.
-    fn choose_sweep(&self, now: Instant) -> Option<(Instant, usize)> {
-        let candidates = self.runnable_links.iter().filter_map(|&link_index| {
-            let link = &self.links[link_index];
-            let &(deadline, index) = link.sweeps.first()?;
-            link.is_overloaded
-                .store(deadline + OVERLOAD_LATENESS < now, Ordering::Relaxed);
-            let rank = if deadline < now {
-                self.get_virtual_time(link)
-            } else {
-                u64::MAX
-            };
-            Some((rank, (deadline, index)))
-        });
-        candidates.min().map(|(_, sweep)| sweep)
+    fn choose_sweep(&self, now: Instant) -> Option<Sweep> {
+        let mut is_any_late = false;
+        for (&link_index, sweep) in &self.next_sweeps {
+            is_any_late |= sweep.deadline < now;
+            if sweep.is_overdue(now) {
+                self.links[link_index]
+                    .is_overloaded
+                    .store(true, Ordering::Relaxed);
+            }
+        }
+        let (&link_index, &sweep) =
+            self.next_sweeps
+                .iter()
+                .min_by_key(|&(&link_index, sweep)| {
+                    (
+                        is_any_late.then(|| self.get_virtual_time(&self.links[link_index])),
+                        sweep,
+                    )
+                })?;
+        self.links[link_index]
+            .is_overloaded
+            .store(sweep.is_overdue(now), Ordering::Relaxed);
+        Some(sweep)
     }
 
     fn get_virtual_time(&self, link: &Link) -> u64 {
@@ -287,31 +313,32 @@ impl Scheduler {
         let buffered_seconds =
             cursor.saturating_sub(demand.drained) as f64 / demand.bytes_per_second;
         let deadline = now + Duration::from_secs_f64(buffered_seconds / 2.0);
-        *sweep = Some(Sweep {
+        let refill_seconds = (demand.refill.min(end) - cursor) as f64 / GUARANTEED_RATE;
+        let sweep = *sweep.insert(Sweep {
+            virtual_finish_time: deadline + Duration::from_secs_f64(refill_seconds),
             deadline,
+            leader_index: index,
             goal: demand.refill.max(last_cursor).min(end),
         });
         let link_index = download.link_index;
-        self.update_link(link_index, |link| link.sweeps.insert((deadline, index)));
+        self.update_link(link_index, |link| link.sweeps.insert(sweep));
     }
 
     fn end_sweep(&mut self, index: usize) {
         if let Some(sweep) = self.entries[index].sweep.take() {
             let link_index = self.entries[index].download.link_index;
-            self.update_link(link_index, |link| {
-                link.sweeps.remove(&(sweep.deadline, index))
-            });
+            self.update_link(link_index, |link| link.sweeps.remove(&sweep));
         }
     }
 
     fn update_link<T>(&mut self, link_index: usize, update: impl FnOnce(&mut Link) -> T) {
         let link = &mut self.links[link_index];
         update(link);
-        if link.is_paused || link.sweeps.is_empty() {
-            link.is_overloaded.store(false, Ordering::Relaxed);
-            self.runnable_links.remove(&link_index);
+        if let Some(&sweep) = link.sweeps.first().filter(|_| !link.is_paused) {
+            self.next_sweeps.insert(link_index, sweep);
         } else {
-            self.runnable_links.insert(link_index);
+            link.is_overloaded.store(false, Ordering::Relaxed);
+            self.next_sweeps.remove(&link_index);
         }
     }
 }

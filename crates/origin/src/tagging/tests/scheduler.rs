@@ -1,7 +1,7 @@
 //! Runs the scheduler on a virtual clock, with paced clients and a model of the hashing cost.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     task::Waker,
     time::{Duration, Instant},
 };
@@ -212,7 +212,7 @@ fn false_credits_take_only_spare_capacity_from_other_edges() {
         );
         assert!(simulation.sum_drained(100..16_100) > 60e9);
         assert_eq!(
-            flags.map(|flag| flag.load(std::sync::atomic::Ordering::Relaxed)),
+            flags.map(|flag| flag.load(Ordering::Relaxed)),
             [false, true]
         );
     }
@@ -227,4 +227,19 @@ fn sharing_recovers_from_overload() {
     simulation.run_seconds(60);
     let totals = simulation.run_seconds(20);
     assert!(totals.shortfall < 0.01 * totals.drained, "{totals:?}");
+}
+
+#[test]
+fn new_download_overtakes_fast_downloads_on_a_saturated_origin() {
+    let mut simulation = Simulation::new(10e9);
+    let is_overloaded = Arc::default();
+    let link_index = simulation
+        .scheduler
+        .add_link("edge", Arc::clone(&is_overloaded));
+    simulation.add_clients(100, link_index, 1 << 44, 1e12);
+    simulation.run_seconds(30);
+    assert!(simulation.scheduler.has_work() && !is_overloaded.load(Ordering::Relaxed));
+    simulation.add_clients(1, link_index, 1 << 40, 1e12);
+    simulation.run_seconds(1);
+    assert!(simulation.sum_drained(100..101) > 10e6);
 }
