@@ -187,7 +187,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     /// one link write. A write of its own costs the origin more than tagging 128 KiB does.
     pub fn is_credit_urgent(&self, sweep_time: Instant, now: Instant) -> bool {
         let unreported_length = self.queue.drained_length - self.credited_length;
-        let queued_length = self.queue.pushed_length - self.queue.drained_length;
+        let queued_length = self.queue.get_queued_length();
         unreported_length >= MIN_URGENT_CREDIT.max(queued_length / 4) && {
             let ratio = queued_length as f64 / unreported_length as f64;
             let empty_time = now + (now - self.credit_time).mul_f64(ratio);

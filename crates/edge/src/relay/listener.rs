@@ -2,10 +2,14 @@
 
 use std::{cmp::Reverse, io, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::{Relay, worker::reset_stream};
 
+/// Bounds the kernel memory of a slow client. A socket is writable below half of this length, so one
+/// full write always fits.
+const MAX_UNSENT_LENGTH: u32 = 512 << 10;
 /// Pause after a failed `accept`, which usually means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -18,6 +22,7 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     // Accepted sockets inherit the TCP options.
     socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
     socket.bind(address)?;
     // The kernel lowers the backlog to net.core.somaxconn.
     socket.listen(i32::MAX as u32)

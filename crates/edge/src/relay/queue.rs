@@ -32,7 +32,7 @@ pub(super) struct SendQueue<Source: ContentSource> {
     reader: Option<(BlobRef, u64, Source::Reader)>,
     partial_record: Bytes,
     /// Total length of the raw bytes and plaintext ever pushed.
-    pub pushed_length: u64,
+    pushed_length: u64,
     /// The part of `pushed_length` that the socket has taken.
     pub drained_length: u64,
 }
@@ -108,6 +108,10 @@ impl<Source: ContentSource> SendQueue<Source> {
 
     pub fn is_empty(&self) -> bool {
         self.instructions.is_empty() && self.partial_record.is_empty()
+    }
+
+    pub fn get_queued_length(&self) -> u64 {
+        self.pushed_length - self.drained_length
     }
 
     pub fn install_key(&mut self, key: &[u8; 16], tag_length: u8) -> Result<(), FrameError> {

@@ -17,6 +17,10 @@ use bytes::{Buf, Bytes, BytesMut};
 use mio::{Events, Interest, Poll, Registry, Token, unix::SourceFd};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec},
+    net::sockopt,
+};
 use splitkey_link::RelayStream;
 use tokio::sync::{mpsc, oneshot};
 
@@ -90,6 +94,7 @@ impl WorkerHandle {
         self.client_count.fetch_add(1, Relaxed);
         let client = Client {
             stream,
+            is_corked: false,
             permit,
             assignment: Assignment(Arc::clone(self)),
         };
@@ -274,6 +279,7 @@ impl Wake for ClientWaker {
 
 struct Client {
     stream: TcpStream,
+    is_corked: bool,
     permit: ClientPermit,
     assignment: Assignment,
 }
@@ -294,6 +300,21 @@ impl ClientSocket for Client {
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.stream.write(bytes)
+    }
+
+    fn poll_capacity(&mut self) -> io::Result<usize> {
+        let mut descriptors = [PollFd::new(&self.stream, PollFlags::OUT)];
+        if rustix::event::poll(&mut descriptors, Some(&Timespec::default()))? == 0 {
+            return Ok(0);
+        }
+        // Linux calls a socket writable when a third of its send buffer is free.
+        Ok(sockopt::socket_send_buffer_size(&self.stream)? / 3)
+    }
+
+    fn set_corked(&mut self, is_corked: bool) {
+        if std::mem::replace(&mut self.is_corked, is_corked) != is_corked {
+            sockopt::set_tcp_cork(&self.stream, is_corked).ok();
+        }
     }
 
     fn shut_down_output(&mut self) {
@@ -324,5 +345,5 @@ impl ClientSocket for Client {
 }
 
 pub(super) fn reset_stream(stream: TcpStream) {
-    rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).ok();
+    sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).ok();
 }

@@ -22,6 +22,8 @@ use crate::{
 
 /// Plaintext per socket write and per batch: 16 full records, one for each lane of the CBC kernel.
 const WRITE_LENGTH: usize = 256 << 10;
+/// Up to this length, encrypting too much costs less than asking the socket for its capacity.
+const UNPOLLED_LENGTH: u64 = 80 << 10;
 /// Bytes that each priority may write before the worker polls for events again.
 const TURN_LENGTH: usize = 2 << 20;
 /// A connection has bulk priority after writing this much since its client last sent data.
@@ -95,11 +97,23 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.complete_write(index, length, result, now);
             return length;
         }
+        let max_length = if queue.get_queued_length() <= UNPOLLED_LENGTH {
+            WRITE_LENGTH
+        } else {
+            connection
+                .socket
+                .poll_capacity()
+                .unwrap_or(usize::MAX)
+                .min(WRITE_LENGTH)
+        };
         let batch = &mut self.output.batch;
         let (first_record, wire_start) = (batch.records.len(), batch.wire_length);
         let mut context = Context::from_waker(&connection.waker);
-        let result = queue.plan_records(&self.source, &mut context, WRITE_LENGTH, batch);
+        let result = queue.plan_records(&self.source, &mut context, max_length, batch);
         if batch.wire_length > wire_start {
+            if queue.get_queued_length() > (batch.wire_length - wire_start) as u64 {
+                connection.socket.set_corked(true);
+            }
             self.output.writes.push(PlannedWrite {
                 index,
                 records: first_record..batch.records.len(),
@@ -110,6 +124,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.close_connection(index, Outcome::ContentUnavailable);
         } else {
             connection.is_blocked = true;
+            connection.socket.set_corked(max_length == 0);
         }
         self.output.batch.wire_length - wire_start
     }
@@ -164,6 +179,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 metrics::SENT_BYTES.inc_by(written_length as u64);
                 connection.is_blocked = written_length < length;
                 connection.progress_time = now;
+                if connection.queue.is_empty() {
+                    connection.socket.set_corked(false);
+                }
                 if connection.is_credit_urgent(self.sweep_time, now) {
                     connection.send_credit(&mut self.links, now);
                 }
