@@ -90,11 +90,11 @@ pub(super) struct Recipient {
 }
 
 impl Recipient {
-    pub fn send_tags(&self, tagged: TaggedRange, ends_sweep: bool) {
+    pub fn send_tags(&self, tagged: TaggedRange, is_urgent: bool) {
         let start = tagged.range.start;
         self.mailbox.send_message(
             Message::Stream(self.stream_id, StreamEvent::Tagged(tagged)),
-            || ends_sweep || start < self.urgent_offset.load(Ordering::Relaxed),
+            || is_urgent || start < self.urgent_offset.load(Ordering::Relaxed),
         );
     }
 

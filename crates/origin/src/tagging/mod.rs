@@ -24,7 +24,7 @@ use std::{
     },
     task::Waker,
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytesize::ByteSize;
@@ -44,6 +44,9 @@ const WINDOW_SIZE: u64 = splitkey_record::WINDOW_LENGTH as u64;
 
 /// Number of concurrent disk reads for the workers' cache misses.
 const LOADER_THREAD_COUNT: usize = 16;
+
+/// A bulk thread wakes others once it has been busy for this long. Shorter bursts cost less on one.
+const FAN_OUT_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields, default)]
@@ -158,14 +161,18 @@ impl Shared {
 
     fn run_bulk_thread(&self) {
         let mut scheduler = self.scheduler.lock();
+        let mut busy_since = None;
         while !self.is_stopped.load(Ordering::Relaxed) {
-            let Some(task) = scheduler.take_task(Instant::now()) else {
+            let now = Instant::now();
+            let Some(task) = scheduler.take_task(now) else {
+                busy_since = None;
                 self.bulk_task_ready.wait(&mut scheduler);
                 continue;
             };
-            let has_work = scheduler.has_work();
+            let has_backlog =
+                now > *busy_since.get_or_insert(now) + FAN_OUT_DELAY && scheduler.has_work();
             MutexGuard::unlocked(&mut scheduler, || {
-                if has_work {
+                if has_backlog {
                     self.bulk_task_ready.notify_one();
                 }
                 task.execute(&self.cache);

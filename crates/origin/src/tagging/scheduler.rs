@@ -74,6 +74,8 @@ struct Sweep {
     deadline: Instant,
     leader_index: usize,
     goal: u64,
+    /// True if the leader cannot wait for its next credit to collect the results.
+    is_urgent: bool,
 }
 
 impl Sweep {
@@ -265,18 +267,19 @@ impl Scheduler {
     fn advance_download(&mut self, index: usize, end: u64, now: Instant) -> TaskMember {
         let Entry { download, sweep } = &mut self.entries[index];
         let range = download.remaining.start..end.min(download.remaining.end);
+        let finished_sweep = sweep.filter(|sweep| sweep.goal <= range.end);
         let member = TaskMember {
             recipient: Arc::clone(&download.recipient),
             reservation: download.reservation.split_to(count_records(range.clone())),
             end: range.end,
-            ends_sweep: sweep.is_some_and(|sweep| sweep.goal <= range.end),
+            is_urgent: finished_sweep.is_some_and(|sweep| sweep.is_urgent),
         };
         let edge = &mut self.edges[self.links[download.link_index].edge_index];
         // The upper bound keeps work that was received without contention from counting for long.
         edge.virtual_time = range.end - range.start
             + (edge.virtual_time).clamp(self.virtual_time, self.virtual_time + FAIRNESS_TOLERANCE);
         self.move_cursor(index, range.end);
-        if member.ends_sweep {
+        if finished_sweep.is_some() {
             self.end_sweep(index);
             self.start_sweep_if_due(index, now);
         }
@@ -318,6 +321,7 @@ impl Scheduler {
             virtual_finish_time: deadline + Duration::from_secs_f64(refill_seconds),
             deadline,
             leader_index: index,
+            is_urgent: cursor < demand.urgent,
             goal: demand.refill.max(last_cursor).min(end),
         });
         let link_index = download.link_index;

@@ -23,8 +23,8 @@ pub(super) struct TaskMember {
     pub reservation: Reservation,
     /// The end of the task's range, or of the member's own range if that comes first.
     pub end: u64,
-    /// True if the task completes a sweep that this member needed.
-    pub ends_sweep: bool,
+    /// True if the result must wake the member's worker.
+    pub is_urgent: bool,
 }
 
 impl BulkTask {
@@ -35,7 +35,7 @@ impl BulkTask {
                     let range = self.range.start..member.end;
                     member
                         .recipient
-                        .send_tags(TaggedRange { range, tags }, member.ends_sweep);
+                        .send_tags(TaggedRange { range, tags }, member.is_urgent);
                 }
             }
             Err(error) => {
