@@ -88,8 +88,15 @@ impl Budget {
     /// Whether the budget is nearly exhausted and this edge is among the causes. An edge that uses
     /// clearly less than the mean never is, even when other edges have overdrawn the budget.
     pub fn is_overdrawn_by(&self, edge: EdgeIndex) -> bool {
+        self.is_fraction_overdrawn_by(edge, 1.0)
+    }
+
+    /// Like `is_overdrawn_by`, as if the budget had only `fraction` of its capacity.
+    pub fn is_fraction_overdrawn_by(&self, edge: EdgeIndex, fraction: f64) -> bool {
+        let usage = self.get_usage(edge);
         let mean_usage = self.total_usage / self.usage_by_edge.len() as f64;
-        !self.fits(edge, 0.0) && self.get_usage(edge) >= 0.75 * mean_usage
+        usage > SHARE_FACTOR * (self.capacity * fraction - self.total_usage)
+            && usage >= 0.75 * mean_usage
     }
 
     pub fn is_exhausted(&self) -> bool {

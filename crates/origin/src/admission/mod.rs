@@ -285,9 +285,6 @@ impl EdgeShare {
 
     /// Takes a handshake, a connection and its memory from the budgets.
     pub(crate) fn admit_connection(&self, now: Instant) -> Result<ConnectionPermit, Refusal> {
-        if self.overdraws_uplink(now) {
-            return Err(Refusal::Uplink);
-        }
         let index = self.0.index;
         let mut budgets = self.0.budgets.connection.lock();
         if !budgets.connections.fits(index, 1.0) {
@@ -298,6 +295,11 @@ impl EdgeShare {
         }
         if !budgets.handshakes.advance_to(now).try_take(index, 1.0) {
             return Err(Refusal::Handshakes);
+        }
+        let uplink = self.0.budgets.uplink.as_ref();
+        if uplink.is_some_and(|uplink| !uplink.lock().try_admit_connection(index, now)) {
+            budgets.handshakes.add_usage(index, -1.0);
+            return Err(Refusal::Uplink);
         }
         budgets.connections.add_usage(index, 1.0);
         budgets.memory.add_usage(index, CONNECTION_MEMORY);

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
+
 use super::budget::{Budget, EdgeIndex};
 
 /// A token bucket emits at most its rate plus its burst in any second. The two fractions leave 1% of
@@ -12,6 +14,16 @@ const FILL_CHUNK_FRACTION: f64 = 0.003;
 
 /// New work is refused when relay traffic stays above this fraction of the cap.
 const RELAY_FRACTION: f64 = 0.8;
+
+/// Relay traffic in excess of that rate, in seconds of the cap, at which new connections and then
+/// new responses are refused. With one threshold, an overload spends the uplink on handshakes whose
+/// requests get 503 (journal/overload.md).
+const CONNECTION_EXCESS_LIMIT: f64 = 0.03;
+const RESPONSE_EXCESS_LIMIT: f64 = 0.15;
+
+/// Charged when a connection is admitted and deducted from the edge's next bytes. Without it, a
+/// burst of connections would be admitted before any of their handshakes is counted.
+const CONNECTION_PREPAID_LENGTH: usize = 1200;
 
 /// Passthrough bodies and listings are paced to this fraction of the cap.
 const BODY_FRACTION: f64 = 0.5;
@@ -56,6 +68,7 @@ pub(super) struct Uplink {
     bucket: TokenBucket,
     body_bucket: TokenBucket,
     relay_budget: Budget,
+    prepaid_lengths: FxHashMap<EdgeIndex, usize>,
     pub max_fill_length: usize,
 }
 
@@ -65,8 +78,9 @@ impl Uplink {
             bucket: TokenBucket::new(bytes_per_second),
             max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
             body_bucket: TokenBucket::new(bytes_per_second * BODY_FRACTION),
+            prepaid_lengths: FxHashMap::default(),
             relay_budget: Budget::new(
-                bytes_per_second * 2.0 * BURST_FRACTION,
+                bytes_per_second * RESPONSE_EXCESS_LIMIT,
                 bytes_per_second * RELAY_FRACTION,
             ),
         }
@@ -76,7 +90,10 @@ impl Uplink {
     pub fn take_for_relay(&mut self, edge: EdgeIndex, length: usize, now: Instant) -> usize {
         let has_priority = !self.is_overdrawn_by(edge, now);
         let granted = self.bucket.take(length, has_priority, now);
-        self.relay_budget.add_usage(edge, granted as f64);
+        let prepaid_length = self.prepaid_lengths.entry(edge).or_default();
+        self.relay_budget
+            .add_usage(edge, granted.saturating_sub(*prepaid_length) as f64);
+        *prepaid_length = prepaid_length.saturating_sub(granted);
         granted
     }
 
@@ -95,6 +112,16 @@ impl Uplink {
 
     pub fn charge_body(&mut self, length: usize) {
         self.body_bucket.tokens -= length as f64;
+    }
+
+    pub fn try_admit_connection(&mut self, edge: EdgeIndex, now: Instant) -> bool {
+        let budget = self.relay_budget.advance_to(now);
+        if budget.is_fraction_overdrawn_by(edge, CONNECTION_EXCESS_LIMIT / RESPONSE_EXCESS_LIMIT) {
+            return false;
+        }
+        budget.add_usage(edge, CONNECTION_PREPAID_LENGTH as f64);
+        *self.prepaid_lengths.entry(edge).or_default() += CONNECTION_PREPAID_LENGTH;
+        true
     }
 
     pub fn is_overdrawn_by(&mut self, edge: EdgeIndex, now: Instant) -> bool {
@@ -131,5 +158,25 @@ mod tests {
         let windows = sent_by_millisecond.windows(1000);
         let peak: usize = windows.map(|window| window.iter().sum()).max().unwrap();
         assert!((CAP * 95 / 100..=CAP).contains(&peak), "{peak}");
+    }
+
+    #[test]
+    fn overload_refuses_connections_and_not_the_requests_of_admitted_ones() {
+        let start = Instant::now();
+        let mut uplink = Uplink::new(1_000_000.0);
+        let (mut request_times, mut response_count) = (std::collections::VecDeque::new(), 0);
+        // 2,000 connections a second, of 2,000 bytes each: five times the relay budget.
+        for index in 0..20_000 {
+            let now = start + Duration::from_micros(500 * index as u64);
+            if uplink.try_admit_connection(0, now) {
+                uplink.take_for_relay(0, 1000, now);
+                request_times.push_back(now + Duration::from_millis(100));
+            }
+            while request_times.pop_front_if(|time| *time <= now).is_some() {
+                assert!(!uplink.is_overdrawn_by(0, now));
+                response_count += uplink.take_for_relay(0, 1000, now) / 1000;
+            }
+        }
+        assert!(response_count > 3600, "{response_count}");
     }
 }

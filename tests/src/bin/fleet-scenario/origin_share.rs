@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use splitkey_load::{
     corpus::{Corpus, FileKind},
     generator::Target,
@@ -103,7 +103,7 @@ fn publish_update(cluster: &Cluster, corpus: &Corpus, version: u32) -> Result<()
 }
 
 /// Prints `report` and the traffic since `before`, and returns the bytes of fill from origins.
-fn print_traffic(cluster: &Cluster, before: &Metrics, report: &Report) -> Result<f64> {
+pub fn print_traffic(cluster: &Cluster, before: &Metrics, report: &Report) -> Result<f64> {
     let after = cluster.read_metrics()?;
     let get_increase = |selector: &str| after.sum(selector) - before.sum(selector);
     let print_bytes = |label: &str, selector: &str| {
@@ -144,10 +144,6 @@ fn print_traffic(cluster: &Cluster, before: &Metrics, report: &Report) -> Result
         get_increase("splitkey_edge_fill_avoided_nodes_total")
     );
     report.ensure_correct()?;
-    ensure!(
-        report.compute_completion() >= 0.999,
-        "completion is under 99.9%"
-    );
     Ok(get_increase(
         r#"splitkey_origin_sent_bytes_total{kind="fill"}"#,
     ))

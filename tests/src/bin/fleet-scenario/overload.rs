@@ -16,7 +16,7 @@ use splitkey_load::{
 };
 use splitkey_tests::{Cluster, Load, LoadOptions, Node, Outcome};
 
-use crate::{Arguments, Scenario};
+use crate::{Arguments, Scenario, origin_share::print_traffic};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -54,6 +54,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
             .filter(|(index, _)| is_victim(*index))
             .map(|(_, edge)| edge)
     };
+    let before = cluster.read_metrics()?;
     let start_second = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
     let load = Load::start(
         &cluster.get_target(),
@@ -88,7 +89,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
         anyhow::Ok((sampler.join().expect("the sampler does not panic")?, report))
     })?;
     report.merge(load.wait_for_report()?);
-    print!("{report}");
+    print_traffic(cluster, &before, &report)?;
     let phase_seconds = phase_duration.as_secs();
     for (phase, index) in ["normal", "fault", "recovery"].into_iter().zip(0..) {
         let seconds = (start_second + 1 + index * phase_seconds..).take(phase_seconds as usize - 1);
@@ -118,7 +119,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
         .map(|index| cluster.addresses[index])
         .collect();
     print_history(&history_path, &killed_addresses)?;
-    report.ensure_correct()
+    Ok(())
 }
 
 fn warm_caches_and_cap_uplink(cluster: &Cluster, arguments: &Arguments) -> Result<()> {

@@ -1,0 +1,169 @@
+//! Peer fill, prefetch and the edge's self-repair, on real processes.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use anyhow::Result;
+use splitkey_tests::{
+    Cluster, ClusterOptions, Node, RunCommand, identify_version, wait_until, write_file,
+};
+
+const IMAGE_PATH: &str = "/image.iso";
+const SEGMENT_COUNT: usize = 12;
+const IMAGE_SIZE: u64 = SEGMENT_COUNT as u64 * splitkey_store::SEGMENT_SIZE;
+
+fn download_image(cluster: &Cluster, edge_index: usize) -> Result<()> {
+    let body = cluster.get(edge_index, IMAGE_PATH)?.body;
+    assert_eq!(
+        (body.len() as u64, identify_version(IMAGE_PATH, 0, &body)?),
+        (IMAGE_SIZE, 1)
+    );
+    Ok(())
+}
+
+fn count_origin_copies(cluster: &Cluster) -> Result<f64> {
+    let get_fill_bytes = |origin: &Node| {
+        Ok(origin
+            .read_metrics()?
+            .sum(r#"splitkey_origin_sent_bytes_total{kind="fill"}"#))
+    };
+    Ok(cluster
+        .origins
+        .iter()
+        .map(get_fill_bytes)
+        .sum::<Result<f64>>()?
+        / IMAGE_SIZE as f64)
+}
+
+/// Waits until the edge has written every segment of the image, and returns the files.
+fn wait_for_segment_files(edge: &Node) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    wait_until("all segments are on disk", || {
+        let shards = fs::read_dir(edge.data_directory.join("cache"))
+            .unwrap()
+            .flatten();
+        let entries = shards
+            .filter_map(|shard| fs::read_dir(shard.path()).ok())
+            .flatten()
+            .flatten();
+        let is_complete = |entry: &fs::DirEntry| {
+            entry
+                .metadata()
+                .is_ok_and(|metadata| metadata.len() > splitkey_store::SEGMENT_SIZE)
+        };
+        paths = entries
+            .filter(is_complete)
+            .map(|entry| entry.path())
+            .collect();
+        paths.len() == SEGMENT_COUNT
+    })?;
+    Ok(paths)
+}
+
+#[test]
+fn forty_cold_edges_take_at_most_1_3_copies() -> Result<()> {
+    let cluster = Cluster::start_with(ClusterOptions::new(3, 40).with_regions(4))?;
+    cluster.publish_seeded_file(IMAGE_PATH, 1, IMAGE_SIZE)?;
+    std::thread::scope(|scope| {
+        let cluster = &cluster;
+        for edge_index in 0..40 {
+            scope.spawn(move || download_image(cluster, edge_index).unwrap());
+        }
+    });
+    let copy_count = count_origin_copies(&cluster)?;
+    assert!((1.0..=1.3).contains(&copy_count), "{copy_count}");
+    Ok(())
+}
+
+#[test]
+fn running_edge_refetches_only_its_damaged_segments() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let edge = &cluster.edges[0];
+    cluster.publish_seeded_file(IMAGE_PATH, 1, IMAGE_SIZE)?;
+    download_image(&cluster, 0)?;
+    let paths = wait_for_segment_files(edge)?;
+    edge.restart()?;
+    cluster.wait_until_serving(0)?;
+    let mut rotted = fs::read(&paths[0])?;
+    rotted[1 << 20] ^= 1;
+    fs::write(&paths[0], rotted)?;
+    fs::File::options()
+        .write(true)
+        .open(&paths[1])?
+        .set_len(4096)?;
+    fs::copy(&paths[3], &paths[2])?;
+    for _ in 0..2 {
+        download_image(&cluster, 0)?;
+    }
+    assert_eq!(
+        edge.read_metrics()?
+            .sum("splitkey_edge_cache_corrupt_segments_total"),
+        3.0
+    );
+    assert_eq!(
+        (count_origin_copies(&cluster)? * SEGMENT_COUNT as f64).round(),
+        SEGMENT_COUNT as f64 + 3.0
+    );
+    Ok(())
+}
+
+#[test]
+fn edge_serves_from_a_file_system_that_is_full_or_smaller_than_its_cache() -> Result<()> {
+    let cluster =
+        Cluster::start_with(ClusterOptions::new(1, 1).with_edge_setting("cache.memory_size=8MiB"))?;
+    let edge = &cluster.edges[0];
+    cluster.publish_seeded_file(IMAGE_PATH, 1, IMAGE_SIZE)?;
+    for (filler_size, is_full) in [("16M", true), ("4K", false)] {
+        edge.kill()?;
+        let script = r#"mount -t tmpfs -o size=16M tmpfs "$1" && fallocate -l "$2" "$1/filler" && exec "$0" edge --config "$3""#;
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+        edge.start_command(
+            command
+                .args([&cluster.binary, &edge.data_directory])
+                .arg(filler_size)
+                .arg(&edge.config),
+        )?;
+        cluster.wait_until_serving(0)?;
+        for _ in 0..2 {
+            download_image(&cluster, 0)?;
+        }
+        let metric = if is_full {
+            "splitkey_edge_cache_write_errors_total"
+        } else {
+            "splitkey_edge_cache_disk_used_bytes"
+        };
+        wait_until(&format!("{metric} is positive"), || {
+            edge.read_metrics()
+                .is_ok_and(|metrics| metrics.sum(metric) > 0.0)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn prefetch_puts_one_copy_in_each_region_before_any_request() -> Result<()> {
+    let options = ClusterOptions::new(3, 6)
+        .with_regions(2)
+        .with_edge_setting("fill.hedge_delay=10m");
+    let cluster = Cluster::start_with(options)?;
+    let tree = cluster.create_directory()?;
+    write_file(&tree, IMAGE_PATH, 1, IMAGE_SIZE)?;
+    cluster
+        .create_admin_command("publish")
+        .arg(&tree)
+        .arg("--prefetch")
+        .run_checked()?;
+    for edge_index in [0, 5, 3] {
+        let remote_bytes = cluster
+            .read_metrics()?
+            .sum(r#"splitkey_edge_fill_received_bytes_total{source="remote"}"#);
+        for copy_count in [
+            count_origin_copies(&cluster)?,
+            remote_bytes / IMAGE_SIZE as f64,
+        ] {
+            assert!((1.0..1.01).contains(&copy_count), "{copy_count}");
+        }
+        download_image(&cluster, edge_index)?;
+    }
+    Ok(())
+}
