@@ -72,6 +72,7 @@ impl OriginNode {
         let token_signer = Arc::new(TokenSigner::generate());
         let fleet = Fleet::start(catalog.clone(), token_signer.clone());
         let dependencies = relay::Dependencies {
+            sha256_cache: Default::default(),
             certificates: certificates.clone(),
             http: config.http.clone(),
             admission: admission.clone(),

@@ -53,11 +53,10 @@ impl Scenario {
             first_run.log
         );
         // A user runs a failed command again.
-        if first_run.is_success {
-            Ok(first_run)
-        } else {
-            download()
-        }
+        (0..2).try_fold(
+            first_run,
+            |run, _| if run.is_success { Ok(run) } else { download() },
+        )
     }
 
     fn check_resumption(self) -> Result<()> {
@@ -73,7 +72,7 @@ impl Scenario {
             if download.is_success {
                 assert_single_version(&download);
             } else {
-                let is_guard_error = ["412", "Cannot resume"]
+                let is_guard_error = ["412", "Cannot resume", "Checksum error"]
                     .iter()
                     .any(|text| download.log.contains(text));
                 assert!(is_guard_error, "{}", download.log);

@@ -102,6 +102,7 @@ impl Site {
             ..TaggingConfig::default()
         };
         Ok(Dependencies {
+            sha256_cache: Default::default(),
             certificates: self.certificates.clone(),
             http: Default::default(),
             admission: Admission::new(admission),

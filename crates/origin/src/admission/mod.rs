@@ -73,10 +73,11 @@ pub enum Refusal {
     Passthrough,
     NoQuorum,
     BlobUnavailable,
+    DigestPending,
 }
 
 impl Refusal {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Uplink,
         Self::Handshakes,
         Self::Connections,
@@ -85,6 +86,7 @@ impl Refusal {
         Self::Passthrough,
         Self::NoQuorum,
         Self::BlobUnavailable,
+        Self::DigestPending,
     ];
 
     /// The `reason` label of the metric, which the 503 body repeats.
@@ -98,6 +100,7 @@ impl Refusal {
             Self::Passthrough => "passthrough",
             Self::NoQuorum => "no_quorum",
             Self::BlobUnavailable => "blob_unavailable",
+            Self::DigestPending => "digest_pending",
         }
     }
 }

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use splitkey_link::{PeerIdentity, digest::TokenSigner};
 use splitkey_store::{BlobRef, BlobStore};
 
-use super::FrameQueue;
+use super::{FrameQueue, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
     admission::{EdgeShare, Refusal},
@@ -59,6 +59,7 @@ pub(crate) struct Environment {
     pub site: Site,
     pub certificates: SiteCertificates,
     pub store: BlobStore,
+    pub sha256_cache: Sha256Cache,
     pub port: TagPort,
     pub token_signer: Arc<TokenSigner>,
     pub log: Option<LogBuffer>,
@@ -66,6 +67,8 @@ pub(crate) struct Environment {
     /// Blobs served since the last new link or read error. They are known to be in the store, and
     /// serving them again probably causes no more fill.
     pub served_blobs: FxHashSet<BlobRef>,
+    /// This origin is shutting down.
+    pub is_draining: bool,
     /// The value of the `Date` field.
     pub date: String,
 }

@@ -4,6 +4,7 @@ mod body;
 mod context;
 mod frame_queue;
 mod requests;
+mod sha256_cache;
 mod transport;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
 
 use splitkey_link::frame::{CloseReason, ConnectionId, INPUT_WINDOW, OriginFrame};
 
+pub use self::sha256_cache::Sha256Cache;
 use self::{body::OriginBody, transport::Alert};
 pub(crate) use self::{
     context::{Context, Environment, Peer},
@@ -57,8 +59,8 @@ enum Phase {
     AwaitingBarrier {
         covered_length: usize,
     },
-    /// The first request names a blob that this origin is fetching from another.
-    AwaitingBlob,
+    /// The first request names a blob that this origin is fetching or hashing.
+    Deferred,
     /// The first request's response is a listing whose length is not known yet.
     Measuring(Box<Response>),
     /// The origin is sending a body itself.
@@ -93,7 +95,7 @@ pub(crate) struct Connection {
     progressed_at: Instant,
     /// Since when the first request has been incomplete.
     head_started_at: Option<Instant>,
-    blob_missing_since: Option<Instant>,
+    deferred_since: Option<Instant>,
     _permit: ConnectionPermit,
 }
 
@@ -115,7 +117,7 @@ impl Connection {
             is_scheduled: false,
             progressed_at: now,
             head_started_at: None,
-            blob_missing_since: None,
+            deferred_since: None,
             _permit: permit,
         }
     }
@@ -173,7 +175,7 @@ impl Connection {
 
     pub fn resume(&mut self) {
         self.is_scheduled = false;
-        if matches!(self.phase, Phase::AwaitingBlob) {
+        if matches!(self.phase, Phase::Deferred) {
             self.phase = Phase::Reading;
         }
     }
@@ -243,13 +245,13 @@ impl Connection {
             if has_elapsed(started_at, config.request_timeout) {
                 self.reject_request(RequestError::TIMEOUT, context);
             }
-        } else if is_between_responses && self.input.is_empty() {
+        } else if is_between_responses && self.input.is_empty() && self.shutdown == Shutdown::None {
             // The edge holds every tag, so it can finish a download without this origin.
             let is_downloading = self.transport.get_undrained_length() >= PIPELINE_WINDOW;
             if has_elapsed(self.progressed_at, idle_timeout)
                 || (context.peer.is_draining && is_downloading)
             {
-                self.shutdown = self.shutdown.max(Shutdown::LastResponse);
+                self.shutdown = Shutdown::LastResponse;
             }
         } else if has_elapsed(self.progressed_at, config.send_timeout) {
             self.abort("send_timeout");
@@ -273,7 +275,7 @@ impl Connection {
             Phase::Reading if self.shutdown == Shutdown::InputEnded => {
                 Need::Close(CloseReason::Finished)
             }
-            Phase::AwaitingBlob => Need::Delay,
+            Phase::Deferred => Need::Delay,
             Phase::Measuring(_) => Need::BodyTurn,
             Phase::Sending(body) if body.is_ready(&self.transport) => Need::BodyTurn,
             _ => Need::Event,
@@ -325,7 +327,9 @@ impl Connection {
         if std::mem::replace(&mut self.shutdown, Shutdown::AlertQueued) != Shutdown::AlertQueued {
             self.transport.write_alert(Alert::CloseNotify, context);
         }
-        if self.transport.is_flushed() {
+        let environment = &mut *context.environment;
+        let keeps_pin = !environment.is_draining && self.transport.pins_blob(&mut environment.port);
+        if self.transport.is_flushed() && !keeps_pin {
             Need::Close(CloseReason::Finished)
         } else {
             Need::Event

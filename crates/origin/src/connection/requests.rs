@@ -10,7 +10,7 @@ use splitkey_link::{
 
 use splitkey_store::Segment;
 
-use super::{Connection, Context, PIPELINE_WINDOW, Phase, Shutdown, body::OriginBody};
+use super::{Connection, Context, Environment, PIPELINE_WINDOW, Phase, Shutdown, body::OriginBody};
 use crate::{
     access_log::Entry,
     admission::{BodyPermit, Refusal},
@@ -21,9 +21,6 @@ use crate::{
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;
-
-/// How long a request waits for this origin to fetch a blob that it lacks.
-const MISSING_BLOB_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A listing up to this length is not charged to the passthrough budget.
 const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
@@ -103,14 +100,16 @@ impl Connection {
         } else {
             self.admit_body(&response.body, context)
         };
+        let admission =
+            admission.and_then(|permit| add_digest(&mut response, context).map(|()| permit));
         let permit = match admission {
             Ok(permit) => permit,
-            Err(Refusal::BlobUnavailable)
+            Err(refusal)
                 if context.now
-                    < *self.blob_missing_since.get_or_insert(context.now)
-                        + MISSING_BLOB_TIMEOUT =>
+                    < *self.deferred_since.get_or_insert(context.now)
+                        + get_deferral_timeout(refusal) =>
             {
-                self.phase = Phase::AwaitingBlob;
+                self.phase = Phase::Deferred;
                 return 0;
             }
             Err(refusal) => {
@@ -207,7 +206,7 @@ impl Connection {
                 user_agent: request.user_agent,
             });
         }
-        (self.progressed_at, self.blob_missing_since) = (context.now, None);
+        (self.progressed_at, self.deferred_since) = (context.now, None);
         if !request.keep_alive {
             self.shutdown = Shutdown::LastResponse;
         }
@@ -235,6 +234,31 @@ impl Connection {
             Body::None | Body::Text(_) => {}
         }
     }
+}
+
+fn add_digest(response: &mut Response, context: &Context) -> Result<(), Refusal> {
+    if let (true, Body::Blob(blob, _)) = (response.needs_digest, &response.body) {
+        let Environment {
+            sha256_cache,
+            store,
+            ..
+        } = &*context.environment;
+        let digest = sha256_cache
+            .get_or_start(*blob, store)
+            .ok_or(Refusal::DigestPending)?;
+        response.add_field("Digest", &[b"SHA-256=", digest.as_bytes()]);
+    }
+    Ok(())
+}
+
+/// Returns how long a request waits for the cause of `refusal` to end. Overload is refused at once.
+fn get_deferral_timeout(refusal: Refusal) -> Duration {
+    Duration::from_secs(match refusal {
+        Refusal::BlobUnavailable => 5,
+        // aria2 waits for 60 s.
+        Refusal::DigestPending => 50,
+        _ => 0,
+    })
 }
 
 fn refuse(refusal: Refusal, context: &Context) -> Response {

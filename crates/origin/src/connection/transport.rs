@@ -41,6 +41,8 @@ pub(crate) struct Transport {
     emitted_length: u64,
     /// Written to the client, according to the edge.
     drained_length: u64,
+    /// The part of the other lengths that the tag port does not know of.
+    handshake_length: u64,
     /// The end offsets of the blob ranges that are queued and not yet fully emitted.
     range_ends: VecDeque<u64>,
 }
@@ -53,6 +55,7 @@ impl Transport {
             queued_length: 0,
             emitted_length: 0,
             drained_length: 0,
+            handshake_length: 0,
             range_ends: VecDeque::new(),
         }
     }
@@ -77,6 +80,11 @@ impl Transport {
         self.emitted_length == self.queued_length
     }
 
+    /// Whether the edge may still have to fetch a blob that this connection pins.
+    pub(super) fn pins_blob(&self, port: &mut TagPort) -> bool {
+        matches!(self.session, Session::Split(_, stream) if port.has_undrained_content(stream))
+    }
+
     pub(super) fn get_drained_length(&self) -> u64 {
         self.drained_length
     }
@@ -95,10 +103,11 @@ impl Transport {
         self.emitted_length.checked_sub(drained_length)?;
         self.drained_length = drained_length;
         if let Session::Split(_, stream) = self.session {
-            context
-                .environment
-                .port
-                .report_drained(stream, drained_length, context.now);
+            context.environment.port.report_drained(
+                stream,
+                drained_length.saturating_sub(self.handshake_length),
+                context.now,
+            );
         }
         Some(progress)
     }
@@ -116,6 +125,7 @@ impl Transport {
         };
         let (output, progress) = handshake.advance(ciphertext);
         self.write_raw(SentKind::Handshake, &output, context.peer);
+        self.handshake_length = self.emitted_length;
         self.session = match progress {
             HandshakeProgress::Failed(error) => return Err(error),
             HandshakeProgress::Incomplete(handshake) => Session::Handshaking(handshake),

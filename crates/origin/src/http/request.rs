@@ -53,6 +53,7 @@ pub struct Request<'a> {
     pub referer: Option<&'a [u8]>,
     /// Bytes of input that the head occupies.
     pub length: usize,
+    pub(super) has_want_digest: bool,
     pub(super) range: Option<&'a [u8]>,
     pub(super) if_range: Option<&'a [u8]>,
     pub(super) if_match: Vec<&'a [u8]>,
@@ -118,6 +119,7 @@ impl<'a> Request<'a> {
                 b"if-match" => request.if_match.push(value),
                 b"if-none-match" => request.if_none_match.push(value),
                 b"user-agent" => request.user_agent = Some(value),
+                b"want-digest" => request.has_want_digest = true,
                 b"referer" => request.referer = Some(value),
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {

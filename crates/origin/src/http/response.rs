@@ -38,6 +38,8 @@ impl Body {
 pub struct Response {
     pub status: StatusCode,
     pub body: Body,
+    /// The response must not start without a `Digest` field that has the blob's SHA-256.
+    pub needs_digest: bool,
     head: Vec<u8>,
 }
 
@@ -48,7 +50,12 @@ impl Response {
         for text in ["HTTP/1.1 ", status.as_str(), " ", reason, "\r\n"] {
             head.extend_from_slice(text.as_bytes());
         }
-        Self { status, body, head }
+        Self {
+            status,
+            body,
+            needs_digest: false,
+            head,
+        }
     }
 
     /// Creates a response with a plain-text body. apt does not retry a 503 that has no body.

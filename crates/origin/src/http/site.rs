@@ -82,7 +82,7 @@ impl Site {
             etag: &etag,
             last_modified: to_http_date(file.last_modified),
         };
-        respond_conditionally(
+        let mut response = respond_conditionally(
             request,
             target,
             &validators,
@@ -107,7 +107,12 @@ impl Site {
                 }
                 create_range_response(blob, &ranges, content_type)
             },
-        )
+        );
+        // aria2 fills a missing first segment from a request without a range, which no range rule can
+        // refuse. It does ask for a digest, and verifies the assembled file against it.
+        response.needs_digest =
+            request.has_want_digest && state.has_held_other_content(&target.path);
+        response
     }
 
     fn is_exempt_from_resume_guard(&self, request: &Request) -> bool {

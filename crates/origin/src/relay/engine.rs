@@ -35,7 +35,7 @@ const TURNS_PER_RUN: usize = 8;
 /// The period of the timeouts and of the reports to shared counters.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The delay before another attempt at a missing blob or a paced body.
+/// The delay before another attempt at a deferred request or a paced body.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 slotmap::new_key_type! {
@@ -67,7 +67,6 @@ pub struct Engine {
     tick_at: Instant,
     date_seconds: u64,
     has_quorum: bool,
-    is_draining: bool,
 }
 
 impl Engine {
@@ -78,11 +77,13 @@ impl Engine {
                 site: Site::new(&dependencies.http)?,
                 certificates: dependencies.certificates.clone(),
                 store: dependencies.store.clone(),
+                sha256_cache: dependencies.sha256_cache.clone(),
                 port: dependencies.tagging.create_port(waker),
                 token_signer: dependencies.token_signer.clone(),
                 log: LogBuffer::new(&dependencies.access_log),
                 response_counts: Default::default(),
                 served_blobs: Default::default(),
+                is_draining: false,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
@@ -98,7 +99,6 @@ impl Engine {
             tick_at: now,
             date_seconds: 0,
             has_quorum: true,
-            is_draining: false,
         })
     }
 
@@ -339,7 +339,7 @@ impl Engine {
 
     /// Asks the edges to use other origins, and closes each connection after its responses.
     pub fn start_drain(&mut self) {
-        self.is_draining = true;
+        self.environment.is_draining = true;
         self.broadcast_status();
     }
 
@@ -355,9 +355,9 @@ impl Engine {
     }
 
     fn send_status(&mut self, index: LinkIndex) {
-        let accepting = self.has_quorum && !self.is_draining;
+        let accepting = self.has_quorum && !self.environment.is_draining;
         let peer = &mut self.links[index].peer;
-        peer.is_draining |= self.is_draining;
+        peer.is_draining |= self.environment.is_draining;
         peer.output.push(
             SentKind::Control,
             LINK_ID,

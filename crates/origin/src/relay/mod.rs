@@ -23,8 +23,8 @@ pub use self::{
     link::LinkError,
 };
 use crate::{
-    access_log::AccessLog, admission::Admission, http::HttpConfig, tagging::Tagging,
-    tls::SiteCertificates,
+    access_log::AccessLog, admission::Admission, connection::Sha256Cache, http::HttpConfig,
+    tagging::Tagging, tls::SiteCertificates,
 };
 
 /// What every worker uses.
@@ -35,6 +35,7 @@ pub struct Dependencies {
     pub admission: Admission,
     pub access_log: AccessLog,
     pub store: BlobStore,
+    pub sha256_cache: Sha256Cache,
     pub tagging: Tagging,
     pub token_signer: Arc<TokenSigner>,
 }
