@@ -116,7 +116,9 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
         "{} started", D::ROLE
     );
 
-    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot write to NOTIFY_SOCKET")?;
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!("cannot write to NOTIFY_SOCKET: {error}");
+    }
 
     let handle_hangups = async {
         let mut current_config = config.clone();

@@ -13,7 +13,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use splitkey_origin::operations::status::collect_status;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{layout::Cluster, processes::Processes, setting::Setting};
@@ -55,10 +56,6 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
-    if let Some(directory) = &arguments.directory {
-        fs::read_dir(directory)
-            .with_context(|| format!("cannot read directory {}", directory.display()))?;
-    }
     let temporary_directory;
     let state_directory = match &arguments.state_dir {
         Some(directory) => directory,
@@ -73,6 +70,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             state_directory.display()
         )
     })?;
+    if let Some(directory) = &arguments.directory {
+        check_tree(directory, &state_directory)?;
+    }
     let description_file = state_directory.join("cluster.json");
     // The file lists process ids, so it must not outlive them.
     let remove_description = || drop(fs::remove_file(&description_file));
@@ -109,7 +109,18 @@ fn lock_directory(directory: &Path) -> anyhow::Result<(PathBuf, File)> {
     Ok((directory.canonicalize()?, lock))
 }
 
-/// Returns once the tree is published and every edge serves.
+fn check_tree(tree: &Path, state_directory: &Path) -> anyhow::Result<()> {
+    fs::read_dir(tree).with_context(|| format!("cannot read directory {}", tree.display()))?;
+    ensure!(
+        !state_directory.starts_with(tree.canonicalize()?),
+        "the state directory {} is inside {}, so its private keys would be published; pass another --state-dir",
+        state_directory.display(),
+        tree.display()
+    );
+    Ok(())
+}
+
+/// Returns once the tree is published and every edge that is not revoked serves.
 async fn start_cluster(
     arguments: &Arguments,
     state_directory: &Path,
@@ -126,6 +137,16 @@ async fn start_cluster(
     let start = async {
         let admin = Admin::load(&cluster.admin_config).await?;
         splitkey_catalog::admin::bootstrap(&admin.rpc, &admin.origins, START_TIMEOUT).await?;
+        let revoked_edges = collect_status(&admin.rpc, &admin.origins)
+            .await
+            .revoked_edges;
+        cluster
+            .edges
+            .retain(|edge| !revoked_edges.contains(&edge.name));
+        ensure!(
+            !cluster.edges.is_empty(),
+            "every edge is revoked; raise --edges"
+        );
         for edge in &mut cluster.edges {
             processes.spawn_node("edge", edge)?;
             tokio::task::yield_now().await;

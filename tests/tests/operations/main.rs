@@ -1,0 +1,43 @@
+//! What an operator does: configuring, enrolling, checking, monitoring and restarting.
+
+mod configuration;
+mod credentials;
+mod dev;
+mod doctor;
+mod monitoring;
+mod restarts;
+
+use std::{path::Path, process::Command};
+
+use anyhow::Result;
+use splitkey_tests::{RunCommand, find_binary, programs::create_isolated_command};
+
+/// Returns `splitkey ARGUMENTS`, to run in `directory`.
+fn create_command(directory: &Path, arguments: &str) -> Result<Command> {
+    let mut command =
+        create_isolated_command(&find_binary("splitkey")?.to_string_lossy(), directory);
+    command.args(arguments.split_whitespace());
+    Ok(command)
+}
+
+/// Asserts that `command` fails cleanly and prints each of `expected_texts`.
+#[track_caller]
+fn assert_failure(command: &mut Command, expected_texts: &[&str]) -> Result<()> {
+    let output = command.run_unchecked()?;
+    assert!(
+        matches!(output.status.code(), Some(1 | 2)),
+        "{command:?}: {output:?}"
+    );
+    assert_contains(&(output.stdout + &output.stderr), expected_texts);
+    Ok(())
+}
+
+#[track_caller]
+fn assert_contains(text: &str, expected_texts: &[&str]) {
+    for expected_text in expected_texts {
+        assert!(
+            text.contains(expected_text),
+            "{expected_text:?} is not in:\n{text}"
+        );
+    }
+}
