@@ -1,0 +1,43 @@
+# Run with `promtool test rules`.
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy site raises no alert
+    interval: 1m
+    input_series:
+      - { series: 'splitkey_origin_sent_bytes_total{kind="tag"}', values: 0+60e6x60 }
+      - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
+      - { series: splitkey_origin_responses_total, values: 0+1000x60 }
+      - { series: 'splitkey_origin_refusals_total{reason="uplink"}', values: 0+1x60 }
+      - { series: splitkey_origin_missing_blobs, values: 1000-10x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 1h, exp_samples: [] }
+
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="splitkey"}', values: 0x60 }
+      - { series: splitkey_consensus_has_leader, values: 0x60 }
+      - { series: splitkey_ready, values: 0x60 }
+      - { series: 'splitkey_origin_sent_bytes_total{kind="fill"}', values: 0+60e7x60 }
+      - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
+      - { series: splitkey_origin_responses_total, values: 0+1000x60 }
+      - { series: 'splitkey_origin_refusals_total{reason="no_quorum"}', values: 0+100x60 }
+      - { series: 'splitkey_origin_mac_failures_total{edge="edge-7"}', values: 0+1x60 }
+      - { series: 'splitkey_origin_edges{state="up"}', values: 200x60 }
+      - { series: 'splitkey_origin_edges{state="down"}', values: 100x60 }
+      - { series: splitkey_origin_missing_blobs, values: 1x60 }
+      - { series: splitkey_edge_cache_write_errors_total, values: 0+1x60 }
+      - { series: splitkey_edge_cache_corrupt_segments_total, values: 0x60 }
+      - { series: splitkey_origin_certificate_expiry_timestamp_seconds, values: 86400x60 }
+      - { series: splitkey_credential_expiry_timestamp_seconds, values: 86400x60 }
+      - { series: splitkey_last_reload_successful, values: 0x60 }
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 1h
+        exp_samples: [{ labels: "{}", value: 12 }]
+    alert_rule_test:
+      - alertname: SplitkeyOriginShareHigh
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: Origins send 10% of the delivered bytes. }

@@ -1,0 +1,74 @@
+# Prometheus alert rules. They expect the scrape job to be named "splitkey".
+groups:
+  - name: splitkey
+    rules:
+      - record: splitkey:origin_share:ratio_rate10m
+        expr: sum(rate(splitkey_origin_sent_bytes_total[10m])) / sum(rate(splitkey_edge_sent_bytes_total[10m]))
+
+      - alert: SplitkeyNodeDown
+        expr: up{job="splitkey"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer scrapes." }
+
+      - alert: SplitkeyNodeNotReady
+        expr: splitkey_ready == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is not ready; its /ready says why." }
+
+      - alert: SplitkeyNoQuorum
+        expr: splitkey_consensus_has_leader == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has no leader; see `splitkey origins list`." }
+
+      - alert: SplitkeyRefusals
+        expr: sum by (reason) (rate(splitkey_origin_refusals_total[5m])) > 0.01 * scalar(sum(rate(splitkey_origin_responses_total[5m])))
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Over 1% of requests are refused for the reason {{ $labels.reason }}." }
+
+      # Below 100 Mbps, handshakes and heartbeats dominate the share and burden no origin.
+      - alert: SplitkeyOriginShareHigh
+        expr: splitkey:origin_share:ratio_rate10m > 0.05 and sum(rate(splitkey_edge_sent_bytes_total[10m])) > 12.5e6
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "Origins send {{ $value | humanizePercentage }} of the delivered bytes." }
+
+      - alert: SplitkeyMacFailures
+        expr: sum by (edge) (increase(splitkey_origin_mac_failures_total[15m])) > 3
+        labels: { severity: critical }
+        annotations: { summary: "Clients of {{ $labels.edge }} report corrupt records." }
+
+      - alert: SplitkeyManyEdgesDown
+        expr: min(splitkey_origin_edges{state="down"}) > 0.1 * max(splitkey_origin_edges{state="up"})
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} edges send no heartbeats." }
+
+      - alert: SplitkeyMissingBlobs
+        expr: splitkey_origin_missing_blobs > 0 and delta(splitkey_origin_missing_blobs[10m]) >= 0
+        for: 15m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} cannot repair {{ $value }} blobs." }
+
+      - alert: SplitkeyEdgeDiskErrors
+        expr: increase(splitkey_edge_cache_write_errors_total[1h]) + increase(splitkey_edge_cache_corrupt_segments_total[1h]) > 10
+        labels: { severity: warning }
+        annotations: { summary: "The cache disk of {{ $labels.instance }} is full or failing." }
+
+      - alert: SplitkeyCertificateExpires
+        expr: splitkey_origin_certificate_expiry_timestamp_seconds - time() < 10 * 86400
+        labels: { severity: critical }
+        annotations: { summary: "A site certificate on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}." }
+
+      - alert: SplitkeyCredentialExpires
+        expr: splitkey_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has not renewed its credential; its log says why." }
+
+      - alert: SplitkeyReloadFailed
+        expr: splitkey_last_reload_successful == 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} could not reload, and may not restart either." }
