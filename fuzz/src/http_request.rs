@@ -1,0 +1,54 @@
+//! Any request (head, target, ranges, conditions) gets one well-formed response head, whose
+//! `Content-Length` matches a body that lies within its blob.
+
+use std::sync::LazyLock;
+
+use splitkey_catalog::CatalogState;
+use splitkey_link::digest::Part;
+use splitkey_origin::http::{Body, Request, Site};
+
+static STATE: LazyLock<CatalogState> = LazyLock::new(crate::catalog_snapshot::create_state);
+static SITE: LazyLock<Site> = LazyLock::new(|| Site::new(&Default::default()).unwrap());
+
+pub fn create_seeds() -> Vec<Vec<u8>> {
+    [
+        "GET //latest/./a_1%2bb~rc1.deb HTTP/1.1\r\nRange: bytes=0-9, 500-, -1",
+        "GET /replaced?version=x HTTP/1.1\r\nRange: bytes=1-\r\nIf-Range: \"x\"\r\nUser-Agent: zsync",
+        "HEAD https://localhost/pool/../replaced HTTP/1.0\r\nIf-None-Match: W/\"x\", *\r\nConnection: keep-alive",
+        "GET /pool/ HTTP/1.1\r\nIf-Modified-Since: Tue, 14 Nov 2023 22:13:20 GMT\r\nContent-Length: 0",
+        "GET /pool?query HTTP/1.1\r\nIf-Match: \"x\"",
+    ]
+    .map(|start| format!("{start}\r\nHost: localhost\r\n\r\n").into_bytes())
+    .into()
+}
+
+pub fn check_input(input: &[u8]) {
+    let Some(Ok(request)) = Request::parse(input) else {
+        return;
+    };
+    let mut response = SITE.create_response(&request, &STATE);
+    match &mut response.body {
+        Body::Listing(listing) => while !listing.measure_slice() {},
+        Body::Blob(blob, parts) => assert!(parts.iter().all(|part| match *part {
+            Part::Range { offset, length } => length > 0 && offset + length <= blob.size,
+            Part::Text { .. } => true,
+        })),
+        Body::None | Body::Text(_) => {}
+    }
+    let expected_length = (response.status != 304).then(|| response.body.get_length().to_string());
+    let (output, _) = response.finish(&request, "date");
+    let mut headers = [httparse::EMPTY_HEADER; 32];
+    let mut head = httparse::Response::new(&mut headers);
+    assert!(head.parse(&output).unwrap().is_complete());
+    let lengths = head
+        .headers
+        .iter()
+        .filter(|header| header.name.eq_ignore_ascii_case("content-length"));
+    assert!(
+        lengths
+            .map(|header| header.value)
+            .eq(expected_length.iter().map(String::as_bytes))
+    );
+    let location = head.headers.iter().find(|header| header.name == "Location");
+    assert!(location.is_none_or(|header| !matches!(header.value, [b'/', b'/' | b'\\', ..])));
+}

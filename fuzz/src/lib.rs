@@ -1,0 +1,45 @@
+//! Fuzz targets. Each module has valid seed inputs, and a check that panics on a violated property.
+//! `fuzz/run` drives one with libFuzzer; the test runs all of them on seeded mutations.
+
+mod catalog_snapshot;
+mod cidr_map;
+mod frames;
+mod http_request;
+mod manifest;
+mod verified_stream;
+
+pub struct Target {
+    pub name: &'static str,
+    pub create_seeds: fn() -> Vec<Vec<u8>>,
+    pub check_input: fn(&[u8]),
+}
+
+macro_rules! list_targets {
+    ($($module:ident)*) => {
+        [$(Target {
+            name: stringify!($module),
+            create_seeds: $module::create_seeds,
+            check_input: $module::check_input,
+        }),*]
+    };
+}
+
+pub static TARGETS: [Target; 6] =
+    list_targets!(catalog_snapshot cidr_map frames http_request manifest verified_stream);
+
+#[test]
+fn targets_hold_on_mutations_of_their_seeds() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    let mut random = StdRng::seed_from_u64(1);
+    for target in &TARGETS {
+        for mut input in (target.create_seeds)().into_iter().cycle().take(3000) {
+            for _ in 0..random.random_range(0..4) {
+                let start = random.random_range(0..=input.len());
+                let end = input.len().min(start + random.random_range(0..2));
+                input.splice(start..end, random.random_bool(0.8).then(|| random.random()));
+            }
+            (target.check_input)(&input);
+        }
+    }
+}
