@@ -102,7 +102,7 @@ fn operator_recovers_from_a_lost_majority_and_replaces_it() -> Result<()> {
 }
 
 #[test]
-fn origin_that_cannot_write_rejoins_once_it_can() -> Result<()> {
+fn origin_that_cannot_write_serves_but_is_not_promoted() -> Result<()> {
     let cluster = Cluster::start(3, 1)?;
     let origin = &cluster.origins[0];
     origin.kill()?;
@@ -122,9 +122,17 @@ fn origin_that_cannot_write_rejoins_once_it_can() -> Result<()> {
     assert!(!origin.is_ready());
     assert_eq!(list_origins(&cluster)?["origins"][0]["disk"], "intact");
     assert_serves(&cluster, "new")?;
-    Command::new("prlimit")
-        .arg(format!("--pid={}", origin.get_process().pid))
-        .arg("--fsize=unlimited")
-        .run_checked()?;
+    let set_file_size_limit = |limit: &str| {
+        let pid = origin.get_process().pid;
+        Command::new("prlimit")
+            .args([format!("--pid={pid}"), format!("--fsize={limit}:")])
+            .run_checked()
+    };
+    set_file_size_limit("unlimited")?;
+    origin.wait_until_ready()?;
+
+    // A voter whose disk fails keeps serving what the others commit.
+    set_file_size_limit("0")?;
+    publish_version(&cluster, "newer")?;
     origin.wait_until_ready()
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields, default)]
 pub struct ConsensusConfig {
     /// Longest silence of the leader before a voter starts an election. Keep it above four round
-    /// trips between origins. Heartbeats are sent six times as often.
+    /// trips between origins. Heartbeats are sent five times as often.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
     /// How long a request waits for a majority of the voters before it is refused.
@@ -27,7 +27,7 @@ pub struct ConsensusConfig {
 impl Default for ConsensusConfig {
     fn default() -> Self {
         Self {
-            election_timeout: Duration::from_millis(600),
+            election_timeout: Duration::from_millis(500),
             barrier_timeout: Duration::from_millis(1500),
             barrier_interval: Duration::from_millis(2),
             voter_replacement_timeout: Duration::from_secs(30),
@@ -37,7 +37,7 @@ impl Default for ConsensusConfig {
 
 impl ConsensusConfig {
     pub(super) fn get_heartbeat_interval(&self) -> Duration {
-        self.election_timeout / 6
+        self.election_timeout / 5
     }
 
     pub(super) fn build_raft_config(&self) -> anyhow::Result<openraft::Config> {
@@ -56,7 +56,7 @@ impl ConsensusConfig {
         let timeout = self.election_timeout.as_millis() as u64;
         let config = openraft::Config {
             heartbeat_interval: self.get_heartbeat_interval().as_millis() as u64,
-            election_timeout_min: timeout / 5,
+            election_timeout_min: timeout / 4,
             election_timeout_max: timeout / 2,
             enable_pre_vote: Some(true),
             // A leader that reaches only a minority falls silent, so that this minority may vote.

@@ -1,7 +1,15 @@
 //! Carries openraft's requests over the [`Transport`].
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use futures::{
+    Stream, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use openraft::{
     AnyError, RaftNetworkFactory, RaftNetworkV2,
     alias::SnapshotOf,
@@ -14,18 +22,22 @@ use openraft::{
 };
 use rustix::net::sockopt::set_tcp_user_timeout;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use splitkey_link::Endpoint;
+use splitkey_link::{ClientStream, Endpoint};
 use tokio_util::io::SyncIoBridge;
 
 use super::{
     barrier::SharedPosition,
     metrics::METRICS,
     storage::Applied,
-    transport::{IncarnationRequest, Request, Transport, read_reply, write_message},
+    transport::{
+        IncarnationRequest, Request, Transport, read_message, read_reply, run_with_timeout,
+        wait_for_message, write_message,
+    },
     types::{LogId, Member, NodeId, Types, Vote},
 };
 
 const SNAPSHOT_STALL_TIMEOUT_MILLISECONDS: u32 = 10_000;
+const MAX_UNANSWERED_APPENDS: usize = 1024;
 const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The wire format of [`AppendResult`].
@@ -75,7 +87,7 @@ impl RaftNetworkFactory<Types> for Network {
             network: self.clone(),
             node_id,
             endpoint: member.endpoint.clone(),
-            timeout: self.transport.request_timeout,
+            append_timeout: self.transport.request_timeout,
         }
     }
 }
@@ -86,7 +98,7 @@ pub struct PeerClient {
     endpoint: Endpoint,
     /// Doubles when entries time out on an established connection, so that a broken connection is
     /// detected quickly and a slow disk or link still makes progress.
-    timeout: Duration,
+    append_timeout: Duration,
 }
 
 fn convert_error(error: anyhow::Error) -> Unreachable<Types> {
@@ -95,25 +107,16 @@ fn convert_error(error: anyhow::Error) -> Unreachable<Types> {
 
 impl PeerClient {
     async fn call<T: DeserializeOwned>(
-        &mut self,
+        &self,
         request: IncarnationRequest,
     ) -> Result<T, RPCError<Types>> {
-        let has_entries = matches!(&request, IncarnationRequest::AppendEntries(request) if !request.entries.is_empty());
-        let request = Request::ToIncarnation(self.node_id, request);
-        let transport = &self.network.transport;
-        let stream = transport
-            .acquire_connection(&self.endpoint)
-            .await
-            .map_err(convert_error)?;
-        let start_time = std::time::Instant::now();
+        let (transport, request) = (
+            &self.network.transport,
+            Request::ToIncarnation(self.node_id, request),
+        );
         let result = transport
-            .exchange_messages(&self.endpoint, stream, &request, self.timeout)
+            .call(&self.endpoint, &request, transport.request_timeout)
             .await;
-        if has_entries {
-            self.timeout = (2 * start_time.elapsed())
-                .min(MAX_APPEND_TIMEOUT)
-                .max(transport.request_timeout);
-        }
         Ok(result.map_err(convert_error)?)
     }
 
@@ -137,22 +140,116 @@ impl PeerClient {
     }
 }
 
+type AppendReplies<'a> = BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>;
+
+/// Sends entries without waiting for replies. A follower replies after its disk write, but applies
+/// an entry as soon as others have committed it, so its own slow disk delays none of its reads.
+struct AppendPipeline<'a> {
+    client: &'a mut PeerClient,
+    requests: BoxStream<'static, AppendEntriesRequest<Types>>,
+    /// Held while any request is unanswered.
+    connection: Option<ClientStream>,
+    unanswered_count: usize,
+}
+
+impl AppendPipeline<'_> {
+    async fn send_request(
+        &mut self,
+        stream: &mut ClientStream,
+        request: AppendEntriesRequest<Types>,
+    ) -> std::io::Result<()> {
+        self.client
+            .network
+            .position
+            .lock()
+            .advance_committed(request.leader_commit);
+        self.unanswered_count += 1;
+        write_message(
+            stream,
+            &Request::AppendEntries(self.client.node_id, request),
+        )
+        .await
+    }
+
+    /// Returns `None` when the requests have ended and all are answered.
+    async fn receive_reply(&mut self) -> anyhow::Result<Option<AppendReply>> {
+        let (transport, timeout) = (
+            self.client.network.transport.clone(),
+            self.client.append_timeout,
+        );
+        let (mut next_request, mut stream) = match self.connection.take() {
+            Some(stream) => (None, stream),
+            None => match self.requests.next().await {
+                None => return Ok(None),
+                request => (
+                    request,
+                    transport.acquire_connection(&self.client.endpoint).await?,
+                ),
+            },
+        };
+        let start_time = Instant::now();
+        let exchange = async {
+            loop {
+                if let Some(request) = next_request.take() {
+                    self.send_request(&mut stream, request).await?;
+                }
+                let may_send = self.unanswered_count < MAX_UNANSWERED_APPENDS;
+                tokio::select! {
+                    biased;
+                    () = wait_for_message(&mut stream) => return Ok(read_message::<Result<_, String>>(&mut stream).await?),
+                    Some(request) = self.requests.next(), if may_send => next_request = Some(request),
+                }
+            }
+        };
+        let result = run_with_timeout(timeout, exchange).await;
+        self.client.append_timeout = (2 * start_time.elapsed())
+            .min(MAX_APPEND_TIMEOUT)
+            .max(transport.request_timeout);
+        let reply =
+            result.inspect_err(|_| transport.close_idle_connections(&self.client.endpoint))?;
+        self.unanswered_count -= 1;
+        match self.unanswered_count {
+            0 => transport.release_connection(&self.client.endpoint, stream),
+            _ => self.connection = Some(stream),
+        }
+        reply.map(Some).map_err(anyhow::Error::msg)
+    }
+}
+
 impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = Arc<Applied>;
 
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        self.network
-            .position
-            .lock()
-            .advance_committed(request.leader_commit);
-        let reply: AppendReply = self
-            .call(IncarnationRequest::AppendEntries(request))
-            .await?;
-        Ok(reply.into())
+        let mut replies = self.stream_append(stream::iter([request]), option).await?;
+        replies
+            .next()
+            .await
+            .expect("each request has a reply or an error")
+    }
+
+    fn stream_append<'a, Requests>(
+        &'a mut self,
+        requests: Requests,
+        _: RPCOption,
+    ) -> BoxFuture<'a, Result<AppendReplies<'a>, RPCError<Types>>>
+    where
+        Requests: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let pipeline = AppendPipeline {
+            client: self,
+            requests: requests.fuse().boxed(),
+            connection: None,
+            unanswered_count: 0,
+        };
+        let replies = stream::try_unfold(pipeline, |mut pipeline| async move {
+            let reply = pipeline.receive_reply().await.map_err(convert_error)?;
+            Ok(reply.map(|reply| (reply.into(), pipeline)))
+        });
+        Box::pin(async { Ok(replies.boxed()) })
     }
 
     async fn vote(

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use splitkey_link::{Credentials, Endpoint};
 use tokio::{
     sync::{Mutex as AsyncMutex, mpsc, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
@@ -25,6 +25,7 @@ use super::{
     types::{NodeId, Raft, RaftMetrics, generate_node_id},
 };
 
+const SINGLE_ORIGIN_TICK_INTERVAL: Duration = Duration::from_secs(2);
 const SUPERVISION_TICK_COUNT: usize = 10;
 
 pub type BlobCheck = Box<dyn Fn(Vec<Endpoint>) -> BoxFuture<'static, bool> + Send + Sync>;
@@ -98,11 +99,25 @@ impl Node {
     }
 
     /// Waits for the next multiple of the heartbeat interval, so that all periodic tasks share one
-    /// wake-up of the thread.
+    /// wake-up of the thread. A single origin has no peer to watch and ticks rarely.
     pub async fn wait_for_tick(&self) {
+        if self.is_only_member() && self.view.borrow().leader.is_some() {
+            let _ = timeout(SINGLE_ORIGIN_TICK_INTERVAL, self.view.subscribe().changed()).await;
+            return;
+        }
         let interval = self.config.get_heartbeat_interval();
         let phase = self.start_time.elapsed().as_nanos() % interval.as_nanos();
         sleep(interval - Duration::from_nanos(phase as u64)).await;
+    }
+
+    fn is_only_member(&self) -> bool {
+        let applied = self.storage.state.get_applied();
+        applied
+            .progress
+            .membership
+            .nodes()
+            .map(|(id, _)| *id)
+            .eq([self.get_position().node_id])
     }
 
     pub fn get_position(&self) -> Position {
@@ -236,6 +251,9 @@ impl Node {
                     .update_metadata(|metadata| metadata.condition = DiskCondition::Intact);
             }
             drop(applied);
+            if let Some(raft) = self.get_raft() {
+                raft.runtime_config().tick(!self.is_only_member());
+            }
             let wait_for_leader_change = async {
                 while self.find_leader().map(|leader| leader.name) == self.view.borrow().leader {
                     self.wait_for_tick().await;

@@ -2,7 +2,8 @@
 
 use std::{os::fd::AsFd, sync::Arc};
 
-use anyhow::ensure;
+use anyhow::Context;
+use futures::{StreamExt, stream::FuturesOrdered};
 use openraft::{
     RaftLogReader,
     raft::{AppendEntriesRequest, SnapshotResponse},
@@ -16,7 +17,7 @@ use super::{
     network::AppendReply,
     node::Node,
     storage::Applied,
-    transport::{IncarnationRequest, Request, read_message, write_message},
+    transport::{IncarnationRequest, Request, read_message, wait_for_message, write_message},
     types::{LogId, NodeId, Raft, Types, Vote},
 };
 
@@ -32,9 +33,25 @@ impl Node {
         // Moves the socket to this thread's reactor, so that a busy listener delays no heartbeat.
         let socket = stream.get_mut().0;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        // Only AppendEntries requests are pipelined, so other replies cannot overtake theirs.
+        let mut appends = FuturesOrdered::new();
         loop {
             let output = &mut stream;
+            tokio::select! {
+                biased;
+                Some(result) = appends.next() => {
+                    send_reply(output, result).await?;
+                    continue;
+                }
+                () = wait_for_message(output) => {}
+            }
             match read_message(output).await? {
+                Request::AppendEntries(node_id, request) => {
+                    let raft = self.find_incarnation(node_id);
+                    appends.push_back(async move {
+                        Ok(AppendReply::from(raft?.append_entries(request).await?))
+                    });
+                }
                 Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
                 Request::GetReport => send_reply(output, self.get_report()).await?,
                 Request::Recover(options) => {
@@ -52,6 +69,11 @@ impl Node {
         }
     }
 
+    fn find_incarnation(&self, node_id: NodeId) -> anyhow::Result<Raft> {
+        let raft = self.get_raft().filter(|raft| *raft.node_id() == node_id);
+        raft.with_context(|| format!("node {node_id} has stopped"))
+    }
+
     async fn serve_incarnation_request(
         &self,
         mut stream: ServerStream,
@@ -59,20 +81,15 @@ impl Node {
         request: IncarnationRequest,
     ) -> anyhow::Result<ServerStream> {
         let output = &mut stream;
-        let Some(raft) = self.get_raft().filter(|raft| *raft.node_id() == node_id) else {
-            let message = format!("node {node_id} has stopped");
-            ensure!(
-                !matches!(request, IncarnationRequest::InstallSnapshot(_)),
-                message
-            );
-            write_message(output, &Err::<(), _>(message)).await?;
-            return Ok(stream);
+        let raft = match self.find_incarnation(node_id) {
+            // A refused snapshot closes the connection, because its content follows.
+            Err(error) if !matches!(request, IncarnationRequest::InstallSnapshot(_)) => {
+                send_reply(output, Err::<(), _>(error)).await?;
+                return Ok(stream);
+            }
+            result => result?,
         };
         match request {
-            IncarnationRequest::AppendEntries(request) => {
-                let reply = AppendReply::from(raft.append_entries(request).await?);
-                send_reply(output, Ok(reply)).await?
-            }
             IncarnationRequest::Vote(request) => {
                 send_reply(output, Ok(raft.vote(request).await?)).await?
             }

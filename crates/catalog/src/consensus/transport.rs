@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_link::{ClientStream, Credentials, Endpoint, Protocol, Role};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     time::Instant,
 };
 
@@ -31,6 +31,7 @@ const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 pub enum Request {
     GetPosition,
     GetReport,
+    AppendEntries(NodeId, AppendEntriesRequest<Types>),
     Recover(RecoveryOverride),
     ToLeader(LeaderRequest),
     /// Refused by every other incarnation of the origin.
@@ -39,7 +40,6 @@ pub enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub enum IncarnationRequest {
-    AppendEntries(AppendEntriesRequest<Types>),
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
@@ -68,6 +68,11 @@ pub async fn write_message(
     METRICS.sent_bytes.inc_by(bytes.len() as u64);
     stream.write_all(&bytes).await?;
     stream.flush().await
+}
+
+/// Waits until [`read_message`] can start or would fail. Unlike that function, it may be cancelled.
+pub async fn wait_for_message(stream: &mut (impl AsyncBufRead + Unpin)) {
+    let _ = stream.fill_buf().await;
 }
 
 pub async fn read_message<T: DeserializeOwned>(
@@ -155,7 +160,7 @@ impl Transport {
     pub async fn acquire_connection(&self, endpoint: &Endpoint) -> anyhow::Result<ClientStream> {
         let pop_idle = || self.idle_connections.lock().get_mut(endpoint)?.pop();
         while let Some(mut stream) = pop_idle() {
-            if stream.read_u8().now_or_never().is_none() {
+            if wait_for_message(&mut stream).now_or_never().is_none() {
                 return Ok(stream);
             }
         }
@@ -170,6 +175,11 @@ impl Transport {
         }
     }
 
+    /// What broke one connection has probably broken the idle ones too.
+    pub fn close_idle_connections(&self, endpoint: &Endpoint) {
+        self.idle_connections.lock().remove(endpoint);
+    }
+
     /// Sends `request` on `stream`, which is a connection to `endpoint`, and reads the reply.
     pub async fn exchange_messages<T: DeserializeOwned>(
         &self,
@@ -182,10 +192,9 @@ impl Transport {
             write_message(&mut stream, request).await?;
             Ok(read_message::<Result<T, String>>(&mut stream).await?)
         };
-        // What broke this connection has probably broken the idle ones too.
         let reply = run_with_timeout(timeout, exchange)
             .await
-            .inspect_err(|_| drop(self.idle_connections.lock().remove(endpoint)))
+            .inspect_err(|_| self.close_idle_connections(endpoint))
             .with_context(|| format!("request to {} failed", endpoint.name))?;
         self.release_connection(endpoint, stream);
         reply.map_err(anyhow::Error::msg)

@@ -90,6 +90,8 @@ async fn single_origin_trusts_its_disk_unless_it_is_damaged() {
     let mut cluster = Cluster::start_bootstrapped(1).await;
     cluster.write_key(0, "a").await;
     compact_logs(&cluster).await;
+    // It sends no heartbeats, and must remain the leader all the same.
+    tokio::time::sleep(3 * cluster.config.election_timeout).await;
     cluster.write_key(0, "b").await;
     cluster.stop_origins([0]).await;
     cluster.start_origins([0]).await;

@@ -27,7 +27,7 @@ use super::{
     metrics::METRICS,
     node::Node,
     storage::Applied,
-    types::{get_newest_members, get_voter_names},
+    types::{NodeId, get_newest_members, get_voter_names},
 };
 
 /// How often a round asks all voters, to learn which are nearest.
@@ -77,6 +77,7 @@ struct Driver {
     node: Arc<Node>,
     /// The voters other than this origin.
     peers: Vec<Peer>,
+    voter_ids: Vec<NodeId>,
     /// How many peers make a quorum with this origin.
     required_peer_count: usize,
     reply_sender: mpsc::UnboundedSender<Reply>,
@@ -99,6 +100,7 @@ pub async fn run_barrier(
     let mut driver = Driver {
         node,
         peers: Vec::new(),
+        voter_ids: Vec::new(),
         required_peer_count: 0,
         reply_sender,
         rounds: VecDeque::new(),
@@ -147,6 +149,7 @@ impl Driver {
                 }));
             }
         }
+        self.voter_ids = membership.voter_ids().collect();
         let node_id = self.node.get_position().node_id;
         self.required_peer_count = match membership.get_joint_config().as_slice() {
             [voters] => voters.len() / 2 + usize::from(!voters.contains(&node_id)),
@@ -168,7 +171,12 @@ impl Driver {
         let (now, position) = (Instant::now(), self.node.get_position());
         METRICS.barrier_rounds.inc();
         self.sequence += 1;
-        self.peers.sort_by_key(|peer| peer.estimate_latency(now));
+        self.peers.sort_by_key(|peer| {
+            (
+                !self.voter_ids.contains(&peer.node_id),
+                peer.estimate_latency(now),
+            )
+        });
         let mut peer_count = self.required_peer_count.min(self.peers.len());
         let farthest_peer = self.peers[..peer_count].last();
         let latency = farthest_peer.map_or(Duration::ZERO, |peer| peer.estimate_latency(now));
@@ -232,6 +240,7 @@ impl Driver {
             .iter_mut()
             .find(|peer| peer.endpoint.name == *name)
         {
+            peer.node_id = position.node_id;
             peer.record_reply(sequence, Instant::now());
         }
         self.record_position(sequence, position);

@@ -10,7 +10,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Position;
-use crate::consensus::transport::{Request, Transport, read_reply, write_message};
+use crate::consensus::{
+    transport::{Request, Transport, read_reply, write_message},
+    types::NodeId,
+};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -23,6 +26,8 @@ pub struct Reply {
 
 pub struct Peer {
     pub endpoint: Endpoint,
+    /// The incarnation that answered last.
+    pub node_id: NodeId,
     transport: Arc<Transport>,
     replies: mpsc::UnboundedSender<Reply>,
     requested_sequence: watch::Sender<u64>,
@@ -44,6 +49,7 @@ impl Peer {
             transport,
             replies,
             requested_sequence: watch::Sender::default(),
+            node_id: 0,
             timed_probe: None,
             round_trip_time: None,
             connection: None,
