@@ -146,14 +146,9 @@ impl RecordReader {
         self.0.get_mut().input.extend(ciphertext);
         let mut buffer = [0; 1024];
         let error = loop {
-            let length = match self.0.ssl_read(&mut buffer) {
-                Ok(length) => length,
+            match self.0.ssl_read(&mut buffer) {
+                Ok(length) => plaintext.extend_from_slice(&buffer[..length]),
                 Err(error) => break error,
-            };
-            plaintext.extend_from_slice(&buffer[..length]);
-            // The library does not read ahead, so a short read of the last input leaves nothing in it.
-            if length < buffer.len() && self.0.get_ref().input.is_empty() {
-                return Ok(());
             }
         };
         let causes = error.ssl_error().map_or(&[][..], |stack| stack.errors());
