@@ -25,6 +25,8 @@ use crate::metrics::Outcome;
 pub(super) const INDEX_BITS: u32 = 22;
 /// Period of timeout checks and of credits that are not urgent.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// After two origins have refused one connection, refusals are final for this long.
+const RETRY_SUPPRESSION_DURATION: Duration = Duration::from_millis(100);
 
 pub struct Engine<Socket, Source: ContentSource> {
     config: RelayConfig,
@@ -36,6 +38,7 @@ pub struct Engine<Socket, Source: ContentSource> {
     open_count: u64,
     last_link_index: usize,
     sweep_time: Instant,
+    retry_resume_time: Instant,
     is_draining: bool,
 }
 
@@ -51,6 +54,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             open_count: 0,
             last_link_index: 0,
             sweep_time: now,
+            retry_resume_time: now,
             is_draining: false,
         }
     }
@@ -252,11 +256,14 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             CloseReason::BadRecordMac => Outcome::BadRecordMac,
             CloseReason::Refused => {
                 // A single retry limits what overload can add to the origins' work.
-                if let Phase::Opening { was_refused, .. } = &mut connection.phase
-                    && !std::mem::replace(was_refused, true)
-                    && self.open_route(index, LinkHealth::NotAccepting, Some(link_index), now)
-                {
-                    return;
+                if let Phase::Opening { was_refused, .. } = &mut connection.phase {
+                    if std::mem::replace(was_refused, true) {
+                        self.retry_resume_time = now + RETRY_SUPPRESSION_DURATION;
+                    } else if now >= self.retry_resume_time
+                        && self.open_route(index, LinkHealth::NotAccepting, Some(link_index), now)
+                    {
+                        return;
+                    }
                 }
                 Outcome::Refused
             }
