@@ -10,37 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use splitkey_tests::{Cluster, Load, LoadOptions, Mode, Proxy};
+use splitkey_tests::{Cluster, Load, LoadOptions, Mode};
 
 const CONNECTION_COUNT: usize = 24;
-
-/// Restarts the origins with a proxy on each one's address as the others see it.
-fn delay_origins(cluster: &Cluster, round_trip_time: Duration) -> Result<Vec<Proxy>> {
-    let direct = cluster.origins[0].read_config()?["origins"].clone();
-    let mut proxies = Vec::new();
-    for index in 0..cluster.origins.len() {
-        proxies.push(Proxy::start(
-            direct[index]["address"]
-                .as_str()
-                .context("no address")?
-                .parse()?,
-        )?);
-        proxies[index].set_delay(round_trip_time / 2);
-    }
-    for (index, origin) in cluster.origins.iter().enumerate() {
-        let mut endpoints = direct.clone();
-        for (other, proxy) in proxies
-            .iter()
-            .enumerate()
-            .filter(|(other, _)| *other != index)
-        {
-            endpoints[other]["address"] = proxy.address.to_string().into();
-        }
-        origin.set_config("origins", endpoints)?;
-        origin.restart()?;
-    }
-    Ok(proxies)
-}
 
 /// Returns the longest time between two successes of `attempt`, or `None` if it ends in failure.
 fn measure_longest_gap(
@@ -117,7 +89,9 @@ fn main() -> Result<()> {
     let options: LoadOptions = "--packages 100 --images 0 --rate 300 --duration 1h".parse()?;
     cluster.publish_corpus(&options.corpus, 1)?;
     let _proxies = (milliseconds > 0)
-        .then(|| delay_origins(&cluster, Duration::from_millis(milliseconds)))
+        .then(|| {
+            cluster.delay_paths_to_origins(&cluster.origins, Duration::from_millis(milliseconds))
+        })
         .transpose()?;
     let load = Load::start(&cluster.get_target(), &options)?;
     for trial in 0..trial_count {

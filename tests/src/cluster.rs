@@ -3,14 +3,15 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use splitkey_load::cluster::DevCluster;
 use splitkey_load::corpus::Corpus;
 
 use crate::{
-    Client, ClusterOptions, Mode, ProcessGroup, Response, RunCommand, find_binary, wait_until,
-    write_file,
+    Client, ClusterOptions, Mode, Node, ProcessGroup, Proxy, Response, RunCommand, find_binary,
+    wait_until, write_file,
 };
 
 /// Dereferences to [`DevCluster`], which has the nodes, addresses and metrics.
@@ -88,6 +89,30 @@ impl Cluster {
         let tree = tempfile::tempdir_in(&self.group.directory)?;
         corpus.write_files(tree.path(), version)?;
         self.publish_directory(tree.path())
+    }
+
+    /// Restarts `nodes` with a delay on their connections to the origins. Keep the proxies alive.
+    pub fn delay_paths_to_origins(
+        &self,
+        nodes: &[Node],
+        round_trip_time: Duration,
+    ) -> Result<Vec<Proxy>> {
+        let mut proxies = Vec::new();
+        for node in nodes {
+            let mut endpoints = node.read_config()?["origins"].clone();
+            for index in
+                (0..self.origins.len()).filter(|&index| self.origins[index].name != node.name)
+            {
+                let address = &mut endpoints[index]["address"];
+                let proxy = Proxy::start(address.as_str().context("no address")?.parse()?)?;
+                proxy.set_delay(round_trip_time / 2);
+                *address = proxy.address.to_string().into();
+                proxies.push(proxy);
+            }
+            node.set_config("origins", endpoints)?;
+            node.restart()?;
+        }
+        Ok(proxies)
     }
 
     /// The output of `splitkey status --json`.

@@ -247,6 +247,8 @@ impl Credentials {
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    // Bulk data waits in the sender's queues, where small responses can pass it, not in the kernel.
+    SockRef::from(socket).set_tcp_notsent_lowat(256 << 10)?;
     let keepalive = TcpKeepalive::new()
         .with_time(Duration::from_secs(60))
         .with_interval(Duration::from_secs(5));

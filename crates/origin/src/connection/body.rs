@@ -103,12 +103,13 @@ impl OriginBody {
 }
 
 impl Connection {
-    /// Measures or sends one slice, and returns the length that it sent.
+    /// Measures or sends one slice, or resumes a pipeline, and returns the length that it sent.
     pub fn run_body(&mut self, token: u64, context: &mut Context) -> usize {
         self.is_scheduled = false;
         match mem::replace(&mut self.phase, Phase::Reading) {
             Phase::Measuring(response) => self.continue_measuring(*response, context),
             Phase::Sending(body) => return self.send_slice(body, token, context),
+            Phase::Backlogged => {}
             phase => self.phase = phase,
         }
         0

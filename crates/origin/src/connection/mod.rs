@@ -55,6 +55,8 @@ pub(crate) enum Need {
 enum Phase {
     /// Waits for a complete request and for the earlier responses to drain.
     Reading,
+    /// Buffered requests wait for a turn, so that an edge cannot release thousands of them at once.
+    Backlogged,
     /// The requests within `covered_length` bytes of input arrived before the barrier began.
     AwaitingBarrier {
         covered_length: usize,
@@ -277,6 +279,9 @@ impl Connection {
             }
             Phase::Deferred => Need::Delay,
             Phase::Measuring(_) => Need::BodyTurn,
+            Phase::Backlogged if self.transport.get_undrained_length() < PIPELINE_WINDOW => {
+                Need::BodyTurn
+            }
             Phase::Sending(body) if body.is_ready(&self.transport) => Need::BodyTurn,
             _ => Need::Event,
         };
@@ -301,6 +306,7 @@ impl Connection {
         }
         if !self.input.is_empty() {
             if self.transport.get_undrained_length() >= PIPELINE_WINDOW {
+                self.phase = Phase::Backlogged;
                 return Need::Event;
             }
             // A head that ends the input is the common case, and is parsed only after the barrier.

@@ -63,10 +63,19 @@ impl Connection {
         }
         self.input = input;
         self.input.drain(..offset);
+        if offset < covered_length
+            && self.shutdown < Shutdown::LastResponse
+            && matches!(self.phase, Phase::Reading)
+        {
+            self.phase = Phase::Backlogged;
+        }
     }
 
     /// Measures one more slice of the listing that answers the first request.
-    pub(super) fn continue_measuring(&mut self, response: Response, context: &mut Context) {
+    pub(super) fn continue_measuring(&mut self, mut response: Response, context: &mut Context) {
+        if let Body::Listing(listing) = &mut response.body {
+            listing.measure_slice();
+        }
         let input = mem::take(&mut self.input);
         let Some(Ok(request)) = Request::parse(&input) else {
             unreachable!("the request stays in the input until its response starts");
@@ -90,7 +99,7 @@ impl Connection {
         context: &mut Context,
     ) -> usize {
         if let Body::Listing(listing) = &mut response.body
-            && !listing.measure_slice()
+            && !listing.is_measured()
         {
             self.phase = Phase::Measuring(Box::new(response));
             return 0;

@@ -39,15 +39,15 @@ impl ListingBody {
         }
     }
 
-    /// Measures one more slice, and returns whether the length is now known.
-    pub fn measure_slice(&mut self) -> bool {
-        if !self.is_measured {
-            self.length += self.render_slice().len() as u64;
-            if self.is_finished() {
-                self.cursor = Cursor::Start;
-                self.is_measured = true;
-            }
+    pub fn measure_slice(&mut self) {
+        self.length += self.render_slice().len() as u64;
+        if self.is_finished() {
+            self.cursor = Cursor::Start;
+            self.is_measured = true;
         }
+    }
+
+    pub fn is_measured(&self) -> bool {
         self.is_measured
     }
 

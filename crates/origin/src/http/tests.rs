@@ -70,7 +70,9 @@ fn send(state: &CatalogState, method: &str, target: &str, fields: &[&str]) -> Re
         .unwrap()
         .create_response(&request, state);
     if let Body::Listing(listing) = &mut response.body {
-        while !listing.measure_slice() {}
+        while !listing.is_measured() {
+            listing.measure_slice();
+        }
     }
     let status = response.status.as_u16();
     let (mut output, body) = response.finish(&request, "date");

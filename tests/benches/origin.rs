@@ -1,0 +1,288 @@
+//! Measures the origin where a closed-loop throughput benchmark cannot.
+//!
+//! `cargo build --release && cargo bench --workspace --bench origin -- SCENARIO...`, where a scenario
+//! is `wide-area`, `uplink-overload`, `handshake-overload` or `listing`.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread::{scope, sleep},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use splitkey_load::{
+    corpus::FileKind,
+    report::{Histogram, Report},
+};
+use splitkey_tests::{Cluster, ClusterOptions, Load, LoadOptions, Mode};
+
+const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
+const PACKAGES: &str = "--packages 200 --indexes 0 --images 0 --package-size 59kB";
+
+fn main() -> Result<()> {
+    for scenario in std::env::args()
+        .skip(1)
+        .filter(|argument| argument != "--bench")
+    {
+        match scenario.as_str() {
+            "wide-area" => measure_wide_area_latency()?,
+            "uplink-overload" => measure_uplink_overload()?,
+            "handshake-overload" => measure_handshake_overload()?,
+            "listing" => measure_listings()?,
+            _ => bail!("unknown scenario {scenario:?}"),
+        }
+    }
+    Ok(())
+}
+
+fn start_load(cluster: &Cluster, arguments: &str) -> Result<Load> {
+    Load::start(
+        &cluster.get_target(),
+        &format!("{PACKAGES} {arguments}").parse()?,
+    )
+}
+
+fn run_load(cluster: &Cluster, arguments: &str) -> Result<Report> {
+    let report = start_load(cluster, arguments)?.wait_for_report()?;
+    report.ensure_correct()?;
+    Ok(report)
+}
+
+/// Starts a cluster with the corpus of `arguments`, whose packages are cached.
+fn start_warm_cluster(options: ClusterOptions, arguments: &str) -> Result<Cluster> {
+    let cluster = Cluster::start_with(options)?;
+    let corpus = format!("{PACKAGES} {arguments}")
+        .parse::<LoadOptions>()?
+        .corpus;
+    cluster.publish_corpus(&corpus, 1)?;
+    for edge_index in 0..cluster.edges.len() {
+        let mut client = cluster.connect(edge_index, Mode::Sha1)?;
+        for index in 0..corpus.packages {
+            client.get(&corpus.get_file(FileKind::Package, index).path, &[])?;
+        }
+    }
+    Ok(cluster)
+}
+
+fn format_quantiles(histogram: &Histogram) -> String {
+    let [median, tail] =
+        [0.5, 0.99].map(|quantile| histogram.get_quantile(quantile).unwrap_or_default());
+    format!(
+        "p50 {median:.1?}, p99 {tail:.1?} of {}",
+        histogram.count_samples()
+    )
+}
+
+/// Calls a sampler every 20 ms on each thread during `run`, and collects the durations that they return.
+fn sample_during<T, S: FnMut() -> Result<Option<Duration>>>(
+    thread_count: usize,
+    create_sampler: impl Fn() -> Result<S> + Sync,
+    run: impl FnOnce() -> Result<T>,
+) -> Result<(T, Histogram)> {
+    let is_finished = AtomicBool::new(false);
+    let histogram = parking_lot::Mutex::new(Histogram::default());
+    let sample_repeatedly = || -> Result<()> {
+        let mut sample = create_sampler()?;
+        while !is_finished.load(SeqCst) {
+            if let Some(duration) = sample()? {
+                histogram.lock().record(duration);
+            }
+            sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    };
+    let result = scope(|scope| {
+        let samplers: Vec<_> = (0..thread_count)
+            .map(|_| scope.spawn(sample_repeatedly))
+            .collect();
+        let result = run();
+        is_finished.store(true, SeqCst);
+        samplers
+            .into_iter()
+            .try_for_each(|sampler| sampler.join().unwrap())?;
+        result
+    })?;
+    Ok((result, histogram.into_inner()))
+}
+
+/// Measures the time to the first body byte of a cached package, on open connections, during `run`.
+fn measure_first_byte_during<T>(
+    cluster: &Cluster,
+    run: impl FnOnce() -> Result<T>,
+) -> Result<(T, Histogram)> {
+    let path = &PACKAGES
+        .parse::<LoadOptions>()?
+        .corpus
+        .get_file(FileKind::Package, 0)
+        .path;
+    let create_sampler = || {
+        let mut client = cluster.connect(0, Mode::Sha256)?;
+        Ok(move || {
+            let start = Instant::now();
+            client.send_request("GET", path, &[])?;
+            let head = client.read_head()?;
+            ensure!(
+                head.status == 200,
+                "a cached package got status {}",
+                head.status
+            );
+            client.read_bytes(1)?;
+            let duration = start.elapsed();
+            client.read_bytes(head.get_body_length()? - 1)?;
+            Ok(Some(duration))
+        })
+    };
+    sample_during(16, create_sampler, run)
+}
+
+fn measure_wide_area_latency() -> Result<()> {
+    const IMAGES: &str = "--images 8 --image-size 128MiB --mix image --zipf 0";
+    let options =
+        ClusterOptions::new(3, 1).with_origin_setting("admission.uplink_megabits_per_second=200");
+    let cluster = start_warm_cluster(options, IMAGES)?;
+    let _proxies = [
+        cluster.delay_paths_to_origins(&cluster.origins, Duration::from_millis(1))?,
+        cluster.delay_paths_to_origins(&cluster.edges, Duration::from_millis(100))?,
+    ];
+    for (name, arguments) in [
+        ("packages only", "--rate 50".into()),
+        (
+            "cold images",
+            format!("{IMAGES} --clients 32 --modes sha1,sha256,tls13"),
+        ),
+    ] {
+        let sent_length = cluster.read_metrics()?.sum(SENT_BYTES);
+        let run = || run_load(&cluster, &format!("{arguments} --duration 8s --drain 0s"));
+        let (report, times) = measure_first_byte_during(&cluster, run)?;
+        println!(
+            "wide-area, {name}: first byte {}; origins sent {:.0} MB, clients verified {} MB",
+            format_quantiles(&times),
+            (cluster.read_metrics()?.sum(SENT_BYTES) - sent_length) / 1e6,
+            report.measured.verified_bytes / 1_000_000
+        );
+    }
+    Ok(())
+}
+
+/// Offers 5 times `capacity` downloads per second for 9 s. Goodput is that of the last 4 s.
+fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> Result<()> {
+    let origin = &cluster.origins[0];
+    let path = &PACKAGES
+        .parse::<LoadOptions>()?
+        .corpus
+        .get_file(FileKind::Package, 0)
+        .path;
+    let rate = capacity * 5.0;
+    let load = start_load(
+        cluster,
+        &format!("{arguments} --rate {rate} --warmup 5s --duration 4s --retries 0 --threads 12"),
+    )?;
+    let time_refusal = || {
+        let start = Instant::now();
+        let is_served = cluster
+            .get(0, path)
+            .is_ok_and(|response| response.status == 200);
+        Ok((!is_served).then(|| start.elapsed()))
+    };
+    let find_peak_rate = || {
+        let mut samples = Vec::new();
+        for _ in 0..90 {
+            samples.push((
+                Instant::now(),
+                origin.read_metrics()?.sum(SENT_BYTES),
+                Instant::now(),
+            ));
+            sleep(Duration::from_millis(100));
+        }
+        let rates = (samples.iter().zip(&samples[10..]))
+            .map(|(first, last)| (last.1 - first.1) / (last.2 - first.0).as_secs_f64());
+        Ok(rates.fold(0.0, f64::max))
+    };
+    let (peak_rate, refusal_times) = sample_during(1, || Ok(time_refusal), find_peak_rate)?;
+    let report = load.wait_for_report()?;
+    report.ensure_correct()?;
+    println!(
+        "{name} at 5x of {capacity:.0}/s: goodput {:.1}%, {} interrupted, peak {:.2} Mbit/s, {} MB; refused {}; served {}",
+        report.measured.complete_responses as f64 / 4.0 / capacity * 100.0,
+        report.interrupted_responses,
+        peak_rate * 8e-6,
+        origin.get_process().read_anonymous_memory()? / 1_000_000,
+        format_quantiles(&refusal_times),
+        format_quantiles(
+            report
+                .download_time
+                .get(&FileKind::Package)
+                .context("nothing was served")?
+        ),
+    );
+    Ok(())
+}
+
+fn measure_uplink_overload() -> Result<()> {
+    let options =
+        ClusterOptions::new(1, 4).with_origin_setting("admission.uplink_megabits_per_second=20");
+    let cluster = start_warm_cluster(options, "")?;
+    let sent_length = cluster.read_metrics()?.sum(SENT_BYTES);
+    let download_count = run_load(&cluster, "--rate 1000 --duration 3s")?
+        .sum_timeline()
+        .complete_responses;
+    let cost = (cluster.read_metrics()?.sum(SENT_BYTES) - sent_length) / download_count as f64;
+    offer_load(&cluster, "20 Mbit/s uplink", 20e6 / 8.0 / cost, "")
+}
+
+fn measure_handshake_overload() -> Result<()> {
+    const ARGUMENTS: &str = "--package-size 1kB --new-connections 1";
+    let cluster = start_warm_cluster(
+        ClusterOptions::new(1, 4).with_origin_setting("workers=1"),
+        ARGUMENTS,
+    )?;
+    let report = run_load(
+        &cluster,
+        &format!("{ARGUMENTS} --clients 64 --duration 3s --threads 8"),
+    )?;
+    offer_load(
+        &cluster,
+        "handshakes",
+        report.measured.complete_responses as f64 / 3.0,
+        ARGUMENTS,
+    )
+}
+
+fn measure_listings() -> Result<()> {
+    let cluster = start_warm_cluster(
+        ClusterOptions::new(1, 1).with_origin_setting("workers=1"),
+        "",
+    )?;
+    for entry_count in [100, 10_000, 1_000_000] {
+        let tree = tempfile::tempdir_in("/dev/shm")?;
+        let directory = tree.path().join(entry_count.to_string());
+        fs::create_dir(&directory)?;
+        for index in 0..entry_count {
+            fs::write(
+                directory.join(format!("package-{index}_1.0+b1_amd64.deb")),
+                "",
+            )?;
+        }
+        cluster.publish_directory(tree.path())?;
+        let mut client = cluster.connect(0, Mode::Sha256)?;
+        let download_listing = || {
+            sleep(Duration::from_millis(100));
+            let start = Instant::now();
+            client.send_request("GET", &format!("/{entry_count}/"), &[])?;
+            let length = client.read_head()?.get_body_length()?;
+            let head_time = start.elapsed();
+            client.read_bytes(length)?;
+            Ok(format!(
+                "{length} bytes, head {head_time:.1?}, end {:.1?}",
+                start.elapsed()
+            ))
+        };
+        let (summary, times) = measure_first_byte_during(&cluster, download_listing)?;
+        println!(
+            "listing of {entry_count}: {summary}; packages beside it {}",
+            format_quantiles(&times)
+        );
+    }
+    Ok(())
+}
