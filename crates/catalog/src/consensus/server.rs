@@ -150,3 +150,68 @@ impl Node {
             .await?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use openraft::EntryPayload;
+    use splitkey_link::{Authority, Credentials, Endpoint, Role};
+
+    use super::*;
+    use crate::consensus::{Catalog, transport::retry_until, types::Entry};
+
+    fn create_log_id(term: u64, index: u64) -> LogId {
+        LogId::new(Vote::new(term, 1).leader_id, index)
+    }
+
+    async fn append_entry(raft: &Raft, prev_log_id: Option<LogId>, log_id: LogId) {
+        let request = AppendEntriesRequest {
+            vote: Vote::new_committed(log_id.leader_id.term, 1),
+            prev_log_id,
+            entries: vec![Entry {
+                log_id,
+                payload: EntryPayload::Blank,
+            }],
+            leader_commit: None,
+        };
+        assert_eq!(
+            raft.append_entries(request).await.unwrap(),
+            Ok(Some(log_id))
+        );
+    }
+
+    #[tokio::test]
+    async fn snapshot_replaces_a_shorter_log_with_a_higher_term() -> anyhow::Result<()> {
+        let (authority, directory) = (Authority::generate()?, tempfile::tempdir()?);
+        let issued =
+            authority.issue_credential(Role::Origin, "origin", Duration::from_secs(3600))?;
+        let credentials = Credentials::from_pem(
+            authority.certificate_pem(),
+            &issued.certificate_pem,
+            &issued.private_key_pem,
+        )?;
+        let catalog = Catalog::start(
+            Default::default(),
+            Endpoint::default(),
+            Vec::new(),
+            directory.path(),
+            credentials,
+        )?;
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+        let raft = retry_until(deadline, || async {
+            catalog.node.get_raft().context("loading")
+        })
+        .await?;
+
+        append_entry(&raft, None, create_log_id(3, 0)).await;
+        let mut applied = Applied::default();
+        applied.progress.log_id = Some(create_log_id(2, 6));
+        catalog
+            .node
+            .install_snapshot(&raft, Vote::new_committed(4, 1), applied)
+            .await?;
+        append_entry(&raft, Some(create_log_id(2, 6)), create_log_id(4, 7)).await;
+        Ok(())
+    }
+}
