@@ -28,7 +28,11 @@ pub fn check_input(input: &[u8]) {
     };
     let mut response = SITE.create_response(&request, &STATE);
     match &mut response.body {
-        Body::Listing(listing) => while !listing.is_measured() { listing.measure_slice(); },
+        Body::Listing(listing) => {
+            while !listing.is_measured() {
+                listing.measure_slice();
+            }
+        }
         Body::Blob(blob, parts) => assert!(parts.iter().all(|part| match *part {
             Part::Range { offset, length } => length > 0 && offset + length <= blob.size,
             Part::Text { .. } => true,

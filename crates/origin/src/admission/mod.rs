@@ -173,6 +173,10 @@ impl Admission {
         let mut shares = self.shares.lock();
         let index = shares.len();
         let share = shares.entry(edge_name.to_owned()).or_insert_with(|| {
+            // Prometheus sees the first failures as an increase only if the series starts at zero.
+            crate::metrics::METRICS
+                .mac_failures
+                .with_label_values(&[edge_name]);
             EdgeShare(Arc::new(EdgeState {
                 index,
                 budgets: self.budgets.clone(),
