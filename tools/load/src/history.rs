@@ -19,7 +19,7 @@ pub enum Outcome {
     Complete,
     /// The client closed the connection on purpose.
     Aborted,
-    /// Still in progress when the run ended.
+    /// In progress, or waiting to retry, when the run ended.
     Unfinished,
     /// 503 or 429.
     Refused,

@@ -118,6 +118,8 @@ mergeable! {
         pub ciphers: BTreeMap<String, u64>,
         /// Requests by error message, retried or not.
         pub errors: BTreeMap<String, u64>,
+        /// Responses whose body was arriving when the run ended.
+        pub unfinished_responses: u64,
         /// Responses that failed after their head.
         pub interrupted_responses: u64,
         /// Responses with a lower version than their thread had seen before it sent the request.

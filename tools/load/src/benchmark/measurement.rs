@@ -187,7 +187,7 @@ impl Server {
         };
 
         // Not the client count, which would include clients that the server has refused.
-        let open_download_count = report.count_downloads(Outcome::Unfinished);
+        let open_download_count = report.unfinished_responses;
 
         let mut figures = Figures::new();
         let mut add_figure = |name: &str, value: f64| figures.push((name.into(), value));
@@ -228,7 +228,7 @@ impl Server {
                 add_figure(name, duration.as_secs_f64() * 1e3);
             }
         }
-        add_figure("unfinished downloads", open_download_count as f64);
+        add_figure("open downloads", open_download_count as f64);
         add_figure("completion %", 100.0 * report.compute_completion());
         add_figure(
             "failed requests",

@@ -131,7 +131,7 @@ impl Download<'_> {
                 .await
                 .is_none()
             {
-                return outcome;
+                return Outcome::Unfinished;
             }
             (attempt, retry_count) = (attempt + 1, retry_count + 1);
             self.address = worker.choose_address(&mut self.rng, Some(self.address));

@@ -117,6 +117,8 @@ impl Recorder {
                 self.etags.insert(file.path.clone(), etag.into());
             }
         }
+        self.report.unfinished_responses +=
+            u64::from(outcome == Outcome::Unfinished && exchange.verified_bytes > 0);
         if let Some(error) = error {
             *self.report.errors.entry(error.into()).or_default() += 1;
             self.report.interrupted_responses += u64::from(exchange.is_accepted());

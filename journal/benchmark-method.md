@@ -1,0 +1,84 @@
+# Benchmark method
+
+The main figure is client-verified gigabytes per origin CPU-second, as a ratio to nginx. It needs a client that checks
+every byte without becoming the bottleneck, a peer that is not slow by accident, and CPU time and bytes from the same
+interval. `scripts/benchmark WORKLOAD` does this; `--help` lists the workloads.
+
+## Method
+
+- Each invocation writes a corpus with new content to `/dev/shm`, starts nginx and `splitkey dev` on it, downloads every
+  file once through each address, and then runs the same load against each server in turn, three times. A ratio is the
+  median of the per-round ratios.
+- The client is the same for both. It offers TLS 1.3 and one CBC suite, as real clients do; nginx selects TLS 1.3 with
+  AES-128-GCM and the origin selects split mode. Stock OpenSSL checks every record.
+- CPU time is each process's CPU clock (all threads, user and system), read at both ends of the measured interval and
+  summed over all origins or all edges. Bytes are those that clients verified inside that interval.
+- `nginx cores` shows whether nginx's worker was saturated. `tagged/verified bytes` shows whether the origin's lookahead
+  was in a steady state; a value under 1 means that the interval used tags computed before it.
+- The default is one origin, whose read barrier crosses no network. Request and handshake figures should also be
+  measured with `--origins 3`.
+
+## Checking every byte
+
+| Option | Cost | Ranges and aborts | Clients need |
+|---|---|---|---|
+| Hash of each file | 1.1 GB/s (SHA-256) to 4 GB/s (BLAKE3) | not checked | a manifest for each version |
+| Compare with a copy | memory bandwidth | checked | every version of the corpus |
+| AES-CTR keystream | about 5 GB/s | checked | the version, to derive the key |
+| Counter sequence XOR a version mask (chosen) | one add, one shift and three XORs for each word | checked | nothing |
+
+Only the last was built; the other rates are those of the libraries on this CPU. Because the mask is an invertible
+function of the version, any eight consecutive bytes say which version they belong to, so a history records the version
+that was delivered and does not rely on the ETag. The content is not random, which is harmless as long as nothing on the
+path compresses it. The whole client (socket, TLS and check) handles 0.75 GB per CPU-second with CBC and 0.9 to 1.0 with
+GCM. A paced connection costs it 45 kB, because plaintext lives on the stack only during a read.
+
+That rate is a limit of the method: 32 cores of clients cannot saturate eight edge cores on large files, or eight origin
+cores. `tools/tag-load` measures the origin's tag capacity without clients.
+
+## Traffic
+
+Package sizes are a truncated log-logistic distribution (median 59 kB, mean 1.5 MB). Random sizes would let one 200 MB
+file at the top Zipf rank decide a run, so rank N takes the N-th quantile of the golden-ratio sequence.
+
+Open-loop latency counts from the scheduled start. Arrivals come from a sleeping thread, because Tokio's timers have a
+resolution of 1 ms, which is more than a small download takes. A paced client sets `SO_RCVBUF` to a quarter of a second
+of its rate. With autotuning, the kernel would accept megabytes for it and hide stalls.
+
+## Mistakes that would have produced false figures
+
+- **nginx had a P-384 key.** It made 370 to 480 handshakes per CPU-second where about 1,900 were expected, and 36% of
+  its profile was `bn_mul_mont`. rcgen's default algorithm is P-384. With P-256 it made 1,420 on the same busy machine
+  and 2,900 on a quiet one. The handshake ratio would have been three times too high.
+- **A saturated nginx never finished its handshakes.** With 10,000 paced clients that read from the moment they
+  connected, it was still making 178 handshakes a second during the measured interval and delivered 0.09 GB per
+  CPU-second (with the P-384 key). `--hold` pauses every client after its first record until all are connected. With
+  both fixes, on a quiet machine: no handshakes in the interval and 0.88 GB per CPU-second.
+- **Memory was divided by the client count.** In a run where admission control accepted 4,550 of 25,000 clients, memory
+  per connection looked five times too small. It is now divided by the responses that are open at the end.
+- **A download that was waiting for `Retry-After` when the run ended counted as lost.** With 35 complete images, two
+  such downloads gave a completion of 95%. They now count as unfinished; the 503s remain in `failed requests`.
+- **Sizes passed to child processes as `ByteSize` were rounded** by its JSON form (150,000 became 150,016), and panics
+  in detached client tasks were not reported. Sizes are integers now, and a panic fails the run.
+
+nginx's configuration adds three settings for large client counts: `multi_accept`, `reuseport`, and from 1,000 clients
+`sndbuf=128k`, because 10,000 autotuned send buffers of up to 4 MB exceed the kernel's TCP memory limit.
+
+## First results
+
+Commit 7c03207, a quiet 32-core AMD EPYC guest, one origin and one edge with one worker each, nginx 1.31.1 at 0.99 to
+1.00 cores. Median (range) of three rounds of 2 or 3 s.
+
+| Workload | nginx per CPU-second | Origin ratio | Edge ratio |
+|---|---|---|---|
+| `large-files` | 0.79 GB (0.64-0.82) | 3.32 (2.91-3.79) | 2.00 (1.99-2.86) |
+| `large-files -- --modes sha256` | 0.97 GB (0.70-1.03) | 1.67 (1.65-2.13) | 1.87 (1.60-2.00) |
+| `uncached-files` | 1.01 GB (0.93-1.07) | 1.37 (1.23-1.39) | 1.55 (1.35-1.65) |
+| `mixed` | 0.82 GB (0.80-0.89) | 1.66 (1.63-1.76) | 1.81 (1.76-1.97) |
+| `64k` | 8,830 (8,460-10,090) | 3.25 (3.06-3.45) | 2.73 (2.24-2.95) |
+| `4k` | 38,800 (35,100-40,700) | 3.99 (2.56-4.61) | 2.13 (1.60-2.18) |
+| `handshakes` | 2,900 (2,710-3,030) | 1.34 (1.14-1.62) | 1.86 (1.64-2.25) |
+| `hot-image` (one round of 10 s, 46 requests refused) | 0.88 GB | 3.43 | 2.25 |
+
+nginx does the same work in the first two rows, and its medians differ by 22%. Rounds of 3 s are good for finding a
+bottleneck; a figure to publish needs `--rounds 5 -- --duration 10s`.
