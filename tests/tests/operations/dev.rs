@@ -112,6 +112,8 @@ fn default_cluster_serves_stops_and_restarts() -> Result<()> {
         &mut create_command(&state_directory, "dev --state-dir . --origins 1")?,
         &["pass --origins 3"],
     )?;
+    // The data directories stay valid under a new cluster CA.
+    fs::remove_file(state_directory.join("cluster-ca.key"))?;
     let (process, description, curl_command) = start_dev(&group, group.reserve_ports(20)?)?;
     let url = curl_command
         .rsplit(' ')

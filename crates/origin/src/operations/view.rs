@@ -104,6 +104,13 @@ impl SiteStatus {
 
 impl OriginStatus {
     pub fn create_row(&self) -> Row {
+        let create_reported_cell = |text: String| {
+            create_cell(if self.version.is_some() {
+                &text
+            } else {
+                ABSENT
+            })
+        };
         vec![
             ("Origin", create_cell(&self.endpoint.name)),
             ("Address", create_cell(&self.endpoint.address)),
@@ -115,13 +122,22 @@ impl OriginStatus {
                 "Version",
                 create_cell(self.version.as_deref().unwrap_or(ABSENT)),
             ),
-            ("Connections", create_cell(self.counters.open_connections)),
+            (
+                "Connections",
+                create_reported_cell(self.counters.open_connections.to_string()),
+            ),
             (
                 "Uplink",
-                create_cell(format_rate(self.sent_bytes_per_second)),
+                create_reported_cell(format_rate(self.sent_bytes_per_second)),
             ),
-            ("Responses", create_cell(self.counters.responses)),
-            ("Refusals", create_cell(self.counters.refusals)),
+            (
+                "Responses",
+                create_reported_cell(self.counters.responses.to_string()),
+            ),
+            (
+                "Refusals",
+                create_reported_cell(self.counters.refusals.to_string()),
+            ),
         ]
     }
 }

@@ -25,6 +25,8 @@ use crate::{
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+/// An idle edge takes about 19 MB with transparent huge pages, and 4 MB without.
+const MAX_EDGES_WITH_HUGE_PAGES: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -128,7 +130,7 @@ async fn start_cluster(
 ) -> anyhow::Result<Cluster> {
     let mut cluster = layout::write_configurations(arguments, state_directory)?;
     for origin in &mut cluster.origins {
-        processes.spawn_node("origin", origin)?;
+        processes.spawn_node("origin", origin, &[])?;
     }
     let tree = match &arguments.directory {
         Some(directory) => directory.clone(),
@@ -147,8 +149,10 @@ async fn start_cluster(
             !cluster.edges.is_empty(),
             "every edge is revoked; raise --edges"
         );
+        let environment = (cluster.edges.len() > MAX_EDGES_WITH_HUGE_PAGES)
+            .then_some(("MIMALLOC_ALLOW_THP", "0"));
         for edge in &mut cluster.edges {
-            processes.spawn_node("edge", edge)?;
+            processes.spawn_node("edge", edge, environment.as_slice())?;
             tokio::task::yield_now().await;
         }
         if fs::read_dir(&tree)?.next().is_some() {
@@ -201,8 +205,8 @@ fn print_summary(arguments: &Arguments, cluster: &Cluster, description_file: &Pa
          Admin config: {}\n\
          Nodes:        {}\n\
          Ctrl-C stops the cluster.",
-        arguments.origins,
-        arguments.edges,
+        cluster.origins.len(),
+        cluster.edges.len(),
         cluster.origins[0].metrics_address,
         cluster.admin_config.display(),
         description_file.display(),

@@ -22,7 +22,12 @@ pub struct Processes {
 
 impl Processes {
     /// Runs `splitkey SUBCOMMAND` for `node` and sets `node.pid`. A node that exits is not restarted.
-    pub fn spawn_node(&self, subcommand: &str, node: &mut Node) -> anyhow::Result<()> {
+    pub fn spawn_node(
+        &self,
+        subcommand: &str,
+        node: &mut Node,
+        environment: &[(&str, &str)],
+    ) -> anyhow::Result<()> {
         let log = fs::File::options()
             .create(true)
             .append(true)
@@ -30,6 +35,7 @@ impl Processes {
         let mut child = Command::new(std::env::current_exe()?)
             .args([subcommand, "--config"])
             .arg(&node.config)
+            .envs(environment.iter().copied())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log)
