@@ -72,11 +72,15 @@ fn run_trial(cluster: &Cluster, is_pause: bool, is_publishing: bool) -> Result<(
         let gaps = Vec::from_iter(readers.into_iter().filter_map(|reader| reader.join().ok()?));
         ensure!(!gaps.is_empty(), "no connection survived");
         println!(
-            "{} in term {term}: longest gap {:.0?} on {} connections, between publishes {:.0?}",
+            "{} in term {term}: longest gap {:.0?} on {} connections, between publishes {:.0?}, \
+             {} barrier timeouts",
             if is_pause { "pause" } else { "kill" },
             gaps.iter().max().unwrap_or(&Duration::ZERO),
             gaps.len(),
             publisher.and_then(|publisher| publisher.join().ok()?),
+            cluster
+                .read_metrics()?
+                .sum("splitkey_consensus_barrier_timeouts_total"),
         );
         leader.restart()
     })

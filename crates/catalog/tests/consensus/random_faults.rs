@@ -131,6 +131,12 @@ async fn run_random_faults(count: usize, seed: u64, period_count: usize) {
             sleep(Duration::from_millis(1 << random.random_range(2..10))).await;
         }
         cluster.wait_until_ready().await;
+        // The next period may begin with a deposed leader that still has clients.
+        if random.random_bool(0.4) {
+            let leader = cluster.find_leader().await;
+            cluster.block_links((0..count).map(|other| (leader, other)));
+            sleep(4 * cluster.config.election_timeout).await;
+        }
     }
     for (index, clients) in clients.iter_mut().enumerate() {
         stop_clients(clients).await;
