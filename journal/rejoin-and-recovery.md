@@ -1,0 +1,72 @@
+# Rejoin and recovery
+
+## Problem
+
+Raft assumes that a node's disk holds everything it ever acknowledged. An origin may come back from a
+backup, a lost volume or a bad sector, and openraft leaves that case undefined. The cluster must stay
+correct and come back with no operator, also when all origins restart.
+
+## Options
+
+We wrote the alternatives into one stateright model (`crates/catalog/src/consensus/model`), in which a reply
+may be counted after its sender has restarted. The three losers remain as tests that must find a loss.
+
+| Design | Result |
+|---|---|
+| Keep the node ID and trust the disk | Loses a committed entry, found after 249 states: the origin forgets its vote and helps a deposed leader commit |
+| Keep the ID, but first copy the best log and vote of a majority of the others | Loses one with five origins, after about 8,000 states: it acknowledges, restarts, catches up from three that lack the entry, and the leader still counts the acknowledgement |
+| New ID at each start; recover as soon as a majority is back | Loses one after about 70,000 states: the majority is the rolled-back origin and the one that lagged |
+| New ID at each start; recover when all voters are back | No violation |
+
+The price of the last is that a full restart waits for every voter, or for `splitkey recover`.
+
+The tests explore about 0.5 million states in 26 CPU-seconds. Two larger runs of
+`CONSENSUS_MODEL_BUDGET=... cargo test --workspace --lib recovery_during` found no lost entry, no stale
+read and no state that needs an operator:
+
+| Writes, restarts, elections, recoveries, voter changes | States | CPU time |
+|---|---|---|
+| 1,3,1,1,2 | 16.1 million | 23 min |
+| 1,1,2,2,0 | 11.8 million | 10 min |
+
+The model calls the shipped recovery planner and barrier rule, but its Raft is abstract: no snapshots, no
+learners that outlive a recovery, no added or removed origins, and a rollback goes to the initial disk. The
+random fault test covers snapshots, learners and other rollback points on the real code. 100 seeds, with
+29,366 incarnations and 3,433 new epochs, gave no stale read, lost write or stuck cluster.
+
+## What we got wrong
+
+- **A new incarnation may not start with no vote.** The code raised its first vote to the leader of its last
+  entry only to satisfy openraft, and the model left that out. After 1,540 states the model showed a deposed
+  leader truncating a committed entry on two fresh incarnations, which cast no vote but hold the log that a
+  recovery needs. The line is now documented as a safety rule.
+- **The first random fault test could not see a stale leader.** With the check for later leaders removed from
+  the barrier, the model failed and the random test passed: its partitions were too short. It now isolates
+  the leader for four election timeouts.
+- **"Every read error is damage" could destroy data.** A log restored under the wrong owner would have been
+  replaced. Files that cannot be opened now stop the start.
+
+## Smaller decisions
+
+- *When to recover.* "A quorum of the membership's IDs runs" is the wrong test. If the coordinator dies after
+  writing the new membership, the fenced origins are such a quorum but do not know it. The planner asks
+  whether any running incarnation could win an election with its own log.
+- *A needless recovery is safe*, because fencing stops each voter before its log is read. So the survey needs
+  no consistency, and the model lets any origin start one at any time.
+- *Two empty disks out of three stop the cluster.* Adopting the survivor's log needs no operator, but the
+  survivor may be the one that missed a confirmed publish. The log stores "empty or damaged, and not caught
+  up since", so that a second restart does not hide it.
+- *A disk from the time when the cluster had one origin* names only itself as a voter. The configuration file
+  is outside the data directory, so its list of origins is the guard.
+- *The leader polls for restarted origins.* A join request could arrive late and displace a newer
+  incarnation.
+- *Votes are not stored*, since no ID is used twice. Only the epoch is, so elections work on a full disk.
+- *Own log file.* It had to tell a torn append from damage and to retry a failed write without stopping
+  Raft, and it is about 200 lines. We did not try an embedded database.
+
+## openraft 0.10.2
+
+Four fixes came after this release. The unsynced vote (891475533) does not apply. The unsynced log
+(65a496296) is synced at load. Log gaps (896affedf) need a faulty sender or transport. The snapshot over a
+shorter log with a higher term (da57e448e) does apply: our test panics inside openraft without the
+workaround in `server.rs`.
