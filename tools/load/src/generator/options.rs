@@ -93,6 +93,9 @@ pub struct LoadOptions {
     /// Retries of a download without progress. Each resumes at another address
     #[arg(long, default_value_t = 8)]
     pub retries: u32,
+    /// Make every first attempt at this server; only retries use the others
+    #[arg(long, value_parser = resolve_address)]
+    pub first_address: Option<SocketAddr>,
     /// A connection attempt or read fails after this time
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     pub timeout: Duration,

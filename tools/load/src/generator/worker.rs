@@ -100,6 +100,9 @@ impl Worker {
         rng: &mut SmallRng,
         failed_address: Option<SocketAddr>,
     ) -> SocketAddr {
+        if let (None, Some(address)) = (failed_address, self.run.options.first_address) {
+            return address;
+        }
         let addresses = &self.run.target.addresses;
         let count = addresses.len();
         match addresses
