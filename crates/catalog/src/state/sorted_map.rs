@@ -5,7 +5,8 @@
 
 use std::{borrow::Borrow, cmp::Ordering, sync::Arc};
 
-const MAX_CHUNK_LENGTH: usize = 128;
+/// Bytes that a change copies, besides the pointers to the chunks.
+const MAX_CHUNK_SIZE: usize = 2304;
 
 type Chunk<K, V> = Arc<Vec<(K, V)>>;
 
@@ -22,6 +23,8 @@ impl<K, V> Default for SortedMap<K, V> {
 }
 
 impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
+    const MAX_CHUNK_LENGTH: usize = MAX_CHUNK_SIZE / size_of::<(K, V)>();
+
     /// Returns the index of the chunk where `key` belongs and the search result in that chunk.
     fn locate<Q: Ord + ?Sized>(&self, key: &Q) -> (usize, Result<usize, usize>)
     where
@@ -33,6 +36,22 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
         let chunk_index = later_chunks.partition_point(|chunk| chunk[0].0.borrow() <= key);
         let position = self.chunks[chunk_index].binary_search_by(|item| item.0.borrow().cmp(key));
         (chunk_index, position)
+    }
+
+    /// Tries the last key first, because publishes and snapshots proceed in ascending order.
+    fn locate_for_update<Q: Ord + ?Sized>(&self, key: &Q) -> (usize, Result<usize, usize>)
+    where
+        K: Borrow<Q>,
+    {
+        match self
+            .chunks
+            .last()
+            .map(|chunk| (chunk.len(), key.cmp(chunk[chunk.len() - 1].0.borrow())))
+        {
+            Some((length, Ordering::Equal)) => (self.chunks.len() - 1, Ok(length - 1)),
+            Some((length, Ordering::Greater)) => (self.chunks.len() - 1, Err(length)),
+            _ => self.locate(key),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -53,20 +72,20 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
     where
         K: Borrow<Q>,
     {
-        let (chunk_index, position) = self.locate(key);
+        let (chunk_index, position) = self.locate_for_update(key);
         let index = position.ok()?;
         Some(&mut Arc::make_mut(&mut self.chunks[chunk_index])[index].1)
     }
 
     pub fn insert(&mut self, key: K, value: V) {
-        let (chunk_index, position) = self.locate(&key);
+        let (chunk_index, position) = self.locate_for_update(&key);
         let is_last_chunk = chunk_index + 1 == self.chunks.len();
         let Some(chunk) = self.chunks.get_mut(chunk_index) else {
             self.chunks = vec![Arc::new(vec![(key, value)])];
             return;
         };
-        // Ascending insertion, the order of publishes and snapshots, leaves full chunks.
-        if is_last_chunk && position == Err(MAX_CHUNK_LENGTH) {
+        // Ascending insertion leaves full chunks.
+        if is_last_chunk && position == Err(Self::MAX_CHUNK_LENGTH) {
             self.chunks.push(Arc::new(vec![(key, value)]));
             return;
         }
@@ -80,8 +99,8 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
                 chunk.insert(index, (key, value));
             }
         }
-        if chunk.len() > MAX_CHUNK_LENGTH {
-            let upper_half = chunk.split_off(MAX_CHUNK_LENGTH / 2);
+        if chunk.len() > Self::MAX_CHUNK_LENGTH {
+            let upper_half = chunk.split_off(Self::MAX_CHUNK_LENGTH / 2);
             chunk.shrink_to_fit();
             self.chunks.insert(chunk_index + 1, Arc::new(upper_half));
         }
