@@ -45,7 +45,10 @@ fn find_oldest_retained(state: &CatalogState, config: &PublishingConfig, now: u6
         changed_count >= config.retained_generations
             && now.saturating_sub(summary.published_at) >= config.minimum_retention.as_secs()
     });
-    oldest.map_or(0, |summary| summary.generation)
+    let oldest_allowed = (state.generation() + 1).saturating_sub(config.max_generations);
+    oldest
+        .map_or(0, |summary| summary.generation)
+        .max(oldest_allowed)
 }
 
 impl Expirer {
@@ -118,5 +121,53 @@ impl Expirer {
         )
         .await
         .map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use splitkey_catalog::state::{CatalogPath, Content};
+
+    use super::*;
+
+    #[test]
+    fn generations_are_retained_by_count_and_age_up_to_a_limit() {
+        // Generation N is published at time N; only the odd ones have a change.
+        let mut state = CatalogState::default();
+        for time in 1..=10 {
+            let id = PublicationId {
+                base_generation: time - 1,
+                nonce: 0,
+            };
+            let change = Change::Put(CatalogPath::parse("a").unwrap(), Content::Directory.into());
+            for command in [
+                Command::Begin { id, time },
+                Command::Stage {
+                    id,
+                    batch_index: 0,
+                    changes: vec![change; time as usize % 2].into(),
+                },
+                Command::Commit {
+                    id,
+                    batch_count: 1,
+                    durability_epoch: 0,
+                    time,
+                    description: String::new(),
+                },
+            ] {
+                state.apply(command).unwrap();
+            }
+        }
+        for (retained_generations, seconds, max_generations, expected) in
+            [(2, 0, 99, 7), (2, 6, 99, 4), (9, 0, 99, 0), (9, 99, 3, 8)]
+        {
+            let config = PublishingConfig {
+                retained_generations,
+                minimum_retention: Duration::from_secs(seconds),
+                max_generations,
+                ..PublishingConfig::default()
+            };
+            assert_eq!(find_oldest_retained(&state, &config, 10), expected);
+        }
     }
 }

@@ -25,6 +25,8 @@ pub struct PublishingConfig {
     /// hold no pin at an origin, so this must exceed the longest download.
     #[serde(with = "humantime_serde")]
     pub minimum_retention: Duration,
+    /// Generations beyond this count expire despite the two settings above, which bounds memory.
+    pub max_generations: u64,
     /// Time for which the uploads of an interrupted publish are kept for its retry.
     #[serde(with = "humantime_serde")]
     pub publication_timeout: Duration,
@@ -41,6 +43,7 @@ impl Default for PublishingConfig {
         Self {
             retained_generations: 16,
             minimum_retention: Duration::from_hours(48),
+            max_generations: 1000,
             publication_timeout: Duration::from_hours(24),
             audit_interval: Duration::from_mins(10),
             scrub_rate: ByteSize::mib(16),

@@ -28,7 +28,7 @@ const DOWNLOAD_CONCURRENCY: usize = 8;
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionOptions,
-    /// Directory to write, which must be empty or absent; identical files become hard links
+    /// Directory to write, which must be empty or absent
     directory: PathBuf,
     /// Export this generation instead of the current one
     #[arg(long)]
@@ -123,9 +123,7 @@ fn write_files(blob: BlobRef, content: &mut dyn BufRead, paths: &[PathBuf]) -> i
             blob.hash
         )));
     }
-    // A link exists already if an earlier attempt at this pack failed.
     paths[1..]
         .iter()
-        .filter(|path| !path.exists())
-        .try_for_each(|path| fs::hard_link(&paths[0], path))
+        .try_for_each(|path| fs::copy(&paths[0], path).map(drop))
 }

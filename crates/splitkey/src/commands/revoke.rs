@@ -32,10 +32,10 @@ pub async fn run(
     }: Arguments,
 ) -> anyhow::Result<()> {
     validate_name(&edge_name)?;
-    let Admin { rpc, origins, .. } = Admin::load(&admin.config).await?;
+    let admin = Admin::load(&admin.config).await?;
     if !force {
         // A mistyped name must not look like a successful revocation.
-        let status = collect_status(&rpc, &origins).await;
+        let status = collect_status(&admin.rpc, &admin.origins).await;
         ensure!(
             status.origins.iter().any(|origin| origin.version.is_some()),
             "no origin is reachable; see `splitkey status`"
@@ -46,7 +46,7 @@ pub async fn run(
             "no running origin has heard from an edge named {edge_name}; pass --force to revoke the name anyway"
         );
     }
-    let session = Session::connect(rpc, origins, TIMEOUT).await?;
+    let session = Session::connect(admin, TIMEOUT).await;
     let (client, edge_name) = (&session.client, &edge_name);
     session
         .run_with_failover(|origin| async move {

@@ -5,17 +5,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt};
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, future::select_ok};
 use http::StatusCode;
-use splitkey_catalog::state::{CatalogPath, Entry, Rejection};
+use splitkey_catalog::state::{CatalogPath, Entry, Outcome, Rejection};
 use splitkey_link::{Endpoint, Role, rpc};
 use splitkey_origin::publishing::protocol::{
     BATCH_LENGTH, GetEntries, GetGeneration, List, Request, Scope,
 };
+use tokio::time::sleep;
 
 use crate::admin::{Admin, AdminArguments};
 
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub(super) const QUERY_CONCURRENCY: usize = 16;
 
@@ -31,12 +33,14 @@ pub struct ConnectionOptions {
 impl ConnectionOptions {
     pub async fn connect(&self) -> Result<Session> {
         let admin = Admin::load(&self.admin.config).await?;
-        Session::connect(admin.rpc, admin.origins, self.timeout).await
+        Ok(Session::connect(admin, self.timeout).await)
     }
 }
 
 pub struct Session {
     pub client: rpc::Client,
+    /// Has connections of its own, on which no upload is queued.
+    probe_client: rpc::Client,
     pub(super) timeout: Duration,
     origins: Vec<Endpoint>,
     origin_index: AtomicUsize,
@@ -55,26 +59,57 @@ fn is_retryable(error: &anyhow::Error) -> bool {
 
 impl Session {
     /// Starts with the origin that answers first.
-    pub async fn connect(
-        client: rpc::Client,
-        origins: Vec<Endpoint>,
-        timeout: Duration,
-    ) -> Result<Self> {
-        ensure!(!origins.is_empty(), "no origin is configured");
+    pub async fn connect(admin: Admin, timeout: Duration) -> Self {
         let session = Self {
-            client,
+            client: admin.rpc,
+            probe_client: rpc::Client::new(admin.credentials),
             timeout,
-            origins,
+            origins: admin.origins,
             origin_index: AtomicUsize::new(0),
         };
         let probes = session.origins.iter().enumerate().map(|(index, origin)| {
             let probe = session.call_origin(origin, &GetGeneration {});
             Box::pin(async move { probe.await.map(|_| index) })
         });
-        if let Ok((index, _)) = futures::future::select_ok(probes).await {
+        if let Ok((index, _)) = select_ok(probes).await {
             session.origin_index.store(index, Ordering::Relaxed);
         }
-        Ok(session)
+        session
+    }
+
+    /// Returns once `origin` leaves a probe unanswered for much longer than another origin does.
+    /// A fixed timeout cannot tell a frozen origin from a long upload. The tolerance grows with the
+    /// time already spent, which a failover discards.
+    async fn wait_until_unresponsive(&self, origin: &Endpoint) {
+        let probe = |origin| {
+            Box::pin(self.probe_client.call::<Outcome>(
+                origin,
+                Role::Origin,
+                GetGeneration::PATH,
+                &GetGeneration {},
+            ))
+        };
+        let start = Instant::now();
+        while self.origins.len() > 1 {
+            sleep(PROBE_INTERVAL).await;
+            let other_reply = async {
+                let _ = select_ok(
+                    self.origins
+                        .iter()
+                        .filter(|other| *other != origin)
+                        .map(probe),
+                )
+                .await
+                .ok()?;
+                sleep(PROBE_INTERVAL + start.elapsed() / 2).await;
+                Some(())
+            };
+            tokio::select! {
+                _ = probe(origin) => {}
+                Some(()) = other_reply => return,
+            }
+        }
+        std::future::pending().await
     }
 
     /// Runs `attempt` on one origin after another until it succeeds, fails with an error that is
@@ -90,7 +125,13 @@ impl Session {
         let mut failures = vec![String::new(); self.origins.len()];
         loop {
             let index = self.origin_index.load(Ordering::Relaxed);
-            match attempt(&self.origins[index]).await {
+            let result = tokio::select! {
+                result = attempt(&self.origins[index]) => result,
+                () = self.wait_until_unresponsive(&self.origins[index]) => {
+                    Err(rpc::Error::Transport("the origin stopped responding".into()).into())
+                }
+            };
+            match result {
                 Err(error) if is_retryable(&error) => {
                     failures[index] = format!("\n  {}: {error:#}", self.origins[index].name);
                 }
@@ -110,7 +151,7 @@ impl Session {
                 Ordering::Relaxed,
                 Ordering::Relaxed,
             );
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
             delay = MAX_RETRY_DELAY.min(delay * 2);
         }
     }
