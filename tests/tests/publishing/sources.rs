@@ -1,0 +1,180 @@
+//! Source directories as rsync and other tools leave them.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, File},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileExt, symlink},
+    },
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::Result;
+use splitkey_tests::{Cluster, RunCommand, write_file};
+
+use crate::{Source, expect_failure, fetch_text, list_paths};
+
+#[test]
+fn exported_tree_equals_the_source() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(
+        &cluster,
+        &[
+            ("empty", ""),
+            (".hidden", "1"),
+            ("-a b+c%20?#<x>\\\n", "2"),
+            ("é/漢字", "3"),
+        ],
+    )?;
+    source.write_file(OsStr::from_bytes(b"latin-\xe9"), "4")?;
+    write_file(&source.root, "image", 1, 9_000_001)?;
+    fs::hard_link(source.root.join("image"), source.root.join("é/image"))?;
+    fs::create_dir_all(source.root.join("wide/empty"))?;
+    symlink("é/../image", source.root.join("link"))?;
+    symlink("absent", source.root.join("dangling"))?;
+    // More than one log entry and more than one page of a listing.
+    for index in 0..9000 {
+        fs::hard_link(
+            source.root.join(".hidden"),
+            source.root.join(format!("wide/{index}")),
+        )?;
+    }
+    assert!(source.publish("--delete")?.contains("uploaded 6 blobs"));
+    assert!(
+        source
+            .publish("--delete")?
+            .contains(": 0 paths written, 0 removed")
+    );
+    assert!(
+        source
+            .publish("--prefix copy")?
+            .contains("uploaded 0 blobs")
+    );
+    assert_eq!(
+        fetch_text(&cluster, "/-a%20b+c%2520%3F%23%3Cx%3E%5C%0A")?,
+        "2"
+    );
+    assert_eq!(fetch_text(&cluster, "/latin-%E9")?, "4");
+
+    let output_directory = cluster.create_directory()?;
+    let mut export = cluster.create_admin_command("export --prefix copy");
+    export.arg(&output_directory).run_checked()?;
+    Command::new("diff")
+        .args(["--recursive", "--no-dereference"])
+        .args([&source.root, &output_directory])
+        .run_checked()?;
+    expect_failure(&cluster, export, 1, "is not empty")
+}
+
+#[test]
+fn rsync_staging_special_files_and_escaping_symlinks_are_not_published() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let outside = Source::create(&cluster, &[("secret", "secret")])?;
+    let source = Source::create(
+        &cluster,
+        &[
+            ("d/Packages", "1"),
+            ("d/.~tmp~/Packages", "2"),
+            (".~tmp~/a", "2"),
+        ],
+    )?;
+    Command::new("mkfifo")
+        .arg(source.root.join("fifo"))
+        .run_checked()?;
+    symlink(outside.root.join("secret"), source.root.join("absolute"))?;
+    symlink("../..", source.root.join("d/relative"))?;
+    symlink(".", source.root.join("self"))?;
+    symlink("self/..", source.root.join("indirect"))?;
+    symlink(source.root.join("d/Packages"), source.root.join("d/inside"))?;
+    let output = source.create_command("").run_unchecked()?;
+    assert_eq!(
+        output.stderr.matches("warning: skipped").count(),
+        4,
+        "{output:?}"
+    );
+    assert_eq!(
+        list_paths(&cluster)?,
+        ["/d", "/d/Packages", "/d/inside", "/self"]
+    );
+    assert_eq!(fetch_text(&cluster, "/self/d/inside")?, "1");
+    Ok(())
+}
+
+#[test]
+fn change_that_keeps_size_and_modification_time_is_published() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("changed", "1"), ("unchanged", "0")])?;
+    // Only the hashes of files older than a timestamp tick are cached.
+    std::thread::sleep(Duration::from_secs(3));
+    source.publish("")?;
+    let cache_file = fs::read_dir(cluster.group.directory.join("hash-cache/splitkey"))?
+        .next()
+        .unwrap()?
+        .path();
+    let file = File::options()
+        .write(true)
+        .open(source.root.join("changed"))?;
+    let modified = file.metadata()?.modified()?;
+    for content in ["2", "3"] {
+        file.write_all_at(content.as_bytes(), 0)?;
+        file.set_modified(modified)?;
+        assert!(source.publish("")?.contains(": 1 paths written"));
+        assert_eq!(fetch_text(&cluster, "/changed")?, content);
+    }
+
+    let mut cache = fs::read(&cache_file)?;
+    *cache.last_mut().unwrap() ^= 1;
+    fs::write(&cache_file, cache)?;
+    assert!(source.publish("")?.contains(": 0 paths written"));
+    Ok(())
+}
+
+#[test]
+fn file_that_changes_while_it_is_read_fails_the_publish() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("complete", "1")])?;
+    let file = File::create(source.root.join("growing"))?;
+    // Sparse, and large enough that the writer below runs while it is read.
+    file.set_len(2 << 30)?;
+    std::thread::scope(|scope| {
+        let publisher = scope.spawn(|| {
+            expect_failure(
+                &cluster,
+                source.create_command(""),
+                1,
+                "growing\" changed while it was read",
+            )
+        });
+        while !publisher.is_finished() {
+            file.write_all_at(b"x", file.metadata()?.len())?;
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        publisher.join().unwrap()
+    })
+}
+
+#[test]
+fn empty_or_unreadable_source_deletes_nothing() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    cluster.publish_files(&[("a", "1")])?;
+    let source = Source::create(&cluster, &[("lost+found/.~tmp~/a", "2")])?;
+    for options in ["--delete", "--delete-after 1s"] {
+        expect_failure(&cluster, source.create_command(options), 1, "is empty")?;
+    }
+    fs::remove_dir_all(&source.root)?;
+    expect_failure(
+        &cluster,
+        source.create_command("--delete"),
+        1,
+        "cannot read directory",
+    )?;
+    fs::write(&source.root, "not a directory")?;
+    expect_failure(
+        &cluster,
+        source.create_command("--delete"),
+        1,
+        "cannot read directory",
+    )
+}
