@@ -48,7 +48,6 @@ impl Weighter<BlockKey, Arc<Block>> for BlockWeighter {
 
 pub(super) struct MemoryTier {
     blocks: quick_cache::sync::Cache<BlockKey, Arc<Block>, BlockWeighter>,
-    pub capacity: u64,
 }
 
 impl MemoryTier {
@@ -65,7 +64,7 @@ impl MemoryTier {
             Default::default(),
             Default::default(),
         );
-        Self { blocks, capacity }
+        Self { blocks }
     }
 
     /// Looks up a block without affecting eviction.

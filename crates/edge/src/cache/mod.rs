@@ -8,6 +8,7 @@ mod disk_index;
 mod load;
 mod memory;
 mod metrics;
+mod read_ahead;
 mod reader;
 mod server;
 
@@ -82,6 +83,7 @@ struct Shared {
     disk: Arc<DiskTier>,
     source: Arc<dyn Source>,
     loads: Mutex<HashMap<Segment, Arc<Load>>>,
+    read_ahead_budget: Arc<read_ahead::Budget>,
     runtime: Handle,
 }
 
@@ -115,6 +117,7 @@ impl Cache {
             disk: DiskTier::open(directory.into(), config, source.clone())?,
             source,
             loads: Mutex::default(),
+            read_ahead_budget: read_ahead::Budget::new(memory_size.0),
             runtime: Handle::current(),
         })))
     }

@@ -10,20 +10,18 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, Segment};
 
 use super::{
     BLOCK_SIZE, Cache, CacheError,
     load::BLOCKS_PER_SEGMENT,
     memory::{Block, BlockKey},
     metrics::{METRICS, Tier},
+    read_ahead::{Access, Window},
 };
 
 use crate::relay::ContentSource;
 
-const MAX_READ_AHEAD_BLOCKS: u64 = 64;
-/// Read-ahead shrinks when the consumer would need longer than this to drain it.
-const READ_AHEAD_DURATION: Duration = Duration::from_secs(1);
 /// Delays between a client's attempts to load a block. They outlast the restart of an origin.
 const RETRY_DELAYS_MILLISECONDS: [u64; 7] = [0, 100, 250, 500, 1000, 1500, 2000];
 
@@ -45,20 +43,12 @@ pub struct Reader {
     /// The block that was last returned.
     current_index: Option<u64>,
     /// Absent until the first miss, so that hits do not read the clock.
-    read_ahead: Option<ReadAhead>,
+    window: Option<Window>,
 }
 
 struct PendingBlock {
     index: u64,
     block: BoxFuture<'static, Result<Arc<Block>, CacheError>>,
-}
-
-struct ReadAhead {
-    block_count: u64,
-    /// First block that has not been requested.
-    next_index: u64,
-    /// When the consumer received its current block.
-    received_at: Instant,
 }
 
 impl Reader {
@@ -70,7 +60,7 @@ impl Reader {
             requester,
             pending: None,
             current_index: None,
-            read_ahead: None,
+            window: None,
         }
     }
 
@@ -106,16 +96,27 @@ impl Reader {
             if let Some(block) = self.cache.0.memory.peek_block(&(blob, index)) {
                 if self.is_new_block(index) {
                     self.pending = None;
-                    self.extend_read_ahead(index, false);
+                    self.extend_read_ahead(index, Access::Hit);
                     self.record_block(offset, &block);
                 }
                 return Poll::Ready(Ok(block));
             }
+            let is_loading = self
+                .cache
+                .0
+                .loads
+                .lock()
+                .contains_key(&Segment::from_offset(blob, offset));
+            let access = if is_loading {
+                Access::Loading
+            } else {
+                Access::Absent
+            };
             self.pending = Some(PendingBlock {
                 index,
                 block: self.load_with_retries((blob, index)).boxed(),
             });
-            self.extend_read_ahead(index, true);
+            self.extend_read_ahead(index, access);
         }
         let result = ready!(
             self.pending
@@ -154,38 +155,17 @@ impl Reader {
         }
     }
 
-    /// Doubles the window when a fast consumer misses, and halves it for a slow one.
-    fn extend_read_ahead(&mut self, index: u64, is_miss: bool) {
-        let read_ahead = match &mut self.read_ahead {
-            None if !is_miss => return,
-            None => self.read_ahead.insert(ReadAhead {
-                block_count: BLOCKS_PER_SEGMENT,
-                next_index: 0,
-                received_at: Instant::now(),
-            }),
-            Some(read_ahead) => {
-                if read_ahead.received_at.elapsed() * read_ahead.block_count as u32
-                    > READ_AHEAD_DURATION
-                {
-                    read_ahead.block_count = read_ahead.block_count.div_ceil(2);
-                } else if is_miss {
-                    read_ahead.block_count *= 2;
-                }
-                read_ahead
-            }
-        };
-        let limit = MAX_READ_AHEAD_BLOCKS.min(self.cache.0.memory.capacity / BLOCK_SIZE / 8);
-        read_ahead.block_count = read_ahead.block_count.min(limit);
-        if is_miss || read_ahead.next_index <= index {
-            read_ahead.next_index = index + 1;
+    fn extend_read_ahead(&mut self, index: u64, access: Access) {
+        if access == Access::Hit && self.window.is_none() {
+            return;
         }
-        // Requesting half a window at a time lets one disk operation read several blocks.
-        if read_ahead.next_index - index <= read_ahead.block_count.div_ceil(2) {
-            let end_index = (index + 1 + read_ahead.block_count).min(self.end.div_ceil(BLOCK_SIZE));
-            for index in read_ahead.next_index..end_index {
-                self.cache.read_block_ahead((self.blob, index));
-            }
-            read_ahead.next_index = end_index;
+        let now = Instant::now();
+        let window = self
+            .window
+            .get_or_insert_with(|| Window::new(self.cache.0.read_ahead_budget.clone(), now));
+        let indexes = window.advance_to(index, access, now);
+        for index in indexes.start..indexes.end.min(self.end.div_ceil(BLOCK_SIZE)) {
+            self.cache.read_block_ahead((self.blob, index));
         }
     }
 
@@ -193,8 +173,11 @@ impl Reader {
     fn record_block(&mut self, offset: u64, block: &Block) {
         let index = offset / BLOCK_SIZE;
         let previous_index = self.current_index.replace(index);
-        if let Some(read_ahead) = &mut self.read_ahead {
-            read_ahead.received_at = Instant::now();
+        if let Some(window) = &mut self.window {
+            window.received_at = Instant::now();
+        }
+        if index + 1 >= self.end.div_ceil(BLOCK_SIZE) {
+            self.window = None;
         }
         let earlier_reader_count = self
             .cache
