@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, unsync::Cache};
 use splitkey_store::{Proof, Segment};
 
+use super::GHOST_FRACTION;
+
 const FILE_SYSTEM_BLOCK_SIZE: u64 = 4096;
 /// ext4 provides one inode per 16 KiB by default. This minimum also bounds the size of the index.
 const MIN_FILE_WEIGHT: u64 = 16 << 10;
@@ -73,6 +75,7 @@ impl DiskIndex {
             let options = OptionsBuilder::new()
                 .weight_capacity(u32::MAX.into())
                 .hot_allocation(HOT_FRACTION)
+                .ghost_allocation(GHOST_FRACTION)
                 .build();
             let options = options.expect("the options are constants");
             Cache::with_options(options, FileWeighter, Default::default(), evicted.clone())

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use quick_cache::{OptionsBuilder, Weighter};
 use splitkey_store::{BlobRef, Proof};
 
-use super::{BLOCK_SIZE, disk_index::FileKey, metrics::Tier};
+use super::{BLOCK_SIZE, GHOST_FRACTION, disk_index::FileKey, metrics::Tier};
 
 /// Bytes charged per block for its index entry, its header and its share of a proof.
 const BLOCK_OVERHEAD: u64 = 512;
@@ -55,6 +55,7 @@ impl MemoryTier {
         let options = OptionsBuilder::new()
             .weight_capacity(capacity)
             .hot_allocation(HOT_FRACTION)
+            .ghost_allocation(GHOST_FRACTION)
             .shards((capacity / MIN_SHARD_SIZE).clamp(1, 64) as usize)
             .build()
             .expect("the options are constants");

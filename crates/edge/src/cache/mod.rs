@@ -33,6 +33,10 @@ pub const BLOCK_SIZE: u64 = 256 << 10;
 
 const MIN_MEMORY_SIZE: ByteSize = ByteSize::mib(4);
 
+/// `quick_cache` admits a recently evicted ("ghost") key to its hot queue at the expense of its cold
+/// queue, which can shrink until new entries are evicted before their first use.
+const GHOST_FRACTION: f64 = 0.0;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct CacheConfig {

@@ -321,7 +321,10 @@ mod tests {
             200,
             "the owner is not reading"
         );
-        assert!(futures::poll!(body.next()).is_pending());
+        // The first pieces fit in the uplink's burst.
+        while let std::task::Poll::Ready(piece) = futures::poll!(body.next()) {
+            piece.unwrap().unwrap();
+        }
         assert_eq!(get_status(0, Some(Hedge::Peer)).await, 429);
         assert_eq!(get_status(0, None).await, 200);
         assert_eq!(get_status(1, Some(Hedge::Peer)).await, 200);
