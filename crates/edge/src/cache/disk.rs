@@ -1,4 +1,4 @@
-//! The disk tier: one file per segment, holding its content and then its proof.
+//! The disk tier: one file per segment, holding its content, a checksum of each block, and its proof.
 //!
 //! Files are never synced. A read verifies what it returns, so a file that is torn by a power
 //! loss, truncated or rotted is deleted and counts as a miss. Reads do not need the index.
@@ -12,11 +12,12 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
-use splitkey_store::{Proof, SEGMENT_SIZE, check_format_version};
+use splitkey_store::{BlobRef, Proof, SEGMENT_SIZE, Segment, check_format_version};
 use tokio::sync::Semaphore;
+use twox_hash::XxHash3_64;
 
 use super::{
-    CacheConfig, Load, Source,
+    BLOCK_SIZE, CacheConfig, Load, Source,
     disk_index::{DiskIndex, FileKey},
     memory::Block,
     metrics::{METRICS, Tier},
@@ -76,13 +77,12 @@ impl DiskTier {
     /// Stores all `blocks` of one segment. After a failure the segment is only in memory.
     pub async fn write_segment(self: &Arc<Self>, load: &Load, blocks: Vec<Arc<Block>>) {
         let _permit = self.write_permits.acquire().await;
-        let (disk, key) = (self.clone(), load.file_key);
-        let proof = blocks[0].proof.encode(&load.segment().range());
+        let (disk, key, segment) = (self.clone(), load.file_key, load.segment());
         let write = move || {
             let is_owned = |segment_id| disk.source.is_regional_owner(segment_id);
             let evicted = disk.index.lock().insert(key, &is_owned);
             disk.delete_files(&evicted);
-            let mut result = disk.write_file(&key, &blocks, &proof);
+            let mut result = disk.write_file(&key, &segment, &blocks);
             if let Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =
                 result.as_ref().map_err(io::Error::kind)
             {
@@ -91,7 +91,7 @@ impl DiskTier {
                     .lock()
                     .free_space(FULL_DISK_EVICTION_SIZE, &is_owned);
                 disk.delete_files(&evicted);
-                result = disk.write_file(&key, &blocks, &proof);
+                result = disk.write_file(&key, &segment, &blocks);
             }
             if let Err(error) = &result {
                 METRICS.write_errors.inc();
@@ -123,13 +123,14 @@ impl DiskTier {
         let (segment, range) = (load.segment(), load.segment().range());
         // Failing to open, as for lack of descriptors, says nothing about the content.
         let file = File::open(self.get_path(&load.file_key)).map_err(|_| ErrorKind::NotFound)?;
-        let encoded = read_range(
+        let trailer = read_range(
             &file,
             segment.size(),
             u64::from(load.file_key.file_size) - segment.size(),
         )?;
+        let (checksums, encoded) = trailer.split_at(get_checksums_size(&segment));
         let proof =
-            Arc::new(Proof::decode(segment.blob, &range, &encoded).map_err(io::Error::other)?);
+            Arc::new(Proof::decode(segment.blob, &range, encoded).map_err(io::Error::other)?);
         for (index, block_range) in load.list_block_ranges().enumerate() {
             if block_mask & (1 << index) != 0 {
                 let data = read_range(
@@ -137,23 +138,40 @@ impl DiskTier {
                     block_range.start - range.start,
                     block_range.end - block_range.start,
                 )?;
-                load.publish_block(index, data, &proof, Tier::Disk)
-                    .map_err(io::Error::other)?;
+                if compute_checksum(segment.blob, block_range.start, &data)
+                    != checksums.as_chunks().0[index]
+                {
+                    return Err(io::Error::other(format!(
+                        "block {index} does not match its checksum"
+                    )));
+                }
+                load.publish_block(index, data, &proof, Tier::Disk);
             }
         }
         Ok(())
     }
 
-    fn write_file(&self, key: &FileKey, blocks: &[Arc<Block>], proof: &[u8]) -> io::Result<()> {
+    fn write_file(
+        &self,
+        key: &FileKey,
+        segment: &Segment,
+        blocks: &[Arc<Block>],
+    ) -> io::Result<()> {
         let path = self.get_path(key);
         let mut file = File::create(&path).or_else(|_| {
             fs::create_dir_all(path.with_file_name(""))?;
             File::create(&path)
         })?;
-        blocks
+        let mut trailer = Vec::new();
+        for (block, offset) in blocks
             .iter()
-            .try_for_each(|block| file.write_all(&block.data))?;
-        file.write_all(proof)
+            .zip(segment.range().step_by(BLOCK_SIZE as usize))
+        {
+            trailer.extend(compute_checksum(segment.blob, offset, &block.data));
+            file.write_all(&block.data)?;
+        }
+        trailer.extend_from_slice(&blocks[0].proof.encode(&segment.range()));
+        file.write_all(&trailer)
     }
 
     fn discard_file(&self, key: FileKey) {
@@ -180,6 +198,17 @@ impl DiskTier {
             segment_id >> 56
         ))
     }
+}
+
+pub(super) fn get_checksums_size(segment: &Segment) -> usize {
+    segment.size().div_ceil(BLOCK_SIZE) as usize * size_of::<u64>()
+}
+
+/// Detects damage to a block that BLAKE3 verified before it was written, at a fraction of the cost.
+/// The seed binds the block to its blob and offset, so a misplaced block fails too.
+fn compute_checksum(blob: BlobRef, offset: u64, data: &[u8]) -> [u8; 8] {
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot_with_seed(offset, &blob.hash.0), data)
+        .to_le_bytes()
 }
 
 /// File names hold sizes, so the scan reads directories only and no inodes.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, unsync::Cache};
 use splitkey_store::{Proof, Segment};
 
-use super::GHOST_FRACTION;
+use super::{GHOST_FRACTION, disk::get_checksums_size};
 
 const FILE_SYSTEM_BLOCK_SIZE: u64 = 4096;
 /// ext4 provides one inode per 16 KiB by default. This minimum also bounds the size of the index.
@@ -31,7 +31,7 @@ impl FileKey {
         let proof_size = Proof::get_encoded_size(segment.blob, &segment.range());
         Self {
             segment_id: segment.compute_id(),
-            file_size: segment.size() as u32 + proof_size as u32,
+            file_size: (segment.size() as usize + proof_size + get_checksums_size(segment)) as u32,
         }
     }
 }

@@ -124,7 +124,8 @@ impl Load {
                 (block_range.end - block_range.start) as usize,
             )
             .await?;
-            self.publish_block(index, data, &proof, Tier::Fill)?;
+            proof.verify_data(block_range.start, &data)?;
+            self.publish_block(index, data, &proof, Tier::Fill);
         }
         Ok(())
     }
@@ -136,16 +137,15 @@ impl Load {
             .map(move |start| start..start + BLOCK_SIZE.min(end - start))
     }
 
-    /// The only way into the memory tier.
+    /// Adds a block that the caller has verified to the memory tier, and wakes its waiters.
     pub(super) fn publish_block(
         &self,
         index: usize,
         data: Vec<u8>,
         proof: &Arc<Proof>,
         loaded_from: Tier,
-    ) -> Result<(), VerifyError> {
+    ) {
         let block_index = self.segment.index * BLOCKS_PER_SEGMENT + index as u64;
-        proof.verify_data(block_index * BLOCK_SIZE, &data)?;
         if self.progress.borrow().blocks[index].is_none() {
             let block = Arc::new(Block {
                 data: data.into(),
@@ -159,7 +159,6 @@ impl Load {
             self.progress
                 .send_modify(|progress| progress.blocks[index] = Some(block));
         }
-        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The edge's content cache: verified blocks in memory, segments on disk, and a [`Source`] for misses.
 //!
-//! Network threads read only the memory tier. Every byte is verified against its blob's hash on
-//! the way into that tier, so damage on disk is a miss and never reaches a client.
+//! Network threads read only the memory tier. A block enters it from a source after BLAKE3
+//! verification, or from disk after a checksum, so damage on disk is a miss and fails no client.
 
 mod disk;
 mod disk_index;
