@@ -47,8 +47,8 @@ impl Scenario {
                  --edge-set cache.disk_size=512MB --edge-set cache.memory_size=128MB"
             }
             Self::Overload => {
-                "--origins 3 --edges 4 --packages 50 --package-size 200kB --mix package --images 0 --rate 330 --retries 0 \
-                 --duration 15s --uplink-cap 1"
+                "--origins 3 --edges 4 --packages 50 --package-size 200kB --mix package --images 0 --rate 1750 --threads 8 --retries 0 \
+                 --duration 8s --uplink-cap 6 --source-addresses 127.0.0.2,127.0.0.3,127.0.0.4"
             }
         }
     }
