@@ -1,0 +1,125 @@
+"""Runs one machine's part of a scale test. splitkey and splitkey-load must be on PATH.
+
+Run `prepare` once and copy the credentials to every machine. Then run each other command on all
+machines: it does nothing where it does not apply. Collect the output directories for `report`.
+"""
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+import nodes
+from inventory import Inventory
+from report import print_report
+from scenarios import SCENARIOS, Workload
+
+
+def resolve_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 scripts/scale", description=__doc__)
+    parser.add_argument(
+        "--inventory", type=Path, default="inventory", help="lines of ROLE HOST SITE"
+    )
+    parser.add_argument("--host", help="this machine's HOST in the inventory")
+    parser.add_argument("--credentials", type=resolve_path, default="credentials")
+    parser.add_argument("--data-directory", type=resolve_path, default="data")
+    parser.add_argument("--output-directory", type=resolve_path, default="output")
+    parser.add_argument(
+        "--edges", type=int, help="edge processes (default: one per edge machine)"
+    )
+    parser.add_argument(
+        "--scale", type=float, default=1, help="factor on clients and rates"
+    )
+    parser.add_argument("--image-size", default="4GB")
+    parser.add_argument(
+        "--start-time", type=float, default=0, help="wait for this Unix time first"
+    )
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("prepare", help="create the credentials")
+    start = commands.add_parser("start", help="start the nodes that are not running")
+    start.add_argument("--origin-set", action="append", default=[], metavar="TOML_LINE")
+    start.add_argument("--edge-set", action="append", default=[], metavar="TOML_LINE")
+    commands.add_parser("monitor", help="sample the origins").add_argument(
+        "seconds", type=int
+    )
+    commands.add_parser("publish", help="publish the corpus").add_argument(
+        "version", type=int
+    )
+    commands.add_parser("run", help="send a scenario's traffic").add_argument(
+        "scenario", choices=SCENARIOS
+    )
+    kill = commands.add_parser("kill", help="send SIGKILL to nodes")
+    kill.add_argument("target", help="a node, region or role, or `leader`")
+    kill.add_argument("--erase", action="store_true", help="also delete their data")
+    report = commands.add_parser("report", help="print a scenario's results")
+    report.add_argument("scenario", choices=SCENARIOS)
+    report.add_argument("--timeline", action="store_true")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    inventory = Inventory(arguments.inventory, arguments.edges)
+    workload = Workload(arguments.scale, arguments.image_size)
+    credentials, data, output = (
+        arguments.credentials,
+        arguments.data_directory,
+        arguments.output_directory,
+    )
+    roles = {
+        machine.role for machine in inventory.machines if machine.host == arguments.host
+    }
+    if arguments.command not in ("prepare", "report"):
+        if not roles:
+            sys.exit(f"--host {arguments.host} is not in {arguments.inventory}")
+        data.mkdir(parents=True, exist_ok=True)
+        output.mkdir(parents=True, exist_ok=True)
+    own_nodes = [
+        node
+        for node in inventory.origins + inventory.edges
+        if node.machine.host == arguments.host
+    ]
+    time.sleep(max(0, arguments.start_time - time.time()))
+    match arguments.command:
+        case "prepare":
+            nodes.create_credentials(inventory, credentials)
+        case "start":
+            for node in own_nodes:
+                settings = arguments.edge_set if node.region else arguments.origin_set
+                nodes.start_node(
+                    node,
+                    "\n".join(
+                        [nodes.format_config(inventory, node, credentials), *settings]
+                    ),
+                    data,
+                )
+        case "monitor":
+            origins = [node for node in own_nodes if node in inventory.origins]
+            nodes.run_monitor(inventory, origins, data, output, arguments.seconds)
+        case "publish" if "publisher" in roles:
+            workload.publish_corpus(arguments.version, credentials, data, output)
+        case "run" if "client" in roles:
+            workload.run_scenario(
+                arguments.scenario, inventory, arguments.host, credentials, data, output
+            )
+        case "kill":
+            for node in own_nodes:
+                is_leader = arguments.target == "leader" and nodes.fetch_metrics(
+                    node
+                ).get("consensus_is_leader")
+                if is_leader or arguments.target in (
+                    node.name,
+                    node.region,
+                    node.machine.role,
+                ):
+                    print(f"killing {node.name} at {time.time():.1f}")
+                    nodes.kill_node(node, data, arguments.erase)
+        case "report":
+            sys.exit(not print_report(arguments.scenario, output, arguments.timeline))
+
+
+main()

@@ -1,0 +1,165 @@
+"""Creates credentials, and starts, signals and samples this machine's nodes."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+from inventory import Inventory, Node
+
+KEEPALIVE_INTERVAL_SECONDS = 10
+DISCARD_PORT = 9
+
+
+def create_credentials(inventory: Inventory, directory: Path) -> None:
+    origins = [
+        f"--origin={node.name}={node.machine.host}:{node.link_port}"
+        for node in inventory.origins
+    ]
+    commands = [["splitkey", "init", str(directory), *origins]]
+    commands += [
+        [
+            "splitkey",
+            "enroll",
+            f"--config={directory}/admin.toml",
+            edge.name,
+            f"--region={edge.region}",
+            "--address=192.0.2.1",
+        ]
+        for edge in inventory.edges
+    ]
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=localhost -addext subjectAltName=DNS:localhost"
+    commands.append(
+        [
+            *request.split(),
+            f"-keyout={directory}/site.key",
+            f"-out={directory}/site.pem",
+        ]
+    )
+    for command in commands:
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def format_config(inventory: Inventory, node: Node, credentials: Path) -> str:
+    role = node.machine.role
+    origins = ", ".join(
+        f'{{ name = "{origin.name}", address = "{origin.machine.host}:{origin.link_port}" }}'
+        for origin in inventory.origins
+    )
+    common = f"""
+        origins = [{origins}]
+        link_address = "0.0.0.0:{node.link_port}"
+        metrics_address = "127.0.0.1:{node.metrics_port}"
+        data_directory = "{node.name}"
+        credentials.ca_certificate = "{credentials}/{node.name}/cluster-ca.pem"
+        credentials.certificate = "{credentials}/{node.name}/{role}.pem"
+        credentials.private_key = "{credentials}/{node.name}/{role}.key"
+    """
+    if role == "origin":
+        return f"""{common}
+        tls.certificates = [{{ certificate_chain = "{credentials}/site.pem", private_key = "{credentials}/site.key" }}]
+        """
+    # One client machine stands for thousands of clients.
+    return f"""{common}
+        region = "{node.region}"
+        https_address = "0.0.0.0:{node.https_port}"
+        public_addresses = ["{socket.gethostbyname(node.machine.host)}:{node.https_port}"]
+        advertised_link_address = "{node.machine.host}:{node.link_port}"
+        relay.max_connections_per_client = 0
+    """
+
+
+def find_pid(node: Node, data_directory: Path) -> int | None:
+    with contextlib.suppress(FileNotFoundError):
+        pid = int((data_directory / f"{node.name}.pid").read_text())
+        if (
+            str(data_directory / f"{node.name}.toml")
+            in Path(f"/proc/{pid}/cmdline").read_text()
+        ):
+            return pid
+    return None
+
+
+def start_node(node: Node, config: str, data_directory: Path) -> None:
+    """Does nothing if the node is running."""
+    if find_pid(node, data_directory):
+        return
+    config_file = data_directory / f"{node.name}.toml"
+    config_file.write_text(config)
+    with (data_directory / f"{node.name}.log").open("a") as log:
+        process = subprocess.Popen(
+            ["splitkey", node.machine.role, "--config", config_file],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+        )
+    (data_directory / f"{node.name}.pid").write_text(str(process.pid))
+
+
+def kill_node(node: Node, data_directory: Path, erase_data: bool) -> None:
+    while pid := find_pid(node, data_directory):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+        time.sleep(0.1)
+    if erase_data:
+        shutil.rmtree(data_directory / node.name, ignore_errors=True)
+
+
+def fetch_metrics(node: Node) -> dict[str, float]:
+    """Returns no metrics if the node does not answer."""
+    try:
+        with urllib.request.urlopen(
+            f"http://127.0.0.1:{node.metrics_port}/metrics", timeout=2
+        ) as response:
+            lines = response.read().decode().splitlines()
+    except OSError:
+        return {}
+    samples = (line.rsplit(" ", 1) for line in lines if line.startswith("splitkey_"))
+    return {name.removeprefix("splitkey_"): float(value) for name, value in samples}
+
+
+def sample_node(node: Node, data_directory: Path) -> dict[str, float]:
+    pid = find_pid(node, data_directory)
+    fields = Path(f"/proc/{pid}/stat").read_text().split()
+    return fetch_metrics(node) | {
+        "time": time.time(),
+        "cpu_seconds": (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK"),
+        "resident_bytes": int(fields[23]) * os.sysconf("SC_PAGE_SIZE"),
+    }
+
+
+def run_monitor(
+    inventory: Inventory,
+    origins: list[Node],
+    data_directory: Path,
+    output_directory: Path,
+    duration_seconds: int,
+) -> None:
+    """Samples `origins` every second, and keeps the paths of an overlay network open."""
+    addresses = [socket.gethostbyname(machine.host) for machine in inventory.machines]
+    keepalive_socket = socket.socket(type=socket.SOCK_DGRAM)
+    for second in range(duration_seconds):
+        for address in addresses[
+            second % KEEPALIVE_INTERVAL_SECONDS :: KEEPALIVE_INTERVAL_SECONDS
+        ]:
+            with contextlib.suppress(OSError):
+                keepalive_socket.sendto(b"\0", (address, DISCARD_PORT))
+        for origin in origins:
+            with (
+                contextlib.suppress(OSError),
+                (output_directory / f"{origin.name}.samples").open("a") as file,
+            ):
+                sample = sample_node(origin, data_directory)
+                print(
+                    json.dumps(
+                        {name: value for name, value in sample.items() if value}
+                    ),
+                    file=file,
+                )
+        time.sleep(1 - time.time() % 1)

@@ -1,0 +1,118 @@
+"""Merges the output directories of all machines into one scenario's results."""
+
+import json
+import subprocess
+from collections import Counter, defaultdict
+from itertools import pairwise
+from pathlib import Path
+
+from scenarios import SCENARIOS
+
+# The largest difference that is assumed between two machines' clocks.
+CLOCK_TOLERANCE_SECONDS = 0.1
+SENT_BYTES = "origin_sent_bytes_total"
+
+
+def print_report(scenario: str, directory: Path, has_timeline: bool) -> bool:
+    """Returns whether the run counts: nothing wrong, stale or reused, and 99.9% complete."""
+    is_valid = True
+    for load in SCENARIOS[scenario]:
+        print(f"== {load}", flush=True)
+        files = [str(file) for file in directory.rglob(f"{scenario}.{load}.*.report")]
+        command = ["splitkey-load", "merge", *files] + (
+            ["--timeline"] if has_timeline else []
+        )
+        is_valid &= subprocess.run(command, check=False).returncode == 0
+    verified_bytes: Counter[int] = Counter()
+    for file in directory.rglob(f"{scenario}.*.report"):
+        for second, totals in json.loads(file.read_text())["timeline"].items():
+            verified_bytes[int(second)] += totals["verified_bytes"]
+    print_origin_costs(
+        directory, min(verified_bytes), max(verified_bytes) + 2, verified_bytes.total()
+    )
+    return check_sessions(scenario, directory) and is_valid
+
+
+def print_origin_costs(
+    directory: Path, start_time: int, end_time: int, verified_bytes: int
+) -> None:
+    print(f"== origins, from {start_time} for {end_time - start_time} s")
+    totals: defaultdict[str, float] = defaultdict(float)
+    for file in sorted(directory.rglob("*.samples"), key=lambda file: file.name):
+        samples = [json.loads(line) for line in file.read_text().splitlines()]
+        samples = [
+            sample
+            for sample in samples
+            if start_time <= sample["time"] <= end_time and "consensus_term" in sample
+        ]
+        cores, megabits = [], []
+        for earlier, later in pairwise(samples):
+            increase = {
+                name: max(0, value - earlier.get(name, 0))
+                for name, value in later.items()
+            }
+            cores.append(increase["cpu_seconds"] / increase["time"])
+            megabits.append(
+                sum(
+                    value
+                    for name, value in increase.items()
+                    if name.startswith(SENT_BYTES)
+                )
+                * 8e-6
+                / increase["time"]
+            )
+            for name, value in increase.items():
+                if "_total" in name or name == "cpu_seconds":
+                    totals[name] += value
+        if cores:
+            connections, links, memory = (
+                max(sample.get(name, 0) for sample in samples)
+                for name in (
+                    "origin_open_connections",
+                    "origin_open_links",
+                    "resident_bytes",
+                )
+            )
+            print(
+                f"{file.stem}: mean {sum(cores) / len(cores):.3f} cores; peak {max(cores):.2f} cores, "
+                f"{max(megabits):.0f} Mbit/s, {connections:.0f} connections, {links:.0f} links, {memory / 2**20:.0f} MiB"
+            )
+    for name, value in sorted(totals.items()):
+        if value:
+            print(f"{name}: {value:,.0f}")
+    sent_bytes = sum(
+        value for name, value in totals.items() if name.startswith(SENT_BYTES)
+    )
+    print(
+        f"origin share: {sent_bytes / verified_bytes:.3%} of {verified_bytes / 1e9:.1f} GB"
+    )
+    print(
+        f"GB per origin CPU-second: {verified_bytes / 1e9 / totals['cpu_seconds']:.2f}"
+    )
+
+
+def check_sessions(scenario: str, directory: Path) -> bool:
+    summaries = [
+        json.loads(file.read_text())
+        for file in directory.rglob(f"{scenario}.*.sessions")
+    ]
+    randoms = [random for summary in summaries for random in summary["server_randoms"]]
+    confirmation_times = {
+        int(file.stem): float(file.read_text())
+        for file in directory.rglob("*.confirmed")
+    }
+    is_stale = any(
+        request_time > confirmation_time + CLOCK_TOLERANCE_SECONDS
+        for summary in summaries
+        for version, request_time in summary["last_request_times"].items()
+        for confirmed_version, confirmation_time in confirmation_times.items()
+        if confirmed_version > int(version)
+    )
+    repeat_count = len(randoms) - len(set(randoms))
+    versions = sorted(
+        {version for summary in summaries for version in summary["last_request_times"]}
+    )
+    print(
+        f"== {len(randoms)} sessions, {repeat_count} repeated; versions {versions}, stale after a publish: {is_stale}"
+    )
+    return repeat_count == 0 and not is_stale

@@ -1,0 +1,145 @@
+"""The traffic of each scenario, and one client machine's part of it."""
+
+import json
+import math
+import re
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from inventory import Inventory
+
+PACKAGES = "--mix package --rate {2000}"
+SLOW_IMAGES = "--mix image --random-offsets --slow 1 --slow-rate 50kB --drain 0s"
+
+# Each scenario is a set of concurrent loads. A number in braces is divided among the machines.
+SCENARIOS = {
+    "packages": {"packages": f"{PACKAGES} --duration 30s"},
+    "release-day": {
+        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 60s --warmup 60s --duration 110s",
+        "packages": f"{PACKAGES} --warmup 60s --duration 110s",
+        "whole-images": "--mix image --clients 1 --downloads 1 --duration 170s",
+    },
+    "publish": {
+        "images": f"{SLOW_IMAGES} --clients {{50000}} --ramp 10s --duration 100s",
+        "arrivals": f"{SLOW_IMAGES} --rate {{500}} --duration 100s",
+    },
+    "edge-failure": {
+        "victims": f"{SLOW_IMAGES} --clients {{10000}} --ramp 10s --duration 35s",
+        "packages": f"{PACKAGES} --duration 35s",
+    },
+    "peak": {
+        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 100s",
+        "packages": f"{PACKAGES} --duration 100s",
+    },
+    "requests": {
+        "indexes": "--mix index --conditional 0.5 --rate {52000} --new-connections 0.2 --warmup 10s --duration 20s"
+    },
+}
+
+
+@dataclass(frozen=True)
+class Workload:
+    """`scale` multiplies the numbers of clients and the rates."""
+
+    scale: float
+    image_size: str
+
+    def get_corpus_arguments(self) -> list[str]:
+        return f"--packages 1000 --indexes 100 --index-size 4KiB --image-size {self.image_size}".split()
+
+    def publish_corpus(
+        self,
+        version: int,
+        credentials: Path,
+        data_directory: Path,
+        output_directory: Path,
+    ) -> None:
+        tree = data_directory / "tree"
+        subprocess.run(
+            [
+                "splitkey-load",
+                "corpus",
+                tree,
+                f"--version={version}",
+                *self.get_corpus_arguments(),
+            ],
+            check=True,
+        )
+        start_time = time.time()
+        subprocess.run(
+            ["splitkey", "publish", f"--config={credentials}/admin.toml", tree],
+            check=True,
+        )
+        (output_directory / f"{version}.confirmed").write_text(str(time.time()))
+        print(
+            f"version {version} confirmed at {time.time():.1f}, after {time.time() - start_time:.1f} s"
+        )
+
+    def run_scenario(
+        self,
+        scenario: str,
+        inventory: Inventory,
+        host: str,
+        credentials: Path,
+        data_directory: Path,
+        output_directory: Path,
+    ) -> None:
+        """A client machine uses the edges of its site. The victims' edge is `edge-0`."""
+        clients = inventory.get_machines("client")
+        index = [client.host for client in clients].index(host)
+        edges = [
+            edge for edge in inventory.edges if edge.machine.site == clients[index].site
+        ]
+        addresses = [f"{edge.machine.host}:{edge.https_port}" for edge in edges]
+        site_share = self.scale / sum(
+            client.site == clients[index].site for client in clients
+        )
+        processes: dict[str, subprocess.Popen[bytes]] = {}
+        for load, template in SCENARIOS[scenario].items():
+            name = f"{scenario}.{load}.{index}"
+            share = site_share * len(edges) / len(inventory.edges)
+            if load == "victims":
+                share = site_share if inventory.edges[0] in edges else 0
+            if share == 0:
+                continue
+            history = data_directory / f"{name}.history"
+            history.unlink(missing_ok=True)
+            command = [
+                "splitkey-load",
+                "run",
+                ",".join(addresses),
+                f"--cacert={credentials}/site.pem",
+                f"--seed={index * 10 + len(processes)}",
+                f"--report={output_directory}/{name}.report",
+                f"--history={history}",
+            ]
+            command += divide_load(template, share) + self.get_corpus_arguments()
+            command += [f"--first-address={addresses[0]}"] if load == "victims" else []
+            processes[name] = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        for name, process in processes.items():
+            process.wait()
+            summary = summarize_history(data_directory / f"{name}.history")
+            (output_directory / f"{name}.sessions").write_text(json.dumps(summary))
+
+
+def divide_load(template: str, share: float) -> list[str]:
+    """Rounds up, so that the machines' parts add up to at least the total."""
+    return re.sub(
+        r"\{(\d+)\}", lambda match: str(math.ceil(int(match[1]) * share)), template
+    ).split()
+
+
+def summarize_history(history: Path) -> dict[str, object]:
+    """Keeps what the checks across machines need: session identities, and each version's last request."""
+    server_randoms = []
+    last_request_times: dict[int, float] = {}
+    for entry in map(json.loads, history.read_text().splitlines()):
+        if entry["session"] and entry["request_index"] == 0:
+            server_randoms.append(entry["session"]["server_random"][16:32])
+        if version := entry["version"]:
+            last_request_times[version] = max(
+                last_request_times.get(version, 0), entry["request_time"] / 1e6
+            )
+    return {"server_randoms": server_randoms, "last_request_times": last_request_times}
