@@ -30,8 +30,6 @@ pub struct Pipe {
     capacity: usize,
     /// A write was short, so free space raises an event.
     needs_writable_event: bool,
-    /// Holds back the last byte of `to_client`.
-    is_corked: bool,
     is_closed_by_client: bool,
     has_raised_hang_up: bool,
     is_shut_down_by_edge: bool,
@@ -89,10 +87,6 @@ impl ClientSocket for EdgeEnd {
         Ok(usize::from(pipe.take_writable_event()) * pipe.capacity)
     }
 
-    fn set_corked(&mut self, is_corked: bool) {
-        self.0.borrow_mut().is_corked = is_corked;
-    }
-
     fn shut_down_output(&mut self) {
         self.0.borrow_mut().is_shut_down_by_edge = true;
     }
@@ -118,12 +112,7 @@ struct ClientEnd(Rc<RefCell<Pipe>>);
 impl Read for ClientEnd {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut pipe = self.0.borrow_mut();
-        let length = pipe
-            .to_client
-            .len()
-            .saturating_sub(pipe.is_corked.into())
-            .min(buffer.len());
-        match pipe.to_client.read(&mut buffer[..length])? {
+        match pipe.to_client.read(buffer)? {
             0 if pipe.is_shut_down_by_edge => Err(ErrorKind::ConnectionReset.into()),
             0 => Err(ErrorKind::WouldBlock.into()),
             length => Ok(length),

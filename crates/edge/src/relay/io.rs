@@ -15,8 +15,6 @@ pub trait ClientSocket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize>;
     /// Returns a length that `write` is expected to take in full. After 0, a writable event follows.
     fn poll_capacity(&mut self) -> io::Result<usize>;
-    /// While the socket is corked, it may hold back an incomplete segment.
-    fn set_corked(&mut self, is_corked: bool);
     fn shut_down_output(&mut self);
     /// Closes the connection and discards unsent bytes.
     fn reset(self);

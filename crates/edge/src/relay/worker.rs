@@ -94,7 +94,6 @@ impl WorkerHandle {
         self.client_count.fetch_add(1, Relaxed);
         let client = Client {
             stream,
-            is_corked: false,
             permit,
             assignment: Assignment(Arc::clone(self)),
         };
@@ -279,7 +278,6 @@ impl Wake for ClientWaker {
 
 struct Client {
     stream: TcpStream,
-    is_corked: bool,
     permit: ClientPermit,
     assignment: Assignment,
 }
@@ -309,12 +307,6 @@ impl ClientSocket for Client {
         }
         // Linux calls a socket writable when a third of its send buffer is free.
         Ok(sockopt::socket_send_buffer_size(&self.stream)? / 3)
-    }
-
-    fn set_corked(&mut self, is_corked: bool) {
-        if std::mem::replace(&mut self.is_corked, is_corked) != is_corked {
-            sockopt::set_tcp_cork(&self.stream, is_corked).ok();
-        }
     }
 
     fn shut_down_output(&mut self) {

@@ -111,9 +111,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let mut context = Context::from_waker(&connection.waker);
         let result = queue.plan_records(&self.source, &mut context, max_length, batch);
         if batch.wire_length > wire_start {
-            if queue.get_queued_length() > (batch.wire_length - wire_start) as u64 {
-                connection.socket.set_corked(true);
-            }
             self.output.writes.push(PlannedWrite {
                 index,
                 records: first_record..batch.records.len(),
@@ -124,7 +121,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.close_connection(index, Outcome::ContentUnavailable);
         } else {
             connection.is_blocked = true;
-            connection.socket.set_corked(max_length == 0);
         }
         self.output.batch.wire_length - wire_start
     }
@@ -179,9 +175,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 metrics::SENT_BYTES.inc_by(written_length as u64);
                 connection.is_blocked = written_length < length;
                 connection.progress_time = now;
-                if connection.queue.is_empty() {
-                    connection.socket.set_corked(false);
-                }
                 if connection.is_credit_urgent(self.sweep_time, now) {
                     connection.send_credit(&mut self.links, now);
                 }
