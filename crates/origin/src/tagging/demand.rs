@@ -9,8 +9,6 @@ const INITIAL_LOOKAHEAD: u64 = 4 << 20;
 const RESERVE_DURATION: Duration = Duration::from_secs(1);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
 const MIN_RESERVE: u64 = 1 << 20;
-/// A refill of this size makes the cost of its wake-ups and frames negligible.
-const EFFICIENT_REFILL: u64 = 8 << 20;
 
 /// Thresholds for the end of the tagged bytes, in ascending order.
 #[derive(Clone, Copy, Debug)]
@@ -69,9 +67,9 @@ impl DrainMeter {
         let reserve = ideal_reserve.min(lookahead / 2);
         Demand {
             drained,
-            urgent: drained + reserve / 2,
+            urgent: drained + (MIN_RESERVE / 2).max(reserve / 16),
             due: drained + reserve,
-            refill: drained + reserve + reserve.max(EFFICIENT_REFILL.min(lookahead / 8)),
+            refill: drained + 2 * reserve,
             limit: drained + lookahead,
             bytes_per_second: ideal_reserve as f64 / RESERVE_DURATION.as_secs_f64(),
         }
