@@ -19,6 +19,9 @@ pub const MAX_EDGE_PAYLOAD: usize = 32 << 10;
 pub const MAX_ORIGIN_PAYLOAD: usize = 1 << 20;
 /// `ClientData` bytes that an edge may send beyond the last `InputCredit`, per connection.
 pub const INPUT_WINDOW: u64 = 32 << 10;
+/// A pipelined response starts only when fewer uncredited bytes than this are ahead of it. One that
+/// waits behind more takes a new barrier, so a version is never chosen long before it is delivered.
+pub const PIPELINE_WINDOW: u64 = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {

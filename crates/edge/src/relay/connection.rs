@@ -11,7 +11,7 @@ use rustls::server::Acceptor;
 use slab::Slab;
 use splitkey_link::{
     digest::BLOB_ALPN,
-    frame::{ConnectionId, EdgeFrame, INPUT_WINDOW},
+    frame::{ConnectionId, EdgeFrame, INPUT_WINDOW, PIPELINE_WINDOW},
 };
 
 use super::{ClientSocket, ContentSource, RelayConfig, link::Link, queue::SendQueue};
@@ -188,6 +188,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     pub fn is_credit_urgent(&self, sweep_time: Instant, now: Instant) -> bool {
         let unreported_length = self.queue.drained_length - self.credited_length;
         let queued_length = self.queue.get_queued_length();
+        if self.queue.is_range_complete {
+            // Only a pipelined response can be waiting.
+            return queued_length < PIPELINE_WINDOW
+                && queued_length + unreported_length >= PIPELINE_WINDOW;
+        }
         unreported_length >= MIN_URGENT_CREDIT.max(queued_length / 4) && {
             let ratio = queued_length as f64 / unreported_length as f64;
             let empty_time = now + (now - self.credit_time).mul_f64(ratio);

@@ -33,6 +33,8 @@ pub(super) struct SendQueue<Source: ContentSource> {
     partial_record: Bytes,
     /// Total length of the raw bytes and plaintext ever pushed.
     pushed_length: u64,
+    /// The last instruction ended a blob range, so the origin has no more tags for it.
+    pub is_range_complete: bool,
     /// The part of `pushed_length` that the socket has taken.
     pub drained_length: u64,
 }
@@ -102,6 +104,7 @@ impl<Source: ContentSource> SendQueue<Source> {
             reader: None,
             partial_record: Bytes::new(),
             pushed_length: 0,
+            is_range_complete: false,
             drained_length: 0,
         }
     }
@@ -126,6 +129,7 @@ impl<Source: ContentSource> SendQueue<Source> {
     pub fn push_raw(&mut self, bytes: &[u8]) {
         self.data.extend_from_slice(bytes);
         self.pushed_length += bytes.len() as u64;
+        self.is_range_complete = false;
         match (self.instructions.back_mut(), bytes.len()) {
             (_, 0) => {}
             (Some(Instruction::Raw { length }), added_length) => *length += added_length,
@@ -148,6 +152,7 @@ impl<Source: ContentSource> SendQueue<Source> {
         self.data.extend_from_slice(tag);
         self.data.extend_from_slice(plaintext);
         self.pushed_length += plaintext.len() as u64;
+        self.is_range_complete = false;
         Ok(())
     }
 
@@ -163,6 +168,7 @@ impl<Source: ContentSource> SendQueue<Source> {
         )?;
         self.data.extend_from_slice(splice.tags);
         self.pushed_length += u64::from(splice.length);
+        self.is_range_complete = added.end == splice.range_end;
         match self.instructions.back_mut() {
             Some(Instruction::Splice {
                 blob,

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_link::frame::{CloseReason, ConnectionId, INPUT_WINDOW, OriginFrame};
+use splitkey_link::frame::{CloseReason, ConnectionId, INPUT_WINDOW, OriginFrame, PIPELINE_WINDOW};
 
 pub use self::sha256_cache::Sha256Cache;
 use self::{body::OriginBody, transport::Alert};
@@ -27,10 +27,6 @@ use crate::{
     metrics::{METRICS, SentKind},
     tls::ReadError,
 };
-
-/// A pipelined response starts only when fewer bytes than this are ahead of it. One that waits
-/// behind more takes a new barrier, so a version is never chosen long before it is delivered.
-const PIPELINE_WINDOW: u64 = 2 << 20;
 
 /// The idle timeout during a drain. It lets a request that is already in flight arrive.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
