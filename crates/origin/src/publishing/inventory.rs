@@ -11,7 +11,7 @@ use splitkey_store::{BlobRef, BlobStore};
 pub(super) struct Inventory {
     store: BlobStore,
     /// The newest state whose retained blobs are each stored or in `missing`.
-    checked_state: Mutex<Option<CatalogState>>,
+    checked_state: Mutex<CatalogState>,
     missing: Mutex<FxHashSet<BlobRef>>,
     /// While an audit runs, the blobs that were reported present since it began.
     protected: Mutex<Option<FxHashSet<BlobRef>>>,
@@ -46,20 +46,18 @@ impl Inventory {
         self.missing.lock().insert(blob);
     }
 
-    /// Returns the retained blobs of `state` that are not stored. Only the first call lists the
-    /// store; later ones examine the generations added since.
+    /// Returns the retained blobs of `state` that are not stored. The store is listed for the
+    /// first state that is not empty; later calls examine the generations added since.
     pub fn list_missing(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut checked_state = self.checked_state.lock();
         let mut candidates = Vec::new();
-        match &*checked_state {
-            None => candidates = self.find_unlisted(state)?,
-            Some(earlier) => state.visit_retained_blobs(earlier, |blob| candidates.push(blob)),
+        if checked_state.generation() == 0 {
+            candidates = self.find_unlisted(state)?;
+        } else {
+            state.visit_retained_blobs(&checked_state, |blob| candidates.push(blob));
         }
-        if checked_state
-            .as_ref()
-            .is_none_or(|earlier| earlier.generation() < state.generation())
-        {
-            *checked_state = Some(state.clone());
+        if checked_state.generation() < state.generation() {
+            *checked_state = state.clone();
         }
         candidates.extend(std::mem::take(&mut *self.missing.lock()));
         candidates.retain(|blob| !self.store.contains(*blob));
@@ -126,7 +124,7 @@ impl Inventory {
         let unlisted = self.find_unlisted(state)?;
         // Blobs that `state` predates are dropped here, and found again from `checked_state`.
         let mut checked_state = self.checked_state.lock();
-        *checked_state = Some(state.clone());
+        *checked_state = state.clone();
         let mut missing = self.missing.lock();
         missing.retain(|blob| is_referenced(*blob));
         missing.extend(unlisted);
