@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::Stream;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 use rustix::io::Errno;
 use tokio::sync::broadcast;
@@ -61,6 +61,7 @@ struct Shared {
     directory: PathBuf,
     /// Holds the lock. `syncfs` on it reports write errors since it was opened.
     directory_file: File,
+    has_syncfs_failed: Mutex<bool>,
     pins: PinTable,
     open_files: quick_cache::sync::Cache<BlobRef, Arc<BlobFile>>,
     /// Blobs that have a file which is corrupt or not yet durable.
@@ -83,13 +84,17 @@ impl BlobStore {
         let store = Self(Arc::new(Shared {
             directory,
             directory_file,
+            has_syncfs_failed: Mutex::new(false),
             pins: PinTable::new(),
             open_files: quick_cache::sync::Cache::new(MAX_OPEN_FILES),
             unreliable: RwLock::default(),
             damage_sender: broadcast::Sender::new(1024),
         }));
         let staging_directory = store.get_staging_directory();
-        ignore_not_found(fs::remove_dir_all(&staging_directory))?;
+        // The directory itself stays, because a full disk could not create it again.
+        for entry in fs::read_dir(&staging_directory).into_iter().flatten() {
+            fs::remove_file(entry?.path())?;
+        }
         let mut directories: Vec<_> = (0..=u8::MAX)
             .map(|prefix| store.get_shard_directory(prefix))
             .collect();
@@ -108,9 +113,7 @@ impl BlobStore {
     /// Makes `batch` durable and readable, replacing existing copies. After a failure or a power
     /// loss, each blob is either complete or absent.
     pub fn commit(&self, batch: Vec<StagedBlob>) -> io::Result<()> {
-        if batch.len() > MAX_INDIVIDUAL_SYNCS {
-            rustix::fs::syncfs(&self.0.directory_file)?;
-        } else {
+        if batch.len() <= MAX_INDIVIDUAL_SYNCS || !self.try_sync_file_system() {
             sync_paths(&batch.iter().map(|staged| &staged.path).collect::<Vec<_>>())?;
         }
         let blobs: Vec<_> = batch.iter().map(StagedBlob::blob).collect();
@@ -272,6 +275,14 @@ impl BlobStore {
     pub fn get_path(&self, blob: BlobRef) -> PathBuf {
         self.get_shard_directory(blob.hash.0[0])
             .join(format!("{}-{}", blob.hash, blob.size))
+    }
+
+    /// `syncfs` reports a write error once, to a caller that may not be the writer. After one
+    /// failure its success proves nothing, so it is not used again.
+    fn try_sync_file_system(&self) -> bool {
+        let mut has_failed = self.0.has_syncfs_failed.lock();
+        *has_failed = *has_failed || rustix::fs::syncfs(&self.0.directory_file).is_err();
+        !*has_failed
     }
 
     fn get_shard_directory(&self, prefix: u8) -> PathBuf {

@@ -1,7 +1,9 @@
 //! The cache's handlers on the link port: segments for peers, and prefetch for origins.
 
+use std::{collections::HashMap, sync::Arc};
+
 use axum::{
-    Router,
+    Extension, Router,
     body::Body,
     extract::{Path, State},
     response::IntoResponse,
@@ -9,34 +11,52 @@ use axum::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{StatusCode, header::CONTENT_LENGTH};
+use parking_lot::Mutex;
 use splitkey_link::{
+    PeerIdentity,
     fill::{PREFETCH_PATH, SEGMENT_ROUTE, SegmentPath, is_bulk},
     rpc::Postcard,
 };
 use splitkey_store::{Segment, stream::get_encoded_size};
+use tokio::sync::Semaphore;
 
 use super::{BLOCK_SIZE, Cache, reader::Requester};
 
 /// Concurrent prefetches use a fraction of the fill permits, so that clients keep theirs.
 const BULK_PREFETCH_CONCURRENCY: usize = 8;
 const SMALL_PREFETCH_CONCURRENCY: usize = 64;
+/// Small and bulk requests of one peer that may wait for their first block at once. This bounds
+/// what a flooding peer can queue ahead of other fills.
+const PEER_REQUEST_LIMITS: [usize; 2] = [128, 16];
+
+type PeerPermits = Arc<Mutex<HashMap<Arc<str>, Arc<[Semaphore; 2]>>>>;
 
 impl Cache {
     pub fn router(&self) -> Router {
         Router::new()
             .route(SEGMENT_ROUTE, get(serve_segment))
             .route(PREFETCH_PATH, post(prefetch_segments))
+            .layer(Extension(PeerPermits::default()))
             .with_state(self.clone())
     }
 }
 
 async fn serve_segment(
     State(cache): State<Cache>,
+    Extension(peer): Extension<PeerIdentity>,
+    Extension(peer_permits): Extension<PeerPermits>,
     Path(path): Path<SegmentPath>,
 ) -> Result<impl IntoResponse, (StatusCode, String)> {
     let segment = path
         .to_segment()
         .ok_or_else(|| (StatusCode::NOT_FOUND, "no such segment".to_owned()))?;
+    let create_permits = || Arc::new(PEER_REQUEST_LIMITS.map(Semaphore::new));
+    let permits = peer_permits
+        .lock()
+        .entry(peer.name)
+        .or_insert_with(create_permits)
+        .clone();
+    let _permit = permits[usize::from(is_bulk(&segment))].acquire().await;
     let mut chunks = cache
         .encode_range(segment.blob, segment.range(), Requester::Peer)
         .boxed();

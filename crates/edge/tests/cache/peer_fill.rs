@@ -25,8 +25,9 @@ use splitkey_edge::{
 };
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, Role,
-    fill::{SEGMENT_ROUTE, SegmentPath, is_bulk},
+    fill::{SEGMENT_ROUTE, SegmentPath, format_segment_uri, is_bulk},
     fleet::Member,
+    rpc,
 };
 use splitkey_store::{BlobRef, BlobStore, RendezvousSeed, SEGMENT_SIZE, Segment};
 use tempfile::TempDir;
@@ -43,6 +44,7 @@ enum Behavior {
     Unresponsive,
     UnresponsiveToBulk,
     Trickling,
+    SlowToRefuseUnknownBlobs,
 }
 
 struct Fleet {
@@ -162,6 +164,10 @@ async fn create_response(store: BlobStore, segment: Segment, behavior: Behavior)
         || behavior == Behavior::UnresponsiveToBulk && is_bulk(&segment)
     {
         return std::future::pending().await;
+    }
+    if behavior == Behavior::SlowToRefuseUnknownBlobs && !store.contains(segment.blob) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        return StatusCode::NOT_FOUND.into_response();
     }
     let mut encoded = store
         .encode_range(segment.blob, segment.range())
@@ -333,4 +339,34 @@ async fn small_fill_does_not_wait_for_stalled_bulk_fills() {
         _ = bulk_reads => panic!("the bulk fills ended before the small one"),
         () = read_small_blob => {}
     }
+}
+
+#[tokio::test]
+async fn flooding_peer_does_not_queue_ahead_of_clients() {
+    let fleet = Fleet::new();
+    let origin_requests =
+        fleet.start_mock(Role::Origin, "origin", Behavior::SlowToRefuseUnknownBlobs);
+    let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+    let client = rpc::Client::new(fleet.bind_node(Role::Edge, "flooding").0);
+    let unknown_blob = BlobRef {
+        size: 1000 * SEGMENT_SIZE,
+        ..BlobRef::from_content(b"unknown")
+    };
+    for segment in Segment::list(unknown_blob) {
+        let (client, endpoint) = (client.clone(), fleet.members.borrow()[0].endpoint.clone());
+        let request = http::Request::get(format_segment_uri(&segment, None)).body(Body::empty());
+        tokio::spawn(async move {
+            client
+                .send(&endpoint, Role::Edge, request.unwrap())
+                .await
+                .is_ok()
+        });
+    }
+    while origin_requests.load(SeqCst) < 20 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let content = generate_content(1, SEGMENT_SIZE);
+    fleet.store.insert(&content).unwrap();
+    assert_serves(&edge, &content).await;
+    assert!(origin_requests.load(SeqCst) < 500);
 }

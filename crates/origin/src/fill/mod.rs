@@ -184,6 +184,10 @@ async fn serve_segment(
     Path(path): Path<SegmentPath>,
     Query(query): Query<SegmentQuery>,
 ) -> Result<impl IntoResponse, StatusCode> {
+    let share = &server.get_edge(&peer.name).share;
+    share
+        .acquire_uplink(RESPONSE_OVERHEAD, false, Instant::now())
+        .await;
     count_sent_bytes(SentKind::Fill, RESPONSE_OVERHEAD);
     let segment = path.to_segment().ok_or(StatusCode::NOT_FOUND)?;
     let (blob, range) = (segment.blob, segment.range());
