@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 /// Lookahead of a new connection. Each drained byte adds one byte, which bounds the work that an
 /// abort wastes by the work that was useful.
 const INITIAL_LOOKAHEAD: u64 = 4 << 20;
-/// The edge should always hold tags for this long at the client's recent rate.
-const RESERVE_DURATION: Duration = Duration::from_secs(1);
+/// The edge should always hold tags for this long at the client's recent rate: the interval of its
+/// periodic credits plus a refill.
+const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
-const MIN_RESERVE: u64 = 1 << 20;
+const MIN_RESERVE: u64 = 512 << 10;
 
 /// Thresholds for the end of the tagged bytes, in ascending order.
 #[derive(Clone, Copy, Debug)]

@@ -321,7 +321,7 @@ impl Scheduler {
             virtual_finish_time: deadline + Duration::from_secs_f64(refill_seconds),
             deadline,
             leader_index: index,
-            is_urgent: cursor < demand.drained.midpoint(demand.due),
+            is_urgent: cursor <= demand.drained.midpoint(demand.due),
             goal: demand.refill.max(last_cursor).min(end),
         });
         let link_index = download.link_index;
