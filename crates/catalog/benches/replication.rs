@@ -1,7 +1,7 @@
 //! Measures replicas in one process.
 //!
-//! `cargo bench -p splitkey-catalog --bench replication -- barrier ORIGINS RTT_MS INTERVAL_US RATE...`
-//! `cargo bench -p splitkey-catalog --bench replication -- catalog PATH_COUNT`
+//! `cargo bench --workspace --bench replication -- barrier ORIGINS RTT_MS INTERVAL_US RATE...`
+//! `cargo bench --workspace --bench replication -- catalog PATH_COUNT`
 
 #[allow(dead_code)]
 #[path = "../tests/consensus/cluster.rs"]
