@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use splitkey_load::{
     corpus::FileKind,
     report::{Histogram, Report},
@@ -176,7 +176,7 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
     let rate = capacity * 5.0;
     let load = start_load(
         cluster,
-        &format!("{arguments} --rate {rate} --warmup 5s --duration 4s --retries 0 --threads 12"),
+        &format!("{arguments} --rate {rate:.0} --warmup 5s --duration 4s --retries 0 --threads 12"),
     )?;
     let time_refusal = || {
         let start = Instant::now();
@@ -210,10 +210,11 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
         origin.get_process().read_anonymous_memory()? / 1_000_000,
         format_quantiles(&refusal_times),
         format_quantiles(
-            report
+            &report
                 .download_time
-                .get(&FileKind::Package)
-                .context("nothing was served")?
+                .into_values()
+                .next()
+                .unwrap_or_default()
         ),
     );
     Ok(())
@@ -221,14 +222,14 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
 
 fn measure_uplink_overload() -> Result<()> {
     let options =
-        ClusterOptions::new(1, 4).with_origin_setting("admission.uplink_megabits_per_second=20");
+        ClusterOptions::new(1, 4).with_origin_setting("admission.uplink_megabits_per_second=10");
     let cluster = start_warm_cluster(options, "")?;
     let sent_length = cluster.read_metrics()?.sum(SENT_BYTES);
     let download_count = run_load(&cluster, "--rate 1000 --duration 3s")?
         .sum_timeline()
         .complete_responses;
     let cost = (cluster.read_metrics()?.sum(SENT_BYTES) - sent_length) / download_count as f64;
-    offer_load(&cluster, "20 Mbit/s uplink", 20e6 / 8.0 / cost, "")
+    offer_load(&cluster, "10 Mbit/s uplink", 10e6 / 8.0 / cost, "")
 }
 
 fn measure_handshake_overload() -> Result<()> {

@@ -84,7 +84,7 @@ impl Proxy {
         })
     }
 
-    /// Delays each direction by `delay` (rounded up to 1 ms), so the round trip is twice that.
+    /// Delays each direction by `delay`, so the round trip is twice that.
     pub fn set_delay(&self, delay: Duration) {
         *self.shared.delay.lock() = delay;
     }
@@ -192,6 +192,18 @@ async fn relay_connection(
     Ok(())
 }
 
+/// tokio's timers fire up to 2 ms late, so a thread sleeps for the last part.
+async fn sleep_precisely_until(deadline: Instant) -> io::Result<()> {
+    let timer_deadline = deadline - Duration::from_millis(2);
+    if timer_deadline > Instant::now() {
+        tokio::time::sleep_until(timer_deadline).await;
+    }
+    if deadline > Instant::now() {
+        tokio::task::spawn_blocking(move || std::thread::sleep(deadline - Instant::now())).await?;
+    }
+    Ok(())
+}
+
 async fn forward_bytes(
     reader: ReadHalf<'_>,
     mut writer: WriteHalf<'_>,
@@ -225,9 +237,7 @@ async fn forward_bytes(
     let write_chunks = async {
         let mut blocked = shared.blocked[direction as usize].subscribe();
         while let Some((delivery_time, chunk)) = receiver.recv().await {
-            if delivery_time > Instant::now() {
-                tokio::time::sleep_until(delivery_time).await;
-            }
+            sleep_precisely_until(delivery_time).await?;
             blocked
                 .wait_for(|is_blocked| !is_blocked)
                 .await

@@ -27,6 +27,8 @@ pub enum LinkHealth {
 pub(super) struct Link {
     /// Encoded frames that the caller has not taken.
     pub output: Vec<u8>,
+    /// The origin has refused a connection, and is offered no other before this time.
+    pub backoff_end_time: Instant,
     is_accepting: Option<bool>,
     is_unresponsive: bool,
     /// Whether client data was sent after the latest ping.
@@ -46,7 +48,7 @@ impl Link {
     pub fn new(now: Instant) -> Self {
         let mut link = Self {
             output: Vec::new(),
-            is_accepting: None,
+            backoff_end_time: now, is_accepting: None,
             is_unresponsive: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),

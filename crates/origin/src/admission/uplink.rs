@@ -12,14 +12,14 @@ const RATE_FRACTION: f64 = 0.96;
 const BURST_FRACTION: f64 = 0.03;
 const FILL_CHUNK_FRACTION: f64 = 0.003;
 
-/// New work is refused when relay traffic stays above this fraction of the cap.
-const RELAY_FRACTION: f64 = 0.8;
+/// Relay traffic is in excess when it is above this fraction of the cap.
+const RELAY_FRACTION: f64 = 0.94;
 
-/// Relay traffic in excess of that rate, in seconds of the cap, at which new connections and then
-/// new responses are refused. With one threshold, an overload spends the uplink on handshakes whose
-/// requests get 503 (journal/overload.md).
-const CONNECTION_EXCESS_LIMIT: f64 = 0.03;
-const RESPONSE_EXCESS_LIMIT: f64 = 0.15;
+/// The excess, in seconds of the cap, at which an edge overdraws the uplink and loses its priority,
+/// and at which its new connections are refused.
+const OVERDRAFT_EXCESS: f64 = 0.01;
+const CONNECTION_EXCESS: f64 = 0.02;
+const MAX_EXCESS: f64 = 0.03;
 
 /// Charged when a connection is admitted and deducted from the edge's next bytes. Without it, a
 /// burst of connections would be admitted before any of their handshakes is counted.
@@ -80,7 +80,7 @@ impl Uplink {
             body_bucket: TokenBucket::new(bytes_per_second * BODY_FRACTION),
             prepaid_lengths: FxHashMap::default(),
             relay_budget: Budget::new(
-                bytes_per_second * RESPONSE_EXCESS_LIMIT,
+                bytes_per_second * MAX_EXCESS,
                 bytes_per_second * RELAY_FRACTION,
             ),
         }
@@ -116,7 +116,7 @@ impl Uplink {
 
     pub fn try_admit_connection(&mut self, edge: EdgeIndex, now: Instant) -> bool {
         let budget = self.relay_budget.advance_to(now);
-        if budget.is_fraction_overdrawn_by(edge, CONNECTION_EXCESS_LIMIT / RESPONSE_EXCESS_LIMIT) {
+        if budget.is_fraction_overdrawn_by(edge, CONNECTION_EXCESS / MAX_EXCESS) {
             return false;
         }
         budget.add_usage(edge, CONNECTION_PREPAID_LENGTH as f64);
@@ -125,7 +125,8 @@ impl Uplink {
     }
 
     pub fn is_overdrawn_by(&mut self, edge: EdgeIndex, now: Instant) -> bool {
-        self.relay_budget.advance_to(now).is_overdrawn_by(edge)
+        let budget = self.relay_budget.advance_to(now);
+        budget.is_fraction_overdrawn_by(edge, OVERDRAFT_EXCESS / MAX_EXCESS)
     }
 }
 
@@ -165,18 +166,24 @@ mod tests {
         let start = Instant::now();
         let mut uplink = Uplink::new(1_000_000.0);
         let (mut request_times, mut response_count) = (std::collections::VecDeque::new(), 0);
+        let mut backlog_length = 0;
         // 2,000 connections a second, of 2,000 bytes each: five times the relay budget.
         for index in 0..20_000 {
             let now = start + Duration::from_micros(500 * index as u64);
             if uplink.try_admit_connection(0, now) {
-                uplink.take_for_relay(0, 1000, now);
+                backlog_length += 1000;
                 request_times.push_back(now + Duration::from_millis(100));
             }
             while request_times.pop_front_if(|time| *time <= now).is_some() {
-                assert!(!uplink.is_overdrawn_by(0, now));
-                response_count += uplink.take_for_relay(0, 1000, now) / 1000;
+                backlog_length += 1000;
+                response_count += 1;
             }
+            backlog_length -= uplink.take_for_relay(0, backlog_length, now);
+            assert!(
+                index < 2000 || backlog_length < 40_000,
+                "over 40 ms of backlog at {index}"
+            );
         }
-        assert!(response_count > 3600, "{response_count}");
+        assert!(response_count > 4500, "{response_count}");
     }
 }

@@ -27,8 +27,8 @@ pub(crate) struct Peer {
     pub output: FrameQueue,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
-    /// Whether the edge was over its share of the uplink when its last frames arrived.
-    pub overdraws_uplink: bool,
+    /// The edge is over its share of the uplink, and the link's output has a standing queue.
+    pub is_congested: bool,
     /// Responses and spliced bytes that have not been reported to `share` yet.
     pub response_count: u64,
     pub offloaded_length: u64,

@@ -122,7 +122,9 @@ impl Connection {
                 return 0;
             }
             Err(refusal) => {
-                request.keep_alive &= refusal != Refusal::BlobUnavailable;
+                // Refusing the client's next connection takes a twentieth of the bytes of a 503.
+                request.keep_alive &=
+                    refusal != Refusal::BlobUnavailable && !context.peer.is_congested;
                 response = refuse(refusal, context);
                 None
             }
@@ -154,7 +156,7 @@ impl Connection {
         let length = body.get_length();
         let blob = match body {
             Body::None | Body::Text(_) => return Ok(None),
-            _ if peer.overdraws_uplink => return Err(Refusal::Uplink),
+            _ if peer.is_congested => return Err(Refusal::Uplink),
             Body::Listing(_) if length <= SMALL_LISTING_LENGTH => return Ok(None),
             Body::Listing(_) => return peer.share.admit_body(length, *now).map(Some),
             Body::Blob(blob, _) => *blob,

@@ -3,8 +3,6 @@
 //! A listing is rendered twice, a slice at a time: once to measure it and once to send it. It
 //! therefore needs constant memory and never blocks a worker, whatever the directory's size.
 
-use std::io::{self, Write};
-
 use percent_encoding::percent_encode;
 use splitkey_catalog::state::{Listing, ListingEntry};
 
@@ -12,7 +10,9 @@ use super::{conditions::to_http_date, target::URL_ESCAPES};
 
 /// A slice ends with the first entry that reaches this length.
 const SLICE_LENGTH: usize = 60 * 1024;
-const NAME_COLUMN_WIDTH: usize = 60;
+/// As long as the name column is wide.
+const SPACES: &str = "                                                            ";
+const SIZE_COLUMN_WIDTH: usize = 14;
 
 enum Cursor {
     Start,
@@ -62,57 +62,64 @@ impl ListingBody {
 
     pub fn render_slice(&mut self) -> Vec<u8> {
         let mut slice =
-            Vec::with_capacity((self.listing.get_entry_count() * 160).min(SLICE_LENGTH) + 512);
-        self.cursor = (self.write_slice(&mut slice)).expect("writing to a Vec cannot fail");
-        slice
+            String::with_capacity((self.listing.get_entry_count() * 160).min(SLICE_LENGTH) + 512);
+        self.cursor = self.write_slice(&mut slice);
+        slice.into()
     }
 
-    fn write_slice(&self, output: &mut Vec<u8>) -> io::Result<Cursor> {
+    fn write_slice(&self, output: &mut String) -> Cursor {
         let previous_name = match &self.cursor {
             Cursor::Start => {
-                self.write_heading(output)?;
+                output.push_str(&self.format_heading());
                 None
             }
             Cursor::After(name) => Some(&name[..]),
-            Cursor::End => return Ok(Cursor::End),
+            Cursor::End => return Cursor::End,
         };
+        // Most entries share the date of one publish.
+        let mut date = (None, String::new());
         for entry in self.listing.iter_after(previous_name) {
-            write_entry(&entry, output)?;
+            if date.0 != Some(entry.last_modified) {
+                date = (Some(entry.last_modified), format_date(entry.last_modified));
+            }
+            write_entry(&entry, &date.1, output);
             if output.len() >= SLICE_LENGTH {
-                return Ok(Cursor::After(entry.name.to_vec()));
+                return Cursor::After(entry.name.to_vec());
             }
         }
-        output.write_all(b"</pre><hr></body>\n</html>\n")?;
-        Ok(Cursor::End)
+        output.push_str("</pre><hr></body>\n</html>\n");
+        Cursor::End
     }
 
-    fn write_heading(&self, output: &mut Vec<u8>) -> io::Result<()> {
+    fn format_heading(&self) -> String {
         let path = String::from_utf8_lossy(&self.path);
         let path = html_escape::encode_quoted_attribute(&path);
-        writeln!(
-            output,
+        format!(
             "<!DOCTYPE html>\n<html>\n<head><meta charset=\"utf-8\"><title>Index of {path}</title></head>\n\
-             <body>\n<h1>Index of {path}</h1><hr><pre><a href=\"../\">../</a>"
+             <body>\n<h1>Index of {path}</h1><hr><pre><a href=\"../\">../</a>\n"
         )
     }
 }
 
-fn write_entry(entry: &ListingEntry, output: &mut Vec<u8>) -> io::Result<()> {
+/// Avoids `write!`, whose padding is written a character at a time.
+fn write_entry(entry: &ListingEntry, date: &str, output: &mut String) {
     let suffix = if entry.size.is_some() { "" } else { "/" };
-    let url = percent_encode(entry.name, URL_ESCAPES);
     let name = String::from_utf8_lossy(entry.name);
-    let padding = NAME_COLUMN_WIDTH.saturating_sub(name.chars().count() + suffix.len());
-    let name = html_escape::encode_quoted_attribute(&name);
+    let name_padding = SPACES
+        .get(name.chars().count() + suffix.len()..)
+        .unwrap_or_default();
+    let mut digits = itoa::Buffer::new();
+    let size = entry.size.map_or("-", |size| digits.format(size));
+    let size_padding = &SPACES[..SIZE_COLUMN_WIDTH.saturating_sub(size.len())];
+    output.push_str("<a href=\"");
+    output.extend(percent_encode(entry.name, URL_ESCAPES));
+    output.extend([suffix, "\">"]);
+    html_escape::encode_quoted_attribute_to_string(&name, output);
+    output.extend([suffix, "</a>", name_padding, date, size_padding, size, "\n"]);
+}
+
+fn format_date(unix_seconds: u64) -> String {
     // An HTTP date has the fixed layout "Sun, 06 Nov 1994 08:49:37 GMT".
-    let date = to_http_date(entry.last_modified).to_string();
-    let (day, month, year, clock) = (&date[5..7], &date[8..11], &date[12..16], &date[17..22]);
-    write!(
-        output,
-        "<a href=\"{url}{suffix}\">{name}{suffix}</a>{:padding$} {day}-{month}-{year} {clock}",
-        ""
-    )?;
-    match entry.size {
-        Some(size) => writeln!(output, " {size:>14}"),
-        None => writeln!(output, " {:>14}", "-"),
-    }
+    let date = to_http_date(unix_seconds).to_string();
+    format!(" {}-{}-{} ", &date[5..7], &date[8..11], &date[12..22])
 }

@@ -120,7 +120,7 @@ impl Engine {
             identity,
             output: Default::default(),
             is_draining: false,
-            overdraws_uplink: false,
+            is_congested: false,
             response_count: 0,
             offloaded_length: 0,
         };
@@ -166,7 +166,7 @@ impl Engine {
     ) -> Result<usize, LinkError> {
         let link = &mut self.links[index];
         link.received_at = now;
-        link.peer.overdraws_uplink = link.peer.share.overdraws_uplink(now);
+
         self.mark_dirty(index);
         let mut rest = input;
         while let Some((id, frame)) = EdgeFrame::decode(&mut rest)? {
@@ -485,8 +485,7 @@ impl Engine {
             let length =
                 length.saturating_sub(wire_length - link.peer.share.take_uplink(wire_length, now));
             send(&link.peer.output.get_unsent()[..length]);
-            link.peer.output.consume(length);
-            link.sent_at = now;
+            link.record_sent(length, now);
         }
         let (has_room, remaining_length) = (
             link.has_room_for_bulk(),

@@ -23,8 +23,14 @@ const READ_BACKLOG: usize = 4 << 20;
 /// A link is closed when it has been silent, or has accepted none of its backlog, for this long.
 const LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// While output waits less than this for the uplink, the wait slows the clients and none is refused.
+const OUTPUT_DELAY_LIMIT: Duration = Duration::from_millis(40);
+
 /// Handshakes may queue for this long, which absorbs the clients of a failed edge.
 const HANDSHAKE_BURST: Duration = Duration::from_secs(3);
+
+/// The longest queue of a worker: about `HANDSHAKE_BURST` of work.
+const BURST_QUEUE_LENGTH: usize = 10_000;
 
 /// When the queue has not been empty for `HANDSHAKE_BURST`, it is overloaded and may not grow past
 /// this length, which is about 50 ms of work.
@@ -58,7 +64,9 @@ pub(super) struct Link {
     pub is_dirty: bool,
     pub received_at: Instant,
     /// When the backlog last was empty or shrank.
-    pub sent_at: Instant,
+    sent_at: Instant,
+    /// A past time, and how much of that time's backlog is still unsent.
+    backlog_sample: (Instant, usize),
     accounted_memory: usize,
 }
 
@@ -74,6 +82,7 @@ impl Link {
             is_dirty: false,
             received_at: now,
             sent_at: now,
+            backlog_sample: (now, 0),
             accounted_memory: 0,
         }
     }
@@ -86,6 +95,24 @@ impl Link {
         self.peer.output.get_unsent().len() < READ_BACKLOG
     }
 
+    pub fn record_sent(&mut self, length: usize, now: Instant) {
+        self.peer.output.consume(length);
+        self.sent_at = now;
+        let backlog_length = self.peer.output.get_unsent().len();
+        let (sampled_at, sampled_length) = self.backlog_sample;
+        let is_delayed =
+            backlog_length > 0 && sampled_length > 0 && now >= sampled_at + OUTPUT_DELAY_LIMIT;
+        let is_sample_sent = length >= sampled_length;
+        if is_delayed || is_sample_sent {
+            self.peer.is_congested = is_delayed && self.peer.share.overdraws_uplink(now);
+        }
+        self.backlog_sample = if is_sample_sent {
+            (now, backlog_length)
+        } else {
+            (sampled_at, sampled_length - length)
+        };
+    }
+
     /// `backlog` describes the handshake queues of all the worker's links.
     pub fn admit_connection(
         &self,
@@ -95,9 +122,12 @@ impl Link {
         let is_overloaded = backlog
             .started_at
             .is_some_and(|start| now >= start + HANDSHAKE_BURST);
-        if is_overloaded
-            && self.handshake_queue.len() * backlog.link_count >= OVERLOADED_QUEUE_LENGTH
-        {
+        let limit = if is_overloaded {
+            OVERLOADED_QUEUE_LENGTH
+        } else {
+            BURST_QUEUE_LENGTH
+        };
+        if self.handshake_queue.len() * backlog.link_count >= limit {
             return Err(Refusal::Handshakes);
         }
         self.peer.share.admit_connection(now)

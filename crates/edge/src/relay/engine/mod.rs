@@ -25,6 +25,8 @@ use crate::metrics::Outcome;
 pub(super) const INDEX_BITS: u32 = 22;
 /// Period of timeout checks and of credits that are not urgent.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Without it, refusals take over a tenth of an overloaded origin's uplink.
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(10);
 /// After two origins have refused one connection, refusals are final for this long.
 const RETRY_SUPPRESSION_DURATION: Duration = Duration::from_millis(100);
 
@@ -255,6 +257,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             CloseReason::Aborted => Outcome::OriginAborted,
             CloseReason::BadRecordMac => Outcome::BadRecordMac,
             CloseReason::Refused => {
+self.links[link_index].backoff_end_time = now + REFUSAL_BACKOFF;
                 // A single retry limits what overload can add to the origins' work.
                 if let Phase::Opening { was_refused, .. } = &mut connection.phase {
                     if std::mem::replace(was_refused, true) {
@@ -299,6 +302,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         excluded_link: Option<usize>,
         now: Instant,
     ) -> bool {
+let is_available = |link_index: usize| now >= self.links[link_index].backoff_end_time;
         let best_link = self
             .links
             .iter()
@@ -306,8 +310,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             .filter(|&(health, link_index)| {
                 health >= min_health && Some(link_index) != excluded_link
             })
-            .max_by_key(|&(health, link_index)| (health, link_index < self.last_link_index));
-        let Some((_, link_index)) = best_link else {
+            .max_by_key(|&(health, link_index)| (health, is_available(link_index), link_index < self.last_link_index));
+        let Some((_, link_index)) = best_link.filter(|&(_, link_index)| is_available(link_index)) else {
             return false;
         };
         self.last_link_index = link_index;
