@@ -33,8 +33,8 @@ impl Scenario {
                 "--origins 3 --edges 40 --regions 4 --packages 0 --indexes 0 --image-size 128MiB --edge-set cache.memory_size=128MiB"
             }
             Self::Zipf => {
-                "--origins 3 --edges 12 --regions 2 --packages 1000 --image-size 128MiB --rate 600 \
-                 --duration 240s --aborts 0.01 --slow 0.01 --modes sha1=20,sha256=20,tls13=0.1 \
+                "--origins 3 --edges 12 --regions 2 --packages 1000 --image-size 128MiB --rate 2000 --threads 8 \
+                 --duration 70s --slow-rate 20MB --aborts 0.01 --slow 0.01 --modes sha1=20,sha256=20,tls13=0.1 \
                  --edge-set cache.disk_size=512MB --edge-set cache.memory_size=128MB"
             }
             Self::KillHalf => {
@@ -43,7 +43,7 @@ impl Scenario {
                  --edge-set relay.max_connections=24"
             }
             Self::RestartEmpty => {
-                "--origins 3 --edges 12 --regions 2 --packages 700 --images 0 --rate 300 --retries 0 --duration 30s \
+                "--origins 3 --edges 12 --regions 2 --packages 700 --images 0 --rate 300 --retries 0 --duration 20s \
                  --edge-set cache.disk_size=512MB --edge-set cache.memory_size=128MB"
             }
             Self::Overload => {

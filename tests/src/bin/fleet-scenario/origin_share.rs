@@ -18,7 +18,7 @@ use crate::Arguments;
 
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(10);
 /// Each publish replaces every index and this fraction of the packages.
-const REPLACED_FRACTION: f64 = 0.005;
+const REPLACED_FRACTION: f64 = 0.02;
 
 pub fn run_cold_image(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
     let mut options: LoadOptions =

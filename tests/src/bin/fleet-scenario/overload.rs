@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Result;
 use splitkey_load::{
-    history::read_history,
+    history::{get_unix_microseconds, read_history},
     report::{Histogram, Merge},
 };
 use splitkey_tests::{Cluster, Load, LoadOptions, Node, Outcome};
@@ -63,10 +63,12 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
             ..options.clone()
         },
     )?;
+    let mut kill_time = 0;
     let (samples, mut report) = thread::scope(|scope| {
         let sampler = scope.spawn(|| collect_samples(cluster, 3 * phase_duration));
         thread::sleep(phase_duration);
         victims().try_for_each(Node::kill)?;
+        kill_time = get_unix_microseconds();
         let mut report = Default::default();
         match scenario {
             Scenario::RestartEmpty => victims().try_for_each(|edge| {
@@ -118,7 +120,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
         .filter(|index| is_victim(*index))
         .map(|index| cluster.addresses[index])
         .collect();
-    print_history(&history_path, &killed_addresses)?;
+    print_history(&history_path, &killed_addresses, kill_time)?;
     Ok(())
 }
 
@@ -202,20 +204,20 @@ fn print_samples(samples: &Samples, cap: f64) {
     println!("peak memory: origin {origin_memory} MB, edge {edge_memory} MB");
 }
 
-fn print_history(path: &Path, killed_addresses: &[SocketAddr]) -> Result<()> {
+fn print_history(path: &Path, killed_addresses: &[SocketAddr], kill_time: u64) -> Result<()> {
     let (mut refusal_time, mut admitted_count, mut interrupted_count) =
         (Histogram::default(), 0, 0);
     for entry in read_history(path)? {
         if entry.status.is_none_or(|status| status == 503) {
             refusal_time.record(Duration::from_micros(entry.end_time - entry.start_time));
-        } else if !killed_addresses.contains(&entry.address) {
+        } else if !killed_addresses.contains(&entry.address) || entry.start_time > kill_time {
             admitted_count += 1;
             interrupted_count += u64::from(entry.outcome != Outcome::Complete);
         }
     }
     println!("refusal time: {refusal_time}");
     println!(
-        "admitted on surviving edges: {admitted_count}, of which {interrupted_count} did not finish"
+        "admitted on surviving or restarted edges: {admitted_count}, of which {interrupted_count} did not finish"
     );
     Ok(())
 }
