@@ -143,3 +143,24 @@ fn a_stalled_download_delays_the_exit_until_drain_timeout_or_sigint() -> Result<
     process.send_signal(Signal::INT);
     process.wait_for_exit(TIMEOUT)
 }
+
+#[test]
+fn a_starting_edge_serves_a_client_that_arrives_before_its_first_link() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let context = Mode::Sha256
+        .create_context_builder(&cluster.ca_certificate)?
+        .build();
+    cluster.edges[0].kill()?;
+    cluster.origins[0].pause();
+    cluster.edges[0].start()?;
+    let mut socket = None;
+    wait_until("the edge listens", || {
+        socket = std::net::TcpStream::connect(cluster.addresses[0]).ok();
+        socket.is_some()
+    })?;
+    assert!(!cluster.edges[0].is_ready());
+    cluster.origins[0].resume();
+    let session = splitkey_load::tls::create_session(&context, &cluster.hostname)?;
+    assert!(session.connect(socket.unwrap())?.ssl().is_init_finished());
+    Ok(())
+}

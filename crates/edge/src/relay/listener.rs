@@ -12,6 +12,9 @@ use super::{Relay, worker::reset_stream};
 const MAX_UNSENT_LENGTH: u32 = 512 << 10;
 /// Pause after a failed `accept`, which usually means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A starting edge leaves clients in the backlog until it has a link, for at most this long. They
+/// would otherwise be reset, and most clients try no other address after a reset.
+const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
@@ -30,6 +33,12 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Returns when a drain has begun and the backlog is empty.
 pub(super) async fn accept_clients(listener: TcpListener, relay: &Relay) {
+    let wait_for_link = async {
+        while !relay.is_ready() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let _ = tokio::time::timeout(FIRST_LINK_TIMEOUT, wait_for_link).await;
     let mut last_worker_index = 0;
     loop {
         let result = tokio::select! {
