@@ -76,6 +76,7 @@ impl FromStr for CidrMap {
             map.add_line(line)
                 .with_context(|| format!("line {}", index + 1))?;
         }
+        ensure!(!map.regions.is_empty(), "the map holds no network");
         Ok(map)
     }
 }
@@ -103,6 +104,7 @@ mod tests {
     #[test]
     fn errors_name_the_line_and_cause() {
         for (text, expected) in [
+            ("# empty export", "the map holds no network"),
             ("network,region", "line 1: \"network\" is not a network"),
             (
                 "\n192.0.2.1/24 east",
