@@ -17,6 +17,10 @@ pub struct CidrMap {
 }
 
 impl CidrMap {
+    pub fn is_empty(&self) -> bool {
+        self.regions.is_empty()
+    }
+
     /// Returns the region of the longest prefix that contains `address`.
     pub fn find_region(&self, address: IpAddr) -> Option<&str> {
         let mut networks = self
@@ -76,7 +80,6 @@ impl FromStr for CidrMap {
             map.add_line(line)
                 .with_context(|| format!("line {}", index + 1))?;
         }
-        ensure!(!map.regions.is_empty(), "the map holds no network");
         Ok(map)
     }
 }
@@ -104,7 +107,6 @@ mod tests {
     #[test]
     fn errors_name_the_line_and_cause() {
         for (text, expected) in [
-            ("# empty export", "the map holds no network"),
             ("network,region", "line 1: \"network\" is not a network"),
             (
                 "\n192.0.2.1/24 east",

@@ -1,6 +1,6 @@
 //! Locates clients and measures their distance to regions.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{collections::BTreeMap, net::IpAddr, path::Path};
 
 use anyhow::{Context, ensure};
 use maxminddb::{Reader, path};
@@ -29,8 +29,7 @@ impl Locator {
             );
         }
         let cidr_map = config.cidr_map.as_ref().map(|path| {
-            let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
-            text.and_then(|text| text.parse::<CidrMap>())
+            read_cidr_map(path)
                 .with_context(|| format!("key `location.cidr_map`: {}", path.display()))
         });
         let database = config.mmdb.as_ref().map(|path| {
@@ -100,9 +99,21 @@ impl Locator {
     }
 }
 
+fn read_cidr_map(path: &Path) -> anyhow::Result<CidrMap> {
+    let map: CidrMap = std::fs::read_to_string(path)?.parse()?;
+    ensure!(!map.is_empty(), "the file holds no network");
+    Ok(map)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn empty_cidr_map_is_refused() {
+        let error = read_cidr_map(Path::new("/dev/null")).unwrap_err();
+        assert_eq!(error.to_string(), "the file holds no network");
+    }
 
     /// `locations.mmdb` maps 192.0.2.0/24 to Paris, 198.51.100.0/24 to Honolulu and
     /// 203.0.113.0/24 to the country BR without coordinates.

@@ -48,7 +48,8 @@ impl Link {
     pub fn new(now: Instant) -> Self {
         let mut link = Self {
             output: Vec::new(),
-            backoff_end_time: now, is_accepting: None,
+            backoff_end_time: now,
+            is_accepting: None,
             is_unresponsive: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),

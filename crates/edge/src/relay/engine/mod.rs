@@ -257,7 +257,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             CloseReason::Aborted => Outcome::OriginAborted,
             CloseReason::BadRecordMac => Outcome::BadRecordMac,
             CloseReason::Refused => {
-self.links[link_index].backoff_end_time = now + REFUSAL_BACKOFF;
+                self.links[link_index].backoff_end_time = now + REFUSAL_BACKOFF;
                 // A single retry limits what overload can add to the origins' work.
                 if let Phase::Opening { was_refused, .. } = &mut connection.phase {
                     if std::mem::replace(was_refused, true) {
@@ -302,7 +302,7 @@ self.links[link_index].backoff_end_time = now + REFUSAL_BACKOFF;
         excluded_link: Option<usize>,
         now: Instant,
     ) -> bool {
-let is_available = |link_index: usize| now >= self.links[link_index].backoff_end_time;
+        let is_available = |link_index: usize| now >= self.links[link_index].backoff_end_time;
         let best_link = self
             .links
             .iter()
@@ -310,8 +310,15 @@ let is_available = |link_index: usize| now >= self.links[link_index].backoff_end
             .filter(|&(health, link_index)| {
                 health >= min_health && Some(link_index) != excluded_link
             })
-            .max_by_key(|&(health, link_index)| (health, is_available(link_index), link_index < self.last_link_index));
-        let Some((_, link_index)) = best_link.filter(|&(_, link_index)| is_available(link_index)) else {
+            .max_by_key(|&(health, link_index)| {
+                (
+                    health,
+                    is_available(link_index),
+                    link_index < self.last_link_index,
+                )
+            });
+        let Some((_, link_index)) = best_link.filter(|&(_, link_index)| is_available(link_index))
+        else {
             return false;
         };
         self.last_link_index = link_index;
