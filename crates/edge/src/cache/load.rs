@@ -12,8 +12,9 @@ use std::{
     time::Duration,
 };
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture};
+use splitkey_link::fill::is_bulk;
 use splitkey_store::{BlobStore, Proof, SEGMENT_SIZE, Segment, VerifyError};
 use tokio::sync::{Semaphore, watch};
 
@@ -30,6 +31,10 @@ const _: () = assert!(BLOCKS_PER_SEGMENT == u8::BITS as u64, "block masks are u8
 /// How long a finished load keeps its blocks for waiters. One that is not polled, because its
 /// client has stalled, must not hold memory outside the tier's limit.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// With more loads in progress, read-ahead starts no fill: it would only delay waiting clients.
+const BUSY_LOAD_COUNT: usize = 32;
+const MAX_PIECE_COUNT: usize = 4;
 
 /// Supplies the segments that the cache lacks.
 pub trait Source: Send + Sync + 'static {
@@ -84,6 +89,7 @@ pub struct Load {
     segment: Segment,
     pub(super) file_key: FileKey,
     memory: Arc<MemoryTier>,
+    verification_permits: Arc<Semaphore>,
     /// Blocks to read from disk. Changed only under the lock of the load table.
     requested_mask: AtomicU8,
     /// Each waiter holds a receiver. Read-ahead holds none.
@@ -116,14 +122,22 @@ impl Load {
             Proof::get_encoded_size(blob, &range),
         )
         .await?;
-        let proof = Arc::new(Proof::decode(blob, &range, &encoded)?);
+        let proof = Arc::new(Proof::decode(blob, &range, &encoded.concat())?);
         for (index, block_range) in self.list_block_ranges().enumerate() {
-            let data = read_exact(
+            let pieces = read_exact(
                 &mut stream,
                 &mut chunk,
                 (block_range.end - block_range.start) as usize,
             )
             .await?;
+            let _permit = if is_bulk(&self.segment) {
+                let permit = self.verification_permits.acquire().await;
+                tokio::task::yield_now().await;
+                Some(permit)
+            } else {
+                None
+            };
+            let data = pieces.concat();
             proof.verify_data(block_range.start, &data)?;
             self.publish_block(index, data, &proof, Tier::Fill);
         }
@@ -162,14 +176,14 @@ impl Load {
     }
 }
 
-/// Copies `length` bytes from `chunk` and then `stream`, leaving the unread rest in `chunk`.
+/// Takes `length` bytes from `chunk` and then `stream`, leaving the unread rest in `chunk`.
 async fn read_exact(
     stream: &mut (impl Stream<Item = Result<Bytes, impl Display>> + Unpin),
     chunk: &mut Bytes,
-    length: usize,
-) -> Result<Vec<u8>, ReceiveError> {
-    let mut data = Vec::new();
-    while data.len() < length {
+    mut length: usize,
+) -> Result<Vec<Bytes>, ReceiveError> {
+    let (mut pieces, mut copied_tail) = (Vec::new(), Vec::new());
+    while length > 0 {
         if chunk.is_empty() {
             *chunk = match stream.next().await {
                 Some(Ok(chunk)) => chunk,
@@ -177,12 +191,17 @@ async fn read_exact(
                 None => return Err(ReceiveError::Interrupted("it ended early".into())),
             };
         }
-        let copied_length = chunk.len().min(length - data.len());
-        data.reserve_exact(length - data.len());
-        data.extend_from_slice(&chunk[..copied_length]);
-        chunk.advance(copied_length);
+        let piece = chunk.split_to(chunk.len().min(length));
+        length -= piece.len();
+        // Each piece keeps a receive buffer alive, so a peer must not be able to send many.
+        if pieces.len() < MAX_PIECE_COUNT {
+            pieces.push(piece);
+        } else {
+            copied_tail.extend_from_slice(&piece);
+        }
     }
-    Ok(data)
+    pieces.push(copied_tail.into());
+    Ok(pieces)
 }
 
 impl Cache {
@@ -212,7 +231,7 @@ impl Cache {
         }
     }
 
-    /// Starts loading a block that nobody waits for. It is skipped if its fill would have to queue.
+    /// Starts loading a block that nobody waits for. Its fill is skipped if the edge is busy.
     pub(super) fn read_block_ahead(&self, key: BlockKey) {
         if self.0.memory.peek_block(&key).is_none() {
             let _ = self.request_block(key, |_| ());
@@ -237,6 +256,7 @@ impl Cache {
                     segment,
                     file_key: FileKey::from_segment(&segment),
                     memory: self.0.memory.clone(),
+                    verification_permits: self.0.verification_permits.clone(),
                     requested_mask: 0.into(),
                     progress: watch::Sender::default(),
                 }));
@@ -275,6 +295,10 @@ impl Cache {
         }
         let remove_if_unused =
             || self.remove_load_if(&load, || load.progress.receiver_count() == 0);
+        let is_busy = self.0.loads.lock().len() > BUSY_LOAD_COUNT;
+        if is_busy && remove_if_unused() {
+            return;
+        }
         let permits = self.0.source.get_fill_permits(&load);
         let _permit = match permits.try_acquire() {
             Ok(permit) => permit,

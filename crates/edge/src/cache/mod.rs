@@ -20,7 +20,7 @@ use futures::{Stream, TryStreamExt, future::poll_fn, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobRef, Segment, align_to_groups};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 use self::{disk::DiskTier, memory::MemoryTier, reader::Requester};
 pub use self::{
@@ -88,6 +88,9 @@ struct Shared {
     source: Arc<dyn Source>,
     loads: Mutex<HashMap<Segment, Arc<Load>>>,
     read_ahead_budget: Arc<read_ahead::Budget>,
+    /// Bulk fills verify on at most half of the runtime's threads, one block per turn, so that
+    /// small fills and heartbeats never wait behind all of them in the run queue.
+    verification_permits: Arc<Semaphore>,
     runtime: Handle,
 }
 
@@ -115,6 +118,7 @@ impl Cache {
                 "cache.pooled_percent is {pooled_percent}; expected at most 95"
             ));
         }
+        let runtime = Handle::current();
         let source: Arc<dyn Source> = Arc::new(source);
         Ok(Self(Arc::new(Shared {
             memory: Arc::new(MemoryTier::new(memory_size.0)),
@@ -122,7 +126,9 @@ impl Cache {
             source,
             loads: Mutex::default(),
             read_ahead_budget: read_ahead::Budget::new(memory_size.0),
-            runtime: Handle::current(),
+            verification_permits: Semaphore::new(runtime.metrics().num_workers().div_ceil(2))
+                .into(),
+            runtime,
         })))
     }
 
