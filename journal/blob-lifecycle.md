@@ -40,6 +40,16 @@ the blobs. Uploads, repair on a request, background repair and the catch-up of a
 same code, and a dead peer costs nothing while another answers. Learners start after the majority
 is reached, so they do not compete with the voters for the first origin's uplink.
 
+A majority is enough for durability but not for serving. On eight machines, a publish of 5.5 GB was
+confirmed after 114 s, and the origins outside the majority lacked its 4 GB image for another 40 s:
+5,376 requests were refused and clients stalled for 45 s. A publish now waits for every origin that
+still answers probes, for at most twice the duration of its upload. Probes are used instead of byte
+counts because the `fsync` of an image shows no progress for many seconds. Origins also pick a random
+holder of a large blob. Sending each image to one peer at a time would double the holders each round,
+but was not built: one slow voter could then occupy the only source. With eight origins on one
+machine and a 200 MB file, 5 and 6 origins held it at confirmation before the change (0.8 s) and all
+8 after it (1.0 and 1.2 s); with one origin paused, the other 7 held it after 1.9 s.
+
 The check before a promotion must be quick, because every restart waits for it. Each origin lists its
 store once, by directory and without `stat`, and afterwards examines only new generations. The leader
 compares the short lists of what each origin lacks. A blob that no reachable origin holds is

@@ -222,3 +222,26 @@ fn publishes_commit_exactly_once_while_each_origin_is_paused() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn learners_receive_blobs_before_the_commit() -> Result<()> {
+    let cluster = Cluster::start(7, 1)?;
+    let (generation, source) = (
+        cluster.get_generation()?,
+        Source::create(&cluster, &[("a", "image")])?,
+    );
+    // The prefetch to a paused edge delays the commit.
+    cluster.edges[0].pause();
+    std::thread::scope(|scope| {
+        let publisher = scope.spawn(|| source.publish("--prefetch"));
+        cluster
+            .origins
+            .iter()
+            .try_for_each(|origin| wait_until_stored(origin, "image", true))?;
+        assert!(!publisher.is_finished());
+        cluster.edges[0].resume();
+        publisher.join().unwrap()
+    })?;
+    assert_eq!(cluster.get_generation()?, generation + 1);
+    Ok(())
+}

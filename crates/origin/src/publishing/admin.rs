@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use http::StatusCode;
 use splitkey_catalog::{
     Command,
-    state::{CatalogPath, Entry, Rejection, Tree},
+    state::{CatalogPath, Entry, PublicationId, Rejection, Tree},
 };
 use splitkey_link::rpc::Postcard;
 use splitkey_store::BlobRef;
@@ -108,6 +108,7 @@ pub fn router(replicator: Replicator, fleet: Fleet) -> Router {
         .merge(route(|replicator, request| {
             prefetch(replicator, fleet, request)
         }))
+        .merge(route(replicate))
         .merge(route(commit))
         .merge(route(abort))
         .with_state(replicator)
@@ -191,17 +192,34 @@ async fn download_pack(
     }
 }
 
+async fn read_reserved_blobs(replicator: &Replicator, id: PublicationId) -> Result<Vec<BlobRef>> {
+    let state = replicator.0.catalog.read_barrier().await?;
+    Ok(state
+        .get_reserved_blobs(id)
+        .ok_or(Rejection::UnknownPublication)?
+        .concat())
+}
+
+async fn replicate(replicator: Replicator, request: Replicate) -> Result<()> {
+    let blobs = read_reserved_blobs(&replicator, request.id).await?;
+    if tokio::time::timeout(request.timeout, replicator.store_on_all(blobs.into()))
+        .await
+        .is_err()
+    {
+        tracing::info!("a publish proceeds while some origins still lack its blobs");
+    }
+    Ok(())
+}
+
 async fn prefetch(
     replicator: Replicator,
     fleet: Fleet,
     request: Prefetch,
 ) -> Result<fill::PrefetchReport> {
-    let shared = &replicator.0;
-    let state = shared.catalog.read_barrier().await?;
-    let blobs = state
-        .get_reserved_blobs(request.id)
-        .ok_or(Rejection::UnknownPublication)?
-        .concat();
+    let (shared, blobs) = (
+        &replicator.0,
+        read_reserved_blobs(&replicator, request.id).await?,
+    );
     Ok(fill::prefetch(
         &shared.control_client,
         &shared.store,

@@ -19,7 +19,7 @@ use super::protocol::split_by_size;
 pub const CHUNK_SIZE: usize = 256 << 10;
 /// A pack is the unit of retry and of `fsync`.
 const MAX_PACK_LENGTH: usize = 4096;
-const MAX_PACK_SIZE: u64 = 64 << 20;
+pub(super) const MAX_PACK_SIZE: u64 = 64 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn split_into_packs<T>(items: &[T], get_blob: impl Fn(&T) -> BlobRef) -> Vec<&[T]> {

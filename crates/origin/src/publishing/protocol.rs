@@ -56,6 +56,8 @@ define_requests! {
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
     /// Returns the retained blobs that this origin lacks and could not get from any other.
     "lost": GetLostBlobs {} -> Vec<BlobRef>;
+    /// Waits until every responsive origin has stored the blobs of an open publication, or has failed to.
+    "replicate": Replicate { id: PublicationId, timeout: Duration } -> ();
     /// Has the edges fetch the blobs of an open publication.
     "prefetch": Prefetch { id: PublicationId, timeout: Duration } -> PrefetchReport;
     /// Returns the new generation, once its blobs and its log entry are durable on a majority.

@@ -5,6 +5,7 @@ use std::{
     collections::hash_map::Entry,
     io::{self, Write},
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use anyhow::{bail, ensure};
@@ -19,7 +20,10 @@ use splitkey_link::{
     rpc::{self, Postcard},
 };
 use splitkey_store::{BlobRef, BlobStore};
-use tokio::sync::{Notify, Semaphore};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -34,6 +38,9 @@ const STORE_PATH: &str = "/origin/publishing/store";
 const PACK_PATH: &str = "/origin/publishing/pack";
 /// Packs that an origin pulls at once for publishes and background repair.
 const MAX_BULK_TRANSFERS: usize = 8;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Randomizes the order of the peers' replies, so that origins pull a large blob from different ones.
+const MAX_SOURCE_JITTER: Duration = Duration::from_millis(100);
 
 static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -212,6 +219,45 @@ impl Replicator {
         )
     }
 
+    /// Returns once every origin has stored `blobs`, has failed to, or has stopped responding.
+    pub(super) async fn store_on_all(&self, blobs: Arc<[BlobRef]>) {
+        let view = self.get_cluster_view();
+        let requests = view.members.iter().map(|member| async {
+            let probe = FindMissing { blobs: Vec::new() };
+            let wait_until_unresponsive = async {
+                loop {
+                    sleep(PROBE_TIMEOUT / 2).await;
+                    let reply = timeout(
+                        PROBE_TIMEOUT,
+                        self.find_missing_at_peer(&member.endpoint, &probe),
+                    );
+                    if member.endpoint.name != self.0.name && reply.await.is_err() {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                _ = self.clone().store_on_member(member.endpoint.clone(), blobs.clone()) => {}
+                () = wait_until_unresponsive => {}
+            }
+        });
+        futures::future::join_all(requests).await;
+    }
+
+    async fn find_missing_at_peer(
+        &self,
+        peer: &Endpoint,
+        request: &FindMissing,
+    ) -> Option<Vec<BlobRef>> {
+        let reply = self.0.control_client.call::<Result<_, Rejection>>(
+            peer,
+            Role::Origin,
+            FindMissing::PATH,
+            request,
+        );
+        reply.await.ok()?.ok()
+    }
+
     async fn store_on_member(self, member: Endpoint, blobs: Arc<[BlobRef]>) -> anyhow::Result<()> {
         let missing = if member.name == self.0.name {
             self.store_locally(blobs.to_vec()).await
@@ -270,6 +316,7 @@ impl Replicator {
     /// peer costs no time while another one holds the blobs.
     async fn pull_from_peers(&self, blobs: Vec<BlobRef>) {
         let mut missing = self.find_missing(blobs).await;
+        let has_large_blob = missing.iter().any(|blob| blob.size > pack::MAX_PACK_SIZE);
         let request = &FindMissing {
             blobs: missing.clone(),
         };
@@ -281,13 +328,11 @@ impl Replicator {
         let mut replies =
             FuturesUnordered::from_iter(peers.filter(|peer| peer.name != self.0.name).map(
                 |peer| async move {
-                    let reply: Result<Vec<BlobRef>, Rejection> = self
-                        .0
-                        .control_client
-                        .call(&peer, Role::Origin, FindMissing::PATH, request)
-                        .await
-                        .ok()?;
-                    Some((peer, FxHashSet::from_iter(reply.ok()?)))
+                    if has_large_blob {
+                        sleep(MAX_SOURCE_JITTER.mul_f64(rand::random())).await;
+                    }
+                    let missing_at_peer = self.find_missing_at_peer(&peer, request).await?;
+                    Some((peer, FxHashSet::from_iter(missing_at_peer)))
                 },
             ));
         while !missing.is_empty()

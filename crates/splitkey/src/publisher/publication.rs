@@ -19,7 +19,7 @@ use splitkey_link::{Endpoint, Role};
 use splitkey_origin::publishing::{
     get_unix_time, pack,
     protocol::{
-        Abort, Begin, Commit, FindMissing, GetGeneration, Prefetch, Stage, UPLOAD_PATH,
+        Abort, Begin, Commit, FindMissing, GetGeneration, Prefetch, Replicate, Stage, UPLOAD_PATH,
         split_changes,
     },
 };
@@ -225,7 +225,17 @@ impl Publication<'_> {
                     })
                     .await?;
             }
-            self.upload_missing(&plan.sources).await?;
+            if !plan.sources.is_empty() {
+                let upload_start = Instant::now();
+                self.upload_missing(&plan.sources).await?;
+                // An origin refuses the requests for a blob that it is still fetching.
+                session
+                    .call(Replicate {
+                        id,
+                        timeout: 2 * upload_start.elapsed(),
+                    })
+                    .await?;
+            }
             if let Some(timeout) = self.prefetch_timeout.take() {
                 let report = session.call(Prefetch { id, timeout }).await?;
                 eprintln!(
