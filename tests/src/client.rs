@@ -116,7 +116,7 @@ impl Client {
     }
 }
 
-pub(crate) fn read_head(stream: &mut impl BufRead) -> Result<ResponseHead> {
+pub fn read_head(stream: &mut impl BufRead) -> Result<ResponseHead> {
     let mut bytes = Vec::new();
     loop {
         let length = stream.read_until(b'\n', &mut bytes)?;

@@ -8,7 +8,7 @@ mod command;
 pub mod programs;
 mod proxy;
 
-pub use client::{Client, Response};
+pub use client::{Client, Response, read_head};
 pub use cluster::Cluster;
 pub use command::{CommandOutput, RunCommand};
 pub use proxy::{Direction, Proxy};

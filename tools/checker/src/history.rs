@@ -1,0 +1,216 @@
+//! What publishers, clients and the fault injector observed, as JSON lines.
+//!
+//! One process records a whole history. Times are microseconds of its monotonic clock, so the
+//! clocks of origins and edges do not matter.
+
+use std::collections::BTreeMap;
+use std::io::BufReader;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// What the publisher intends a generation to change, by request path. `None` removes a path.
+    Plan {
+        generation: u64,
+        changes: BTreeMap<String, Option<FileVersion>>,
+    },
+    Write(Write),
+    /// A result of `splitkey status`.
+    Status {
+        time: Range<u64>,
+        generation: u64,
+    },
+    Exchange(Box<Exchange>),
+    Session(Session),
+    /// The BLAKE3 hash of each file that `splitkey export` wrote.
+    Export {
+        generation: u64,
+        hashes: BTreeMap<String, String>,
+    },
+    OriginSample(OriginSample),
+    /// Bytes that origins sent and that clients verified, while every edge was healthy.
+    Offload {
+        origin_bytes: u64,
+        delivered_bytes: u64,
+    },
+    Fault {
+        time: Range<u64>,
+        kind: String,
+        nodes: Vec<String>,
+    },
+    /// From the end of all faults until a publish was confirmed and every edge served every path.
+    Recovery {
+        time: Range<u64>,
+    },
+    /// A node exited by itself, or the cluster did not return to service.
+    Outage {
+        time: u64,
+        error: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// The version that the seeded content encodes.
+    pub version: u32,
+    pub size: u64,
+    /// BLAKE3, in hexadecimal.
+    pub hash: String,
+}
+
+/// One run of `splitkey publish`, `remove` or `rollback`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub time: Range<u64>,
+    pub subcommand: String,
+    /// The planned generation. Retries and concurrent copies have the same one.
+    pub generation: u64,
+    pub outcome: WriteOutcome,
+    pub stderr: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteOutcome {
+    /// Exit code 0, with the generation that the command printed.
+    Confirmed(u64),
+    /// Exit code 1, 2 or 3, which promise that nothing changed.
+    Rejected,
+    /// Exit code 4, or the command was killed.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientKind {
+    SplitSha1,
+    SplitSha256,
+    Passthrough,
+    DigestProxy,
+    /// `splitkey get`, which shows the content but no header fields.
+    DigestGet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConnectionState {
+    New,
+    Open,
+    /// The client had not read the previous response yet.
+    Pipelined,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    pub client: ClientKind,
+    pub connection: ConnectionState,
+    /// Before the request's first byte was written.
+    pub request_time: u64,
+    pub request: Request,
+    pub response: Option<Response>,
+    /// `None` if the client took the response as complete.
+    pub failure: Option<Failure>,
+}
+
+impl Exchange {
+    /// 503, or the 502 with which `splitkey proxy` reports a failure before the response.
+    pub fn is_refused(&self) -> bool {
+        let status = self.response.as_ref().map(|response| response.status);
+        status == Some(503) || (status == Some(502) && self.client == ClientKind::DigestProxy)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Request {
+    /// Without the leading slash. That of a listing ends with a slash.
+    pub path: String,
+    pub is_head: bool,
+    /// Satisfiable in every version, and less than the whole file.
+    pub range: Option<Range<u64>>,
+    pub condition: Option<Condition>,
+}
+
+/// Entity tags have no quotes. Dates are seconds since the Unix epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Condition {
+    IfNoneMatch(String),
+    IfModifiedSince(u64),
+    IfMatch(String),
+    VersionQuery(String),
+    IfRangeTag(String),
+    IfRangeDate(u64),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Response {
+    /// After the head arrived.
+    pub head_time: u64,
+    pub status: u16,
+    pub etag: Option<String>,
+    pub last_modified: Option<u64>,
+    pub cache_control: Option<String>,
+    pub content_length: Option<u64>,
+    pub content_range: Option<String>,
+    pub received_bytes: u64,
+    pub body: Body,
+}
+
+/// File sizes by name.
+pub type Listing = BTreeMap<String, u64>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Absent, an error text, or cut before it could be identified.
+    #[default]
+    Unidentified,
+    /// Every received byte is that of this version at its offset.
+    Version(u32),
+    Listing(Listing),
+    /// The bytes up to this offset belong to no single version.
+    Mismatch(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// A reset, a timeout, or an end of stream without `close_notify`.
+    Network(String),
+    /// A TLS record or digest-mode content failed verification.
+    Verification(String),
+    /// An authentic `close_notify` inside a body.
+    CloseNotify,
+    /// Bytes followed the response to a request with `Connection: close`.
+    TrailingBytes,
+    /// `splitkey get` failed, but created its output file.
+    PartialOutput,
+}
+
+/// A completed TLS handshake. Binary values are hexadecimal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub client: ClientKind,
+    pub cipher: String,
+    pub server_random: String,
+    /// A hash of the server's ECDHE public key.
+    pub server_key_share: String,
+}
+
+/// Counters of one origin process, read at some point in `time`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OriginSample {
+    pub time: Range<u64>,
+    pub origin_index: usize,
+    pub sent_bytes: u64,
+    pub response_count: u64,
+    /// The configured cap on `sent_bytes` in any second.
+    pub uplink_bytes_per_second: u64,
+}
+
+pub fn read_history(path: &Path) -> Result<Vec<Event>> {
+    let read_events = || -> Result<_> {
+        let reader = BufReader::new(std::fs::File::open(path)?);
+        let events = serde_json::Deserializer::from_reader(reader).into_iter();
+        Ok(events.collect::<Result<_, _>>()?)
+    };
+    read_events().with_context(|| format!("cannot read history {}", path.display()))
+}

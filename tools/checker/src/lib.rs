@@ -1,0 +1,191 @@
+//! Checks a recorded history against the guarantees in docs/. It uses no code of the product.
+
+pub mod history;
+mod model;
+mod ordering;
+mod report;
+
+use std::collections::{HashMap, HashSet};
+
+use history::{Body, ClientKind, Event, Exchange, Failure, OriginSample, Session};
+use model::Model;
+pub use report::{Guarantee, Report};
+
+const MAX_ORIGIN_SHARE_PERCENT: u64 = 5;
+
+pub fn check_history(history: &[Event]) -> Report {
+    let mut report = Report::default();
+    let model = Model::new(history);
+    let write_order = ordering::check_writes(history, &mut report);
+    ordering::check_responses(history, &model, &write_order, &mut report);
+
+    let mut session_values = HashSet::new();
+    let mut previous_samples = HashMap::new();
+    for event in history {
+        match event {
+            Event::Plan { .. } | Event::Write(_) | Event::Status { .. } => {}
+            Event::Exchange(exchange) => check_exchange(exchange, &mut report),
+            Event::Session(session) => check_session(session, &mut session_values, &mut report),
+            Event::Export { generation, hashes } => {
+                report.add_count("exported files", hashes.len() as u64);
+                let expected: HashSet<_> = model
+                    .list_files("", *generation)
+                    .map(|(path, file)| (path, &file.hash))
+                    .collect();
+                let actual = hashes
+                    .iter()
+                    .map(|(path, hash)| (path.as_str(), hash))
+                    .collect();
+                if let Some((path, _)) = expected.symmetric_difference(&actual).next() {
+                    let description =
+                        format!("the export of generation {generation} differs at {path}");
+                    report.add_violation(Guarantee::Durability, description);
+                }
+            }
+            Event::OriginSample(sample) => {
+                if let Some(previous) = previous_samples.insert(sample.origin_index, sample) {
+                    check_uplink(previous, sample, &mut report);
+                }
+            }
+            Event::Offload {
+                origin_bytes,
+                delivered_bytes,
+            } => {
+                let share = origin_bytes * 1_000_000 / delivered_bytes.max(&1);
+                report.record_maximum("origin share with healthy edges, parts per million", share);
+                if origin_bytes * 100 >= delivered_bytes * MAX_ORIGIN_SHARE_PERCENT {
+                    let description =
+                        format!("expected a share under {MAX_ORIGIN_SHARE_PERCENT}%: {event:?}");
+                    report.add_violation(Guarantee::Offload, description);
+                }
+            }
+            Event::Fault { kind, .. } => {
+                report.add_count("faults", 1);
+                report.add_count(format!("faults: {kind}"), 1);
+            }
+            Event::Recovery { time } => {
+                report.record_maximum("recovery time, ms", (time.end - time.start) / 1000)
+            }
+            Event::Outage { .. } => report.add_violation(Guarantee::Recovery, format!("{event:?}")),
+        }
+    }
+    if !history
+        .iter()
+        .any(|event| matches!(event, Event::Recovery { .. }))
+    {
+        report.add_violation(
+            Guarantee::Recovery,
+            "the history has no Recovery event".into(),
+        );
+    }
+    report
+}
+
+/// Applies the rules that hold in every generation.
+fn check_exchange(exchange: &Exchange, report: &mut Report) {
+    let mut add_violation =
+        |guarantee, rule| report.add_violation(guarantee, format!("{rule}: {exchange:?}"));
+    match exchange.failure {
+        // These edges are honest and forward every tag in order. The client verifies its Nth record
+        // with sequence number N, so a repeated or skipped number fails verification.
+        Some(Failure::Verification(_)) => {
+            add_violation(Guarantee::SequenceNumbers, "a record failed verification")
+        }
+        Some(Failure::CloseNotify | Failure::TrailingBytes | Failure::PartialOutput) => {
+            add_violation(
+                Guarantee::Completion,
+                "the end of the response was misreported",
+            );
+        }
+        Some(Failure::Network(_)) | None => {}
+    }
+    let Some(response) = &exchange.response else {
+        return report.add_count("requests without a response", 1);
+    };
+    if matches!(response.body, Body::Mismatch(_)) {
+        add_violation(Guarantee::Integrity, "the client accepted a wrong byte");
+    }
+    if !exchange.request.is_head && response.status != 304 {
+        match response.content_length {
+            None => add_violation(Guarantee::Completion, "no Content-Length"),
+            Some(length) if exchange.failure.is_none() && length != response.received_bytes => {
+                add_violation(
+                    Guarantee::Completion,
+                    "a complete body differs from its Content-Length",
+                );
+            }
+            Some(_) => {}
+        }
+    }
+    if matches!(response.status, 200 | 206)
+        && exchange.client != ClientKind::DigestGet
+        && (response.last_modified.is_none()
+            || response.cache_control.as_deref() != Some("no-cache"))
+    {
+        add_violation(
+            Guarantee::Validators,
+            "expected Last-Modified and Cache-Control: no-cache",
+        );
+    }
+
+    if exchange.is_refused() {
+        return report.add_count("requests refused", 1);
+    }
+    let kind = match response.status {
+        200 if exchange.request.is_head => "HEAD".into(),
+        200 if exchange.request.path.ends_with('/') => "listing".into(),
+        status => status.to_string(),
+    };
+    report.add_count("responses", 1);
+    report.add_count("responses cut", exchange.failure.is_some().into());
+    report.add_count(format!("responses to {:?}: {kind}", exchange.client), 1);
+    report.add_count(
+        format!("responses on {:?} connections: {kind}", exchange.connection),
+        1,
+    );
+    report.add_count("body bytes", response.received_bytes);
+}
+
+fn check_session<'a>(
+    session: &'a Session,
+    earlier_values: &mut HashSet<&'a str>,
+    report: &mut Report,
+) {
+    report.add_count("sessions", 1);
+    let has_expected_cipher = session.cipher.ends_with(match session.client {
+        ClientKind::SplitSha1 => "-AES128-SHA",
+        ClientKind::SplitSha256 => "-AES128-SHA256",
+        _ => "_GCM_SHA256",
+    });
+    let is_unique = earlier_values.insert(&session.server_random)
+        & earlier_values.insert(&session.server_key_share);
+    if !is_unique || !has_expected_cipher {
+        let description = format!(
+            "expected a full handshake of the client's mode, with a new random and key share: {session:?}"
+        );
+        report.add_violation(Guarantee::FreshSessions, description);
+    }
+}
+
+fn check_uplink(previous: &OriginSample, sample: &OriginSample, report: &mut Report) {
+    // A restart resets the counters, which can only lower these differences.
+    let sent_bytes = sample.sent_bytes.saturating_sub(previous.sent_bytes);
+    let response_count = sample
+        .response_count
+        .saturating_sub(previous.response_count);
+    report.add_count(
+        format!("responses started by origin {}", sample.origin_index),
+        response_count,
+    );
+    let second_count = (sample.time.end - previous.time.start).div_ceil(1_000_000);
+    let allowed_bytes = second_count * sample.uplink_bytes_per_second;
+    report.record_maximum(
+        "peak uplink, percent of the cap",
+        sent_bytes * 100 / allowed_bytes.max(1),
+    );
+    if sent_bytes > allowed_bytes {
+        let description =
+            format!("the origin exceeded its uplink cap between {previous:?} and {sample:?}");
+        report.add_violation(Guarantee::Offload, description);
+    }
+}

@@ -1,0 +1,165 @@
+//! The planned tree of each generation, and the responses that docs/http.md allows from it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::history::{
+    Body, ClientKind, Condition, Event, Exchange, FileVersion, Listing, Request, Response,
+};
+
+#[derive(Default)]
+pub struct Model<'a> {
+    /// For each request path, the generations that changed it.
+    changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
+    /// The first listing received with each path and entity tag, which is opaque.
+    listings: HashMap<(&'a str, &'a str), &'a Listing>,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(history: &'a [Event]) -> Self {
+        let mut model = Self::default();
+        for event in history {
+            if let Event::Plan {
+                generation,
+                changes,
+            } = event
+            {
+                for (path, file) in changes {
+                    model
+                        .changes
+                        .entry(path)
+                        .or_default()
+                        .insert(*generation, file.as_ref());
+                }
+            } else if let Event::Exchange(exchange) = event
+                && let Some(Response {
+                    etag: Some(etag),
+                    body: Body::Listing(listing),
+                    ..
+                }) = &exchange.response
+            {
+                model
+                    .listings
+                    .entry((&exchange.request.path, etag))
+                    .or_insert(listing);
+            }
+        }
+        model
+    }
+
+    pub fn get_file(&self, path: &str, generation: u64) -> Option<&'a FileVersion> {
+        *self.changes.get(path)?.range(..=generation).next_back()?.1
+    }
+
+    fn list_paths(&self, prefix: &'a str) -> impl Iterator<Item = &'a str> {
+        let paths = self.changes.range(prefix..).map(|(path, _)| *path);
+        paths.take_while(move |path| path.starts_with(prefix))
+    }
+
+    /// The files below `prefix`, by relative path.
+    pub fn list_files(
+        &self,
+        prefix: &'a str,
+        generation: u64,
+    ) -> impl Iterator<Item = (&'a str, &'a FileVersion)> {
+        self.list_paths(prefix)
+            .filter_map(move |path| Some((&path[prefix.len()..], self.get_file(path, generation)?)))
+    }
+
+    /// The latest generation, up to `generation`, that changed the file or listing at `path`.
+    pub fn find_last_change(&self, path: &'a str, generation: u64) -> Option<u64> {
+        self.list_paths(path)
+            .filter(|other_path| path.ends_with('/') || *other_path == path)
+            .filter_map(|path| Some(*self.changes[path].range(..=generation).next_back()?.0))
+            .max()
+    }
+
+    /// Whether an origin at `generation` may give `response` to the request of `exchange`.
+    pub fn allows_response(
+        &self,
+        exchange: &'a Exchange,
+        response: &Response,
+        generation: u64,
+    ) -> bool {
+        let request = &exchange.request;
+        if request.path.ends_with('/') {
+            return self.allows_listing(request, response, generation);
+        }
+        let Some(file) = self.get_file(&request.path, generation) else {
+            return response.status == 404;
+        };
+        let mut expected_status = evaluate_condition(request, &file.hash, response);
+        if expected_status == 206 && request.condition.is_none() {
+            let mut earlier_files = self.changes[request.path.as_str()].range(..=generation);
+            if earlier_files
+                .any(|(_, earlier_file)| earlier_file.is_some_and(|other| other != file))
+            {
+                expected_status = 412;
+            }
+        }
+        let (content_length, content_range) = match &request.range {
+            Some(range) if expected_status == 206 => (
+                range.end - range.start,
+                Some(format!(
+                    "bytes {}-{}/{}",
+                    range.start,
+                    range.end - 1,
+                    file.size
+                )),
+            ),
+            _ => (file.size, None),
+        };
+        let has_etag =
+            exchange.client == ClientKind::DigestGet || response.etag.as_ref() == Some(&file.hash);
+        response.status == expected_status
+            && match expected_status {
+                412 => true,
+                304 => has_etag,
+                _ => {
+                    has_etag
+                        && response.content_length == Some(content_length)
+                        && response.content_range == content_range
+                        && !matches!(response.body, Body::Version(version) if version != file.version)
+                }
+            }
+    }
+
+    fn allows_listing(&self, request: &'a Request, response: &Response, generation: u64) -> bool {
+        let Some(etag) = &response.etag else {
+            return false;
+        };
+        let is_current = |listing: &Listing| {
+            let expected_entries = self.list_files(&request.path, generation);
+            expected_entries
+                .map(|(name, file)| (name, file.size))
+                .eq(listing.iter().map(|(name, size)| (name.as_str(), *size)))
+        };
+        let tagged_listing = self.listings.get(&(request.path.as_str(), etag.as_str()));
+        response.status == evaluate_condition(request, etag, response)
+            && tagged_listing.is_none_or(|listing| is_current(listing))
+            && !matches!(&response.body, Body::Listing(listing) if !is_current(listing))
+    }
+}
+
+/// The `Last-Modified` that a response states, or implies by matching a date condition.
+pub fn get_last_modified(request: &Request, response: &Response) -> Option<u64> {
+    response
+        .last_modified
+        .or(match (&request.condition, response.status) {
+            (Some(Condition::IfModifiedSince(date)), 304) => Some(*date),
+            _ => None,
+        })
+}
+
+/// The status for an existing path, apart from the resume guard. Dates are checked separately.
+fn evaluate_condition(request: &Request, etag: &str, response: &Response) -> u16 {
+    let last_modified = get_last_modified(request, response);
+    match &request.condition {
+        Some(Condition::IfMatch(tag) | Condition::VersionQuery(tag)) if tag != etag => 412,
+        Some(Condition::IfNoneMatch(tag)) if tag == etag => 304,
+        Some(Condition::IfModifiedSince(date)) if last_modified == Some(*date) => 304,
+        Some(Condition::IfRangeTag(tag)) if tag != etag => 200,
+        Some(Condition::IfRangeDate(date)) if last_modified != Some(*date) => 200,
+        _ if request.range.is_some() => 206,
+        _ => 200,
+    }
+}

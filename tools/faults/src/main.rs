@@ -1,0 +1,86 @@
+//! Records a history of publishes and downloads while nodes fail, and checks it.
+
+mod injector;
+mod machines;
+mod recorder;
+mod workload;
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use injector::{Injector, InjectorOptions};
+use machines::Machines;
+use recorder::Recorder;
+use splitkey_checker::{check_history, history::read_history};
+use workload::{Site, Workload, WorkloadOptions};
+
+/// Records a history of publishes and downloads while nodes fail, and checks it
+#[derive(Parser)]
+enum Arguments {
+    /// Start a cluster on this machine, and inject seeded random faults
+    Run {
+        #[command(flatten)]
+        options: WorkloadOptions,
+        #[command(flatten)]
+        faults: InjectorOptions,
+    },
+    /// Use a running site while something else injects faults. DELETES THE SITE'S CONTENT
+    Record {
+        #[command(flatten)]
+        options: WorkloadOptions,
+        #[command(flatten)]
+        site: Site,
+        /// Time under load. All faults must end within it
+        #[arg(long, value_parser = humantime::parse_duration)]
+        duration: Duration,
+    },
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    if matches!(arguments, Arguments::Run { .. }) {
+        enter_mount_namespace()?;
+    }
+    let (Arguments::Run { options, .. } | Arguments::Record { options, .. }) = &arguments;
+    std::fs::create_dir_all(&options.output_directory)?;
+    let history_path = options.output_directory.join("history.jsonl");
+    let recorder = Recorder::create(&history_path)?;
+    recorder.record_outage(match &arguments {
+        Arguments::Run { faults, .. } => {
+            let machines =
+                Machines::start(faults.origins, faults.edges, &options.output_directory)?;
+            Workload::new(&machines.describe_site(), &recorder)?.record_history(
+                options,
+                |is_stopped| {
+                    Injector::new(&machines, &recorder, options.seed)
+                        .inject_faults(faults, is_stopped)
+                },
+            )
+        }
+        Arguments::Record { site, duration, .. } => {
+            Workload::new(site, &recorder)?.record_history(options, |_| {
+                std::thread::sleep(*duration);
+                Ok(())
+            })
+        }
+    });
+    check_history(&read_history(&history_path)?).print_verdict()
+}
+
+/// Executes this program again in namespaces of its own, where it can mount the nodes' disks.
+fn enter_mount_namespace() -> Result<()> {
+    const MARKER_VARIABLE: &str = "SPLITKEY_FAULTS_IN_NAMESPACE";
+    if std::env::var_os(MARKER_VARIABLE).is_some() {
+        return Ok(());
+    }
+    let error = Command::new("unshare")
+        .args(["--map-root-user", "--mount"])
+        .arg(std::env::current_exe()?)
+        .args(std::env::args_os().skip(1))
+        .env(MARKER_VARIABLE, "1")
+        .exec();
+    Err(error).context("cannot execute unshare")
+}

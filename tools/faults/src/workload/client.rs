@@ -1,0 +1,265 @@
+//! A client that draws random requests, and records each with its response.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Result;
+use openssl::ssl::SslContext;
+use rand::prelude::*;
+use splitkey_checker::history::{
+    Body, ClientKind, Condition, ConnectionState, Event, Exchange, Failure, Request, Response,
+};
+use splitkey_tests::{Mode, RunCommand, identify_version};
+
+use super::Workload;
+use super::connection::{Connection, classify_error};
+use super::tree::{IMAGE_PATH, LISTING_PATH, get_content_name, get_minimum_size, list_small_paths};
+
+/// Makes an image take a few seconds, so that publishes and faults happen during it.
+const SLOW_READ_DELAY: Duration = Duration::from_millis(4);
+
+pub struct Client<'a> {
+    workload: &'a Workload<'a>,
+    kind: ClientKind,
+    random: StdRng,
+    /// `None` in digest mode, where `splitkey` makes the TLS connections.
+    context: Option<SslContext>,
+    connection: Option<Connection>,
+    /// The last `ETag` and `Last-Modified` received for each path.
+    validators: HashMap<String, (String, u64)>,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(workload: &'a Workload, kind: ClientKind, seed: u64) -> Result<Self> {
+        let mode = match kind {
+            ClientKind::SplitSha1 => Some(Mode::Sha1),
+            ClientKind::SplitSha256 => Some(Mode::Sha256),
+            ClientKind::Passthrough => Some(Mode::Tls13),
+            ClientKind::DigestProxy | ClientKind::DigestGet => None,
+        };
+        let builder =
+            mode.map(|mode| mode.create_context_builder(&workload.site.target.ca_certificate));
+        Ok(Self {
+            workload,
+            kind,
+            random: StdRng::seed_from_u64(seed),
+            context: builder.transpose()?.map(|builder| builder.build()),
+            connection: None,
+            validators: HashMap::new(),
+        })
+    }
+
+    /// Sends one request or a pipeline, and waits up to `max_delay` before each request.
+    pub fn send_random_requests(&mut self, max_delay: Duration) -> Result<()> {
+        if self.kind == ClientKind::DigestGet {
+            std::thread::sleep(max_delay);
+            return match self.draw_path(0.2) {
+                LISTING_PATH => Ok(()),
+                path => self.run_get_command(path),
+            };
+        }
+        let request_count = if self.random.random_bool(0.2) {
+            self.random.random_range(2..6)
+        } else {
+            1
+        };
+        let requests = (0..request_count).map(|_| self.draw_request()).collect();
+        let addresses = &self.workload.site.target.addresses;
+        let address = addresses[self.random.random_range(..addresses.len())];
+        let closes_connection = self.random.random_bool(0.1);
+        self.exchange_requests(address, requests, max_delay, closes_connection);
+        Ok(())
+    }
+
+    /// Downloads `path` on a new connection. Returns the body's length unless it was refused or cut.
+    pub fn download_path(&mut self, address: SocketAddr, path: &str) -> Option<u64> {
+        let request = Request {
+            path: path.into(),
+            ..Request::default()
+        };
+        self.exchange_requests(address, vec![request], Duration::ZERO, true)
+    }
+
+    fn draw_path(&mut self, image_probability: f64) -> &'static str {
+        let paths = list_small_paths();
+        if self.random.random_bool(image_probability) {
+            IMAGE_PATH
+        } else {
+            paths[self.random.random_range(..paths.len())]
+        }
+    }
+
+    fn draw_request(&mut self) -> Request {
+        let path = self.draw_path(if self.kind == ClientKind::Passthrough {
+            0.005
+        } else {
+            0.02
+        });
+        let is_head = self.random.random_bool(0.15);
+        let range = (!is_head && path != LISTING_PATH && self.random.random_bool(0.3)).then(|| {
+            // The version can be identified from eight bytes.
+            let start = self.random.random_range(0..get_minimum_size(path) - 8);
+            start..self.random.random_range(start + 8..get_minimum_size(path))
+        });
+        let condition = self.validators.get(path).cloned().and_then(|(etag, date)| {
+            match (self.random.random_range(0..6), range.is_some()) {
+                (0, false) => Some(Condition::IfNoneMatch(etag)),
+                (1, false) => Some(Condition::IfModifiedSince(date)),
+                (0, true) => Some(Condition::IfRangeTag(etag)),
+                (1, true) => Some(Condition::IfRangeDate(date)),
+                (2, true) => Some(Condition::IfMatch(etag)),
+                (3, true) => Some(Condition::VersionQuery(etag)),
+                _ => None,
+            }
+        });
+        Request {
+            path: path.into(),
+            is_head,
+            range,
+            condition,
+        }
+    }
+
+    fn open_connection(&self, address: SocketAddr) -> Result<Connection> {
+        let Some(context) = &self.context else {
+            return Connection::open_plain(self.workload.proxy_address);
+        };
+        let (connection, session) = Connection::open_tls(
+            address,
+            &self.workload.site.target.hostname,
+            self.kind,
+            context,
+        )?;
+        self.workload.recorder.record_event(Event::Session(session));
+        Ok(connection)
+    }
+
+    fn start_exchange(&self, request: Request, connection: ConnectionState) -> Box<Exchange> {
+        let request_time = self.workload.recorder.get_time();
+        Box::new(Exchange {
+            client: self.kind,
+            connection,
+            request_time,
+            request,
+            response: None,
+            failure: None,
+        })
+    }
+
+    /// Uses the open connection, or a new one to `address`. Returns the last body's length unless
+    /// it was refused or cut.
+    fn exchange_requests(
+        &mut self,
+        address: SocketAddr,
+        requests: Vec<Request>,
+        max_delay: Duration,
+        closes_connection: bool,
+    ) -> Option<u64> {
+        let recorder = self.workload.recorder;
+        let mut connection = match self
+            .connection
+            .take()
+            .map_or_else(|| self.open_connection(address), Ok)
+        {
+            Ok(connection) => connection,
+            Err(error) => {
+                let mut exchange = self.start_exchange(requests[0].clone(), ConnectionState::New);
+                exchange.failure = Some(classify_error(error));
+                recorder.record_event(Event::Exchange(exchange));
+                std::thread::sleep(max_delay);
+                return None;
+            }
+        };
+
+        let closing_index = closes_connection.then_some(requests.len() - 1);
+        let mut exchanges = Vec::new();
+        for (index, request) in requests.into_iter().enumerate() {
+            std::thread::sleep(max_delay.mul_f64(self.random.random()));
+            let state = match (index, connection.request_count) {
+                (0, 0) => ConnectionState::New,
+                (0, _) => ConnectionState::Open,
+                _ => ConnectionState::Pipelined,
+            };
+            let exchange = self.start_exchange(request, state);
+            // After a failed write the read fails too, and that failure is recorded.
+            let _ = connection.send_request(&exchange.request, closing_index == Some(index));
+            exchanges.push(exchange);
+        }
+
+        let mut body_length = None;
+        for (index, mut exchange) in exchanges.into_iter().enumerate() {
+            let is_slow = exchange.request.path == IMAGE_PATH
+                && !max_delay.is_zero()
+                && self.random.random_bool(0.2);
+            let read_delay = if is_slow {
+                SLOW_READ_DELAY
+            } else {
+                Duration::ZERO
+            };
+            let result = connection.read_head(recorder).and_then(|response| {
+                let response = exchange.response.insert(response);
+                if let Some(validators) = response.etag.clone().zip(response.last_modified) {
+                    self.validators
+                        .insert(exchange.request.path.clone(), validators);
+                }
+                connection.read_body(&exchange.request, response, read_delay)?;
+                if closing_index == Some(index) {
+                    connection.read_end()?;
+                }
+                Ok(response.received_bytes)
+            });
+            exchange.failure = result.clone().err();
+            let is_refused = exchange.is_refused();
+            recorder.record_event(Event::Exchange(exchange));
+            body_length = Some(result.ok()?).filter(|_| !is_refused);
+        }
+        self.connection = (!closes_connection).then_some(connection);
+        body_length
+    }
+
+    fn run_get_command(&self, path: &str) -> Result<()> {
+        let directory = self.workload.create_directory()?;
+        let output_path = directory.path().join("output");
+        let mut exchange = self.start_exchange(
+            Request {
+                path: path.into(),
+                ..Request::default()
+            },
+            ConnectionState::New,
+        );
+        let output = self
+            .workload
+            .create_digest_command("get", path)
+            .arg("--output")
+            .arg(&output_path)
+            .run_unchecked()?;
+        let create_response = |status, length: usize, body| Response {
+            head_time: self.workload.recorder.get_time(),
+            status,
+            content_length: Some(length as u64),
+            received_bytes: length as u64,
+            body,
+            ..Response::default()
+        };
+        match output.status.code() {
+            Some(0) => {
+                let bytes = std::fs::read(&output_path)?;
+                let body = identify_version(get_content_name(path), 0, &bytes)
+                    .map_or_else(|mismatch| Body::Mismatch(mismatch.offset), Body::Version);
+                exchange.response = Some(create_response(200, bytes.len(), body));
+            }
+            _ if output_path.exists() => exchange.failure = Some(Failure::PartialOutput),
+            Some(3) => exchange.failure = Some(Failure::Verification(output.stderr)),
+            Some(4..=6) => exchange.failure = Some(Failure::Network(output.stderr)),
+            Some(7) if output.stderr.contains("404") => {
+                exchange.response = Some(create_response(404, 0, Body::Unidentified))
+            }
+            _ => anyhow::bail!("`splitkey get` of {path} failed unexpectedly: {output:?}"),
+        }
+        self.workload
+            .recorder
+            .record_event(Event::Exchange(exchange));
+        Ok(())
+    }
+}

@@ -1,0 +1,232 @@
+//! Sends requests and describes what comes back. Judging it is left to the checker.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use openssl::ssl::{ErrorCode, SslContext, SslStream};
+use splitkey_checker::history::{
+    Body, ClientKind, Condition, Failure, Listing, Request, Response, Session,
+};
+use splitkey_load::content::Verifier;
+use splitkey_load::http::format_request;
+use splitkey_load::tls::create_session;
+use splitkey_tests::read_head;
+
+use super::tree::get_content_name;
+use crate::recorder::Recorder;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than a fault, so that the answers of a resumed or reconnected node are recorded.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
+
+enum Stream {
+    Plain(TcpStream),
+    Tls(SslStream<TcpStream>),
+}
+
+impl Read for Stream {
+    /// Returns 0 only for `close_notify`; any other end of the stream is an error.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Plain(socket) => match socket.read(buffer)? {
+                0 => Err(io::ErrorKind::UnexpectedEof.into()),
+                length => Ok(length),
+            },
+            Self::Tls(stream) => match stream.ssl_read(buffer) {
+                Err(error) if error.code() == ErrorCode::ZERO_RETURN => Ok(0),
+                result => result.map_err(io::Error::other),
+            },
+        }
+    }
+}
+
+pub struct Connection {
+    stream: BufReader<Stream>,
+    host: String,
+    pub request_count: u64,
+}
+
+impl Connection {
+    pub fn open_plain(address: SocketAddr) -> Result<Self> {
+        Ok(Self::new(
+            Stream::Plain(open_socket(address)?),
+            address.to_string(),
+        ))
+    }
+
+    pub fn open_tls(
+        address: SocketAddr,
+        hostname: &str,
+        client: ClientKind,
+        context: &SslContext,
+    ) -> Result<(Self, Session)> {
+        let stream = create_session(context, hostname)?.connect(open_socket(address)?)?;
+        let ssl = stream.ssl();
+        let mut server_random = [0; 32];
+        ssl.server_random(&mut server_random);
+        let session = Session {
+            client,
+            cipher: ssl
+                .current_cipher()
+                .map_or("", |cipher| cipher.name())
+                .into(),
+            server_random: hex::encode(server_random),
+            server_key_share: blake3::hash(&ssl.peer_tmp_key()?.public_key_to_der()?).to_string(),
+        };
+        Ok((Self::new(Stream::Tls(stream), hostname.into()), session))
+    }
+
+    fn new(stream: Stream, host: String) -> Self {
+        Self {
+            stream: BufReader::with_capacity(64 << 10, stream),
+            host,
+            request_count: 0,
+        }
+    }
+
+    pub fn send_request(&mut self, request: &Request, is_last: bool) -> Result<()> {
+        let format_date =
+            |date: &u64| httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_secs(*date));
+        let mut target = format!("/{}", request.path);
+        let mut headers = Vec::new();
+        match &request.condition {
+            Some(Condition::IfNoneMatch(tag)) => {
+                headers.push(("If-None-Match", format!("\"{tag}\"")))
+            }
+            Some(Condition::IfModifiedSince(date)) => {
+                headers.push(("If-Modified-Since", format_date(date)))
+            }
+            Some(Condition::IfMatch(tag)) => headers.push(("If-Match", format!("\"{tag}\""))),
+            Some(Condition::VersionQuery(tag)) => target += &format!("?version={tag}"),
+            Some(Condition::IfRangeTag(tag)) => headers.push(("If-Range", format!("\"{tag}\""))),
+            Some(Condition::IfRangeDate(date)) => headers.push(("If-Range", format_date(date))),
+            None => {}
+        }
+        if let Some(range) = &request.range {
+            headers.push(("Range", format!("bytes={}-{}", range.start, range.end - 1)));
+        }
+        headers.extend(is_last.then(|| ("Connection", "close".into())));
+        let headers: Vec<_> = headers
+            .iter()
+            .map(|(name, value)| (*name, value.as_str()))
+            .collect();
+        let text = format_request(
+            if request.is_head { "HEAD" } else { "GET" },
+            &target,
+            &self.host,
+            &headers,
+        );
+        self.request_count += 1;
+        Ok(match self.stream.get_mut() {
+            Stream::Plain(socket) => socket.write_all(text.as_bytes()),
+            Stream::Tls(stream) => stream.write_all(text.as_bytes()),
+        }?)
+    }
+
+    pub fn read_head(&mut self, recorder: &Recorder) -> Result<Response, Failure> {
+        let head = read_head(&mut self.stream).map_err(classify_error)?;
+        let parse_date = |text| {
+            Some(
+                httpdate::parse_http_date(text)
+                    .ok()?
+                    .duration_since(UNIX_EPOCH)
+                    .ok()?
+                    .as_secs(),
+            )
+        };
+        Ok(Response {
+            head_time: recorder.get_time(),
+            status: head.status,
+            etag: head
+                .get_header("etag")
+                .map(|tag| tag.trim_matches('"').into()),
+            last_modified: head.get_header("last-modified").and_then(parse_date),
+            cache_control: head.get_header("cache-control").map(Into::into),
+            content_length: head
+                .get_header("content-length")
+                .and_then(|text| text.parse().ok()),
+            content_range: head.get_header("content-range").map(Into::into),
+            ..Response::default()
+        })
+    }
+
+    /// Sets the body fields of `response` from the bytes that arrive, also if the rest does not.
+    pub fn read_body(
+        &mut self,
+        request: &Request,
+        response: &mut Response,
+        read_delay: Duration,
+    ) -> Result<(), Failure> {
+        if request.is_head || response.status == 304 {
+            return Ok(());
+        }
+        let is_listing = request.path.ends_with('/');
+        let range = request.range.as_ref().filter(|_| response.status == 206);
+        let mut verifier = Verifier::new(
+            get_content_name(&request.path),
+            range.map_or(0, |range| range.start),
+        );
+        let mut body = (&mut self.stream).take(response.content_length.unwrap_or(0));
+        let (mut buffer, mut text) = (vec![0; 64 << 10], Vec::new());
+        while body.limit() > 0 {
+            let length = body.read(&mut buffer).map_err(classify_error)?;
+            if length == 0 {
+                return Err(Failure::CloseNotify);
+            }
+            response.received_bytes += length as u64;
+            if is_listing || !matches!(response.status, 200 | 206) {
+                text.extend(&buffer[..length]);
+            } else if !matches!(response.body, Body::Mismatch(_)) {
+                response.body = match verifier.verify_next(&mut buffer[..length]) {
+                    Ok(()) => verifier
+                        .get_version()
+                        .map_or(Body::Unidentified, Body::Version),
+                    Err(mismatch) => Body::Mismatch(mismatch.offset),
+                };
+            }
+            std::thread::sleep(read_delay);
+        }
+        if is_listing && response.status == 200 {
+            response.body = Body::Listing(parse_listing(&String::from_utf8_lossy(&text)));
+        }
+        Ok(())
+    }
+
+    /// Verifies the `close_notify` that follows the last response.
+    pub fn read_end(&mut self) -> Result<(), Failure> {
+        match self.stream.fill_buf().map_err(classify_error) {
+            Ok([]) | Err(Failure::Network(_)) => Ok(()),
+            Ok(_) => Err(Failure::TrailingBytes),
+            Err(failure) => Err(failure),
+        }
+    }
+}
+
+fn open_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(READ_TIMEOUT))?;
+    Ok(socket)
+}
+
+pub fn classify_error(error: impl Into<anyhow::Error>) -> Failure {
+    let text = format!("{:#}", error.into());
+    if text.contains("bad record mac") {
+        Failure::Verification(text)
+    } else {
+        Failure::Network(text)
+    }
+}
+
+fn parse_listing(html: &str) -> Listing {
+    let parse_line = |line: &str| {
+        let name = line.strip_prefix("<a href=\"")?.split('"').next()?;
+        Some((
+            name.into(),
+            line.split_whitespace().next_back()?.parse().ok()?,
+        ))
+    };
+    html.lines().filter_map(parse_line).collect()
+}

@@ -1,0 +1,241 @@
+//! Clients and a publisher that use a running site, and the checks that follow the last fault.
+
+mod client;
+mod connection;
+mod publisher;
+mod tree;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use client::Client;
+use publisher::Publisher;
+use splitkey_checker::history::{ClientKind, Event, OriginSample};
+use splitkey_load::generator::Target;
+use splitkey_tests::{Metrics, ProcessGroup, find_binary, wait_until};
+
+use crate::recorder::Recorder;
+
+const HTTP_CLIENT_KINDS: [ClientKind; 4] = [
+    ClientKind::SplitSha1,
+    ClientKind::SplitSha256,
+    ClientKind::DigestProxy,
+    ClientKind::Passthrough,
+];
+/// Clients with a long delay hold idle connections when a fault begins, and use them during it.
+const MAX_REQUEST_DELAYS: [Duration; 3] = [
+    Duration::from_millis(20),
+    Duration::from_millis(200),
+    Duration::from_millis(1500),
+];
+/// Under a second, so that two consecutive samples test the cap on one second.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
+/// One copy of the image is then 1% of the bytes delivered.
+const OFFLOAD_DOWNLOAD_COUNT: usize = 100;
+const SENT_BYTES_METRIC: &str = "splitkey_origin_sent_bytes_total";
+
+#[derive(clap::Args)]
+pub struct Site {
+    #[command(flatten)]
+    pub target: Target,
+    /// The publisher's configuration
+    #[arg(long)]
+    pub admin_config: PathBuf,
+    /// The metrics address of every origin, as IP:PORT
+    #[arg(long, required = true, value_delimiter = ',')]
+    pub origin_metrics: Vec<SocketAddr>,
+    /// The origins' admission.uplink_megabits_per_second
+    #[arg(long, default_value_t = 2500)]
+    pub uplink_megabits_per_second: u64,
+}
+
+#[derive(clap::Args)]
+pub struct WorkloadOptions {
+    /// Directory for history.jsonl and logs
+    #[arg(long)]
+    pub output_directory: PathBuf,
+    /// Seed of all random choices
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Concurrent clients
+    #[arg(long, default_value_t = 96)]
+    pub clients: usize,
+}
+
+pub struct Workload<'a> {
+    site: &'a Site,
+    recorder: &'a Recorder,
+    binary: PathBuf,
+    group: ProcessGroup,
+    proxy_address: SocketAddr,
+}
+
+impl<'a> Workload<'a> {
+    pub fn new(site: &'a Site, recorder: &'a Recorder) -> Result<Self> {
+        let group = ProcessGroup::create(&std::env::temp_dir())?;
+        let proxy_address = (Ipv4Addr::LOCALHOST, group.reserve_ports(1)?).into();
+        let workload = Self {
+            site,
+            recorder,
+            binary: find_binary("splitkey")?,
+            group,
+            proxy_address,
+        };
+        let mut command = workload.create_digest_command("proxy", "");
+        workload
+            .group
+            .spawn(command.arg(format!("--listen={proxy_address}")), "proxy")?;
+        wait_until("the proxy listens", || {
+            TcpStream::connect(proxy_address).is_ok()
+        })?;
+        Ok(workload)
+    }
+
+    /// Applies load while `inject_faults` runs. Its argument is set if the load ends with an error.
+    pub fn record_history(
+        &self,
+        options: &WorkloadOptions,
+        inject_faults: impl FnOnce(&AtomicBool) -> Result<()>,
+    ) -> Result<()> {
+        let mut publisher = Publisher::start(self, options.seed)?;
+        let is_stopped = &AtomicBool::new(false);
+        let repeat_step = |step: &mut dyn FnMut() -> Result<()>| {
+            while !is_stopped.load(SeqCst) {
+                step().inspect_err(|_| is_stopped.store(true, SeqCst))?;
+            }
+            anyhow::Ok(())
+        };
+        std::thread::scope(|scope| {
+            let mut threads =
+                vec![scope.spawn(|| repeat_step(&mut || publisher.commit_random_change()))];
+            let kinds = HTTP_CLIENT_KINDS.into_iter().cycle().take(options.clients);
+            let clients = kinds.zip(MAX_REQUEST_DELAYS.into_iter().cycle());
+            let clients = clients.chain([(ClientKind::DigestGet, MAX_REQUEST_DELAYS[1]); 2]);
+            for ((kind, max_delay), seed) in clients.zip(options.seed << 32..) {
+                threads.push(scope.spawn(move || {
+                    let mut client = Client::new(self, kind, seed)?;
+                    repeat_step(&mut || client.send_random_requests(max_delay))
+                }));
+            }
+            for origin_index in 0..self.site.origin_metrics.len() {
+                threads.push(scope.spawn(move || {
+                    repeat_step(&mut || {
+                        self.sample_origin(origin_index);
+                        Ok(())
+                    })
+                }));
+            }
+            let result = inject_faults(is_stopped);
+            is_stopped.store(true, SeqCst);
+            result?;
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("a workload thread panicked"))
+        })?;
+        self.wait_for_recovery(&mut publisher)?;
+        publisher.export_recent_generations()?;
+        self.measure_offload(&mut publisher)
+    }
+
+    fn sample_origin(&self, origin_index: usize) {
+        let start_time = self.recorder.get_time();
+        if let Ok(metrics) = Metrics::fetch([self.site.origin_metrics[origin_index]]) {
+            self.recorder
+                .record_event(Event::OriginSample(OriginSample {
+                    time: start_time..self.recorder.get_time(),
+                    origin_index,
+                    sent_bytes: metrics.sum(SENT_BYTES_METRIC) as u64,
+                    response_count: metrics.sum("splitkey_origin_responses_total") as u64,
+                    uplink_bytes_per_second: self.site.uplink_megabits_per_second * 1_000_000 / 8,
+                }));
+        }
+        std::thread::sleep(SAMPLE_INTERVAL);
+    }
+
+    fn wait_for_recovery(&self, publisher: &mut Publisher) -> Result<()> {
+        let start_time = self.recorder.get_time();
+        for &address in &self.site.origin_metrics {
+            wait_until(&format!("the origin at {address} is ready"), || {
+                matches!(
+                    splitkey_tests::fetch_plain_http(address, "/ready"),
+                    Ok((200, _))
+                )
+            })?;
+        }
+        for kind in HTTP_CLIENT_KINDS {
+            let mut client = Client::new(self, kind, 0)?;
+            for &address in &self.site.target.addresses {
+                for path in tree::list_small_paths()
+                    .into_iter()
+                    .chain([tree::IMAGE_PATH])
+                {
+                    wait_until(&format!("{address} serves {path} to {kind:?}"), || {
+                        client.download_path(address, path).is_some()
+                    })?;
+                }
+            }
+        }
+        publisher.publish_tree(false)?;
+        self.recorder.record_event(Event::Recovery {
+            time: start_time..self.recorder.get_time(),
+        });
+        Ok(())
+    }
+
+    /// Downloads a new image, so that cache fill is counted. No download may be refused or cut.
+    fn measure_offload(&self, publisher: &mut Publisher) -> Result<()> {
+        let read_sent_bytes = || {
+            anyhow::Ok(
+                Metrics::fetch(self.site.origin_metrics.clone())?.sum(SENT_BYTES_METRIC) as u64,
+            )
+        };
+        let initial_bytes = read_sent_bytes()?;
+        publisher.publish_tree(true)?;
+        let kinds = HTTP_CLIENT_KINDS
+            .into_iter()
+            .filter(|kind| *kind != ClientKind::Passthrough);
+        let downloads = kinds.cycle().zip(self.site.target.addresses.iter().cycle());
+        let mut delivered_bytes = 0;
+        for (kind, &address) in downloads.take(OFFLOAD_DOWNLOAD_COUNT) {
+            delivered_bytes += Client::new(self, kind, 0)?
+                .download_path(address, tree::IMAGE_PATH)
+                .with_context(|| {
+                    format!("a {kind:?} download from {address} failed after recovery")
+                })?;
+        }
+        let origin_bytes = read_sent_bytes()? - initial_bytes;
+        self.recorder.record_event(Event::Offload {
+            origin_bytes,
+            delivered_bytes,
+        });
+        Ok(())
+    }
+
+    fn create_directory(&self) -> Result<tempfile::TempDir> {
+        Ok(tempfile::tempdir_in(&self.group.directory)?)
+    }
+
+    /// Returns `splitkey get` or `splitkey proxy` for the URL of `path`, with every edge.
+    fn create_digest_command(&self, subcommand: &str, path: &str) -> Command {
+        let target = &self.site.target;
+        let mut command = Command::new(&self.binary);
+        command
+            .args([
+                subcommand,
+                &format!("https://{}/{path}", target.hostname),
+                "--cacert",
+            ])
+            .arg(&target.ca_certificate)
+            .args(
+                target
+                    .addresses
+                    .iter()
+                    .map(|address| format!("--edge={address}")),
+            );
+        command
+    }
+}
