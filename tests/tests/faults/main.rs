@@ -1,0 +1,35 @@
+//! Faults under load. docs/verification.md lists what is checked, and has the longer runs.
+
+mod many_transfers;
+
+use std::process::Command;
+
+use anyhow::Result;
+use splitkey_tests::{RunCommand, find_binary};
+
+#[test]
+fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
+    // The history and the logs stay for diagnosis.
+    let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/faults");
+    let report = Command::new(find_binary("splitkey-faults")?)
+        .args("run --seed 1 --faults 26 --origins 3 --edges 2 --clients 24".split(' '))
+        .args(["--output-directory", output_directory])
+        .run_checked()?;
+    let sources = [
+        "to SplitSha1",
+        "to SplitSha256",
+        "to Passthrough",
+        "to DigestProxy",
+        "on New connections",
+        "on Open connections",
+        "on Pipelined connections",
+    ];
+    for source in sources {
+        for kind in ["200", "206", "304", "404", "HEAD", "listing"] {
+            let name = format!("responses {source}: {kind}");
+            assert!(report.contains(&name), "no {name} in\n{report}");
+        }
+    }
+    assert!(report.contains(" 26  faults\n"), "{report}");
+    Ok(())
+}
