@@ -30,7 +30,9 @@ impl HeldTransfers {
         .parse()?;
         options.history = Some(history_path.clone());
         let load = Load::start(&cluster.get_target(), &options)?;
-        wait_until("every transfer has begun", || load.count_active_responses() == TRANSFER_COUNT as u64)?;
+        wait_until("every transfer has begun", || {
+            load.count_active_responses() == TRANSFER_COUNT as u64
+        })?;
         Ok(Self { load, history_path })
     }
 
@@ -39,8 +41,14 @@ impl HeldTransfers {
         let report = self.load.stop_and_report()?;
         println!("{report}");
         report.ensure_correct()?;
-        assert_eq!(report.count_downloads(Outcome::Complete), TRANSFER_COUNT as u64);
-        assert_eq!(report.sum_timeline().verified_bytes, TRANSFER_COUNT as u64 * FILE_SIZE);
+        assert_eq!(
+            report.count_downloads(Outcome::Complete),
+            TRANSFER_COUNT as u64
+        );
+        assert_eq!(
+            report.sum_timeline().verified_bytes,
+            TRANSFER_COUNT as u64 * FILE_SIZE
+        );
         let mut history = read_history(&self.history_path)?;
         // A repeated sequence number fails the client's verification.
         let mut errors = history.iter().filter_map(|entry| entry.error.as_ref());
@@ -56,21 +64,37 @@ fn publish_under_10000_transfers_aborts_none() -> Result<()> {
     let transfers = HeldTransfers::start(&cluster)?;
     cluster.publish_seeded_file(PATH, 2, FILE_SIZE)?;
     let publish_time = get_unix_microseconds();
-    let tagged_bytes = cluster.read_metrics()?.sum("splitkey_origin_tagged_bytes_total") as u64;
-    assert!(tagged_bytes < TRANSFER_COUNT as u64 * FILE_SIZE, "the origins finished before the publish");
+    let tagged_bytes = cluster
+        .read_metrics()?
+        .sum("splitkey_origin_tagged_bytes_total") as u64;
+    assert!(
+        tagged_bytes < TRANSFER_COUNT as u64 * FILE_SIZE,
+        "the origins finished before the publish"
+    );
 
     let assert_new_responses = || {
         for mode in Mode::ALL.repeat(20) {
             let response = cluster.connect(0, mode)?.get(PATH, &[])?;
-            assert_eq!(identify_version(PATH, 0, &response.body), Ok(2), "{response:?}");
+            assert_eq!(
+                identify_version(PATH, 0, &response.body),
+                Ok(2),
+                "{response:?}"
+            );
         }
         anyhow::Ok(())
     };
     assert_new_responses()?;
     let history = transfers.finish_downloads()?;
-    assert_eq!(history.len(), TRANSFER_COUNT, "a transfer was aborted and retried");
+    assert_eq!(
+        history.len(),
+        TRANSFER_COUNT,
+        "a transfer was aborted and retried"
+    );
     for entry in history {
-        assert!(entry.version == Some(1) && entry.end_time > publish_time, "{entry:?}");
+        assert!(
+            entry.version == Some(1) && entry.end_time > publish_time,
+            "{entry:?}"
+        );
     }
     assert_new_responses()
 }
@@ -88,14 +112,23 @@ fn downloads_of_an_edge_killed_under_10000_responses_finish_on_fresh_sessions() 
     let mut server_randoms = HashSet::new();
     for entry in &history {
         if entry.outcome == Outcome::Complete {
-            assert_eq!((entry.address, entry.status), (cluster.addresses[1], Some(206)), "{entry:?}");
+            assert_eq!(
+                (entry.address, entry.status),
+                (cluster.addresses[1], Some(206)),
+                "{entry:?}"
+            );
         }
         // Keys derive from the randoms, and the client offers no session to resume.
         let session = entry.session.as_ref().expect("a response has a session");
         assert!(server_randoms.insert(session.server_random), "{entry:?}");
     }
     assert!(server_randoms.len() >= 2 * TRANSFER_COUNT);
-    wait_until("the origins have dropped every connection and its keys", || {
-        cluster.read_metrics().is_ok_and(|metrics| metrics.sum("splitkey_origin_open_connections") == 0.0)
-    })
+    wait_until(
+        "the origins have dropped every connection and its keys",
+        || {
+            cluster
+                .read_metrics()
+                .is_ok_and(|metrics| metrics.sum("splitkey_origin_open_connections") == 0.0)
+        },
+    )
 }
