@@ -9,22 +9,22 @@ use splitkey_tests::{Cluster, Load, LoadOptions, Mode, Outcome, identify_version
 
 const TRANSFER_COUNT: usize = 10_000;
 const PATH: &str = "/images/image-0.iso";
-/// More than an origin tags ahead of a client that has stopped reading.
-const FILE_SIZE: u64 = 1 << 20;
 
 /// Downloads of version 1 that have received their first bytes from edge 0, and stopped reading.
 struct HeldTransfers {
     load: Load,
     history_path: PathBuf,
+    file_size: u64,
 }
 
 impl HeldTransfers {
-    fn start(cluster: &Cluster) -> Result<Self> {
-        cluster.publish_seeded_file(PATH, 1, FILE_SIZE)?;
+    fn start(cluster: &Cluster, file_size: u64) -> Result<Self> {
+        cluster.publish_seeded_file(PATH, 1, file_size)?;
         let history_path = cluster.create_directory()?.join("history.jsonl");
         let mut options: LoadOptions = format!(
-            "--clients {TRANSFER_COUNT} --downloads {TRANSFER_COUNT} --mix image --image-size {FILE_SIZE} \
-             --slow 1 --slow-rate 256kB --hold 1h --duration 1h --ramp 5s --drain 10m --first-address {}",
+            "--clients {TRANSFER_COUNT} --downloads {TRANSFER_COUNT} --mix image --image-size {file_size} \
+             --slow 1 --slow-rate 256kB --hold 1h --duration 1h --ramp 5s --drain 10m --threads 8 \
+             --first-address {}",
             cluster.addresses[0]
         )
         .parse()?;
@@ -33,7 +33,11 @@ impl HeldTransfers {
         wait_until("every transfer has begun", || {
             load.count_active_responses() == TRANSFER_COUNT as u64
         })?;
-        Ok(Self { load, history_path })
+        Ok(Self {
+            load,
+            history_path,
+            file_size,
+        })
     }
 
     /// Lets every download complete. Returns the requests that got 200 or 206.
@@ -47,7 +51,7 @@ impl HeldTransfers {
         );
         assert_eq!(
             report.sum_timeline().verified_bytes,
-            TRANSFER_COUNT as u64 * FILE_SIZE
+            TRANSFER_COUNT as u64 * self.file_size
         );
         let mut history = read_history(&self.history_path)?;
         // A repeated sequence number fails the client's verification.
@@ -60,8 +64,10 @@ impl HeldTransfers {
 
 #[test]
 fn publish_under_10000_transfers_aborts_none() -> Result<()> {
+    /// More than an origin tags ahead of a client that has stopped reading.
+    const FILE_SIZE: u64 = 5 << 20;
     let cluster = Cluster::start(3, 1)?;
-    let transfers = HeldTransfers::start(&cluster)?;
+    let transfers = HeldTransfers::start(&cluster, FILE_SIZE)?;
     cluster.publish_seeded_file(PATH, 2, FILE_SIZE)?;
     let publish_time = get_unix_microseconds();
     let tagged_bytes = cluster
@@ -104,7 +110,7 @@ fn downloads_of_an_edge_killed_under_10000_responses_finish_on_fresh_sessions() 
     let cluster = Cluster::start(3, 2)?;
     // Otherwise a refused first attempt would move its download to edge 1 early.
     cluster.edges[1].kill()?;
-    let transfers = HeldTransfers::start(&cluster)?;
+    let transfers = HeldTransfers::start(&cluster, 1 << 20)?;
     cluster.edges[1].restart()?;
     cluster.edges[0].kill()?;
     let history = transfers.finish_downloads()?;
