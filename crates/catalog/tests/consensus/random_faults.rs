@@ -99,6 +99,12 @@ async fn run_random_faults(count: usize, seed: u64, period_count: usize) {
         Vec::from_iter((0..count).map(|index| start_clients(cluster.get_catalog(index), &history)));
 
     for _ in 0..period_count {
+        // A period may begin with a deposed leader that still has clients.
+        if random.random_bool(0.4) {
+            let leader = cluster.find_leader().await;
+            cluster.block_links((0..count).map(|other| (leader, other)));
+            sleep(4 * cluster.config.election_timeout).await;
+        }
         // One disk may lose data in each period between two moments when all origins are ready.
         let unreliable_index = random.random_range(0..count);
         for is_last_step in [false, false, false, false, false, false, true] {
@@ -131,12 +137,6 @@ async fn run_random_faults(count: usize, seed: u64, period_count: usize) {
             sleep(Duration::from_millis(1 << random.random_range(2..10))).await;
         }
         cluster.wait_until_ready().await;
-        // The next period may begin with a deposed leader that still has clients.
-        if random.random_bool(0.4) {
-            let leader = cluster.find_leader().await;
-            cluster.block_links((0..count).map(|other| (leader, other)));
-            sleep(4 * cluster.config.election_timeout).await;
-        }
     }
     for (index, clients) in clients.iter_mut().enumerate() {
         stop_clients(clients).await;
