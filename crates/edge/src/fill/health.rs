@@ -14,6 +14,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// Covers TCP and TLS handshakes and slow start over wide-area paths, until there are samples.
 const INITIAL_LATENCY: Duration = Duration::from_millis(330);
 const HEDGE_LATENCY_FACTOR: u32 = 3;
+/// Slowness after this many timely deliveries is treated as a transient stall.
+const RELIABLE_DELIVERY_COUNT: u64 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -27,10 +29,13 @@ pub(super) enum Fault {
 struct Avoidance {
     until: Instant,
     duration: Duration,
+    ends_on_response: bool,
 }
 
 pub(super) struct Health {
     avoided: HashMap<Endpoint, Avoidance>,
+    /// Segments that each node delivered first since its last fault.
+    delivery_counts: HashMap<Endpoint, u64>,
     /// Moving average of the time to the first byte, for small and for bulk segments.
     mean_latencies: [Duration; 2],
 }
@@ -39,6 +44,7 @@ impl Health {
     pub fn new() -> Self {
         Self {
             avoided: HashMap::new(),
+            delivery_counts: HashMap::new(),
             mean_latencies: [INITIAL_LATENCY; 2],
         }
     }
@@ -52,9 +58,11 @@ impl Health {
     /// Avoids `endpoint`, for twice as long as last time if that was recent. Returns false if it is
     /// avoided already, because one fault fails many concurrent requests.
     pub fn record_fault(&mut self, endpoint: &Endpoint, fault: Fault, now: Instant) -> bool {
-        if self.is_avoided(endpoint, now) {
+        let was_avoided = self.is_avoided(endpoint, now);
+        if was_avoided && fault != Fault::Corrupt {
             return false;
         }
+        let delivery_count = self.delivery_counts.remove(endpoint).unwrap_or(0);
         self.avoided
             .retain(|_, avoidance| now < avoidance.until + 4 * avoidance.duration);
         let (minimum, maximum) = match fault {
@@ -73,9 +81,26 @@ impl Health {
             Avoidance {
                 until: now + duration,
                 duration,
+                ends_on_response: fault == Fault::Slow && delivery_count >= RELIABLE_DELIVERY_COUNT,
             },
         );
-        true
+        !was_avoided
+    }
+
+    pub fn record_timely_delivery(&mut self, endpoint: &Endpoint) {
+        *self.delivery_counts.entry(endpoint.clone()).or_default() += 1;
+    }
+
+    /// Ends the avoidance of a reliable node whose stall is over. Avoiding it for longer would
+    /// fetch the segments that only it holds from the origins again.
+    pub fn record_late_delivery(&mut self, endpoint: &Endpoint) {
+        if self
+            .avoided
+            .get(endpoint)
+            .is_some_and(|avoidance| avoidance.ends_on_response)
+        {
+            self.avoided.remove(endpoint);
+        }
     }
 
     pub fn record_latency(&mut self, is_bulk: bool, latency: Duration) {
@@ -104,5 +129,22 @@ mod tests {
             assert!(!health.record_fault(&endpoint, Fault::Slow, get_instant(end_second - 1)));
             assert!(!health.is_avoided(&endpoint, get_instant(end_second)));
         }
+    }
+
+    #[test]
+    fn late_delivery_ends_only_the_stall_of_a_reliable_node() {
+        let (mut health, endpoint, now) = (Health::new(), Endpoint::default(), Instant::now());
+        for (delivery_count, fault, stays_avoided) in [
+            (20, Fault::Slow, false),
+            (19, Fault::Slow, true),
+            (20, Fault::Corrupt, true),
+        ] {
+            (0..delivery_count).for_each(|_| health.record_timely_delivery(&endpoint));
+            health.record_fault(&endpoint, fault, now);
+            assert!(health.is_avoided(&endpoint, now));
+            health.record_late_delivery(&endpoint);
+            assert_eq!(health.is_avoided(&endpoint, now), stays_avoided);
+        }
+        assert!(health.is_avoided(&endpoint, now + MAX_AVOIDANCE / 2));
     }
 }

@@ -33,6 +33,8 @@ use crate::cache::{Load, ReceiveError, Source};
 
 /// Limit of one request. Hedging, not this timeout, bounds the latency of a fill.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long an overtaken request stays open, to learn whether its node has recovered.
+const LATE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A small segment is at most an eighth of a full one.
 const SMALL_PERMIT_FACTOR: usize = 8;
 
@@ -229,6 +231,7 @@ impl Upstream {
             let is_other = |other: &Arc<Node>| !Arc::ptr_eq(other, &node);
             unfinished.retain(is_other);
             let Err(error) = result else {
+                self.0.health.lock().record_timely_delivery(&node.endpoint);
                 let overtaken: Vec<_> = suspects.into_iter().take_while(is_other).collect();
                 if !overtaken.is_empty() {
                     tokio::spawn(self.clone().avoid_overtaken_nodes(
@@ -300,14 +303,21 @@ impl Upstream {
     async fn avoid_overtaken_nodes(
         self,
         mut nodes: Vec<Arc<Node>>,
-        requests: Requests,
+        mut requests: Requests,
         grace_period: Duration,
     ) {
-        let mut outcomes = std::pin::pin!(requests.take_until(tokio::time::sleep(grace_period)));
+        let mut outcomes = std::pin::pin!(
+            requests
+                .by_ref()
+                .take_until(tokio::time::sleep(grace_period))
+        );
         while !nodes.is_empty()
             && let Some((node, result)) = outcomes.next().await
         {
             nodes.retain(|other| result.is_err() || !Arc::ptr_eq(other, &node));
+        }
+        if nodes.is_empty() {
+            return;
         }
         for node in nodes {
             self.avoid_node(
@@ -316,6 +326,13 @@ impl Upstream {
                 &"a node that was asked later delivered first",
             );
         }
+        let record_outcome = async |(node, result): (Arc<Node>, Result<_, _>)| {
+            if result.is_ok() {
+                self.0.health.lock().record_late_delivery(&node.endpoint);
+            }
+        };
+        let _ =
+            tokio::time::timeout(LATE_DELIVERY_TIMEOUT, requests.for_each(record_outcome)).await;
     }
 
     fn avoid_node(&self, node: &Node, fault: Fault, cause: &dyn std::fmt::Display) {

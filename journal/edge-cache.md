@@ -1,0 +1,74 @@
+# The edge cache
+
+## Problem
+
+An edge needs a bounded, scan-resistant cache of millions of objects, whose reads never block a
+network thread and whose damage never fails a client. All figures are from a shared 32-core machine
+with a load average of 60 to 120, so compare only within a table.
+
+## foyer
+
+`experiments/edge-cache` runs foyer 0.22 (block engine, 256 MiB write queues) and this cache on tmpfs:
+64 KiB objects, Zipf 0.9, a corpus of five times the disk, eight unpaced readers, three runs.
+
+| | foyer | One file per segment |
+|---|---|---|
+| Misses | 54.4-55.5% | 28.8-29.3% |
+| Misses between scans | 55.7-57.1% | 29.5-29.8% |
+| Misses in 30,000 reads of a 64 MB set | 17,900-19,400 | 0 |
+| Restart with 1 million objects, until 100 reads | 1.4-2.0 s | 5-13 ms; indexed after 1.6-1.9 s |
+| CPU per 1 KiB miss (one run) | 34 µs | 275 µs |
+
+The third row shows that foyer was not keeping its writes at this rate, so the first two rows are
+not a clean comparison of policies, and tuning might close them. foyer is eight times cheaper per
+small write. It lost on features: a value is returned only when whole, whereas fill must stream
+blocks, and regional pooling needs a decision per evicted entry. The eviction policy itself is
+`quick_cache`'s.
+
+## Memory tier against mmap
+
+The plan was mmap, which is 20% faster than `pread` in a microbenchmark. But a mapped page can fault
+on a network thread, raise SIGBUS, or come back rotted after it was checked. A memory tier of
+checked blocks has none of these, and its hits need no system call either. Its price is a copy on
+each disk hit.
+
+Disk hits, with 1 GiB of files, a 128 MiB memory tier, 8 clients and ext4
+(`splitkey-load bench large-files --edge-set cache.memory_size=128MiB -- --clients 8`). Each row
+adds one change; three alternating runs:
+
+| Version | Edge GB per CPU-second |
+|---|---|
+| First version | 0.58 (0.52-0.62) |
+| Shared read-ahead budget | 0.48 (0.45-0.51) |
+| No ghost entries | 0.69 (0.65-0.75) |
+| XXH3 instead of BLAKE3 for disk reads (shipped) | 0.80 (0.76-0.84) |
+| Blocks mapped instead of read (`mmap.patch`) | 0.75 (0.68-0.77) |
+| nginx | 1.16 (1.07-1.38) |
+
+- With 32 clients the first version read about six bytes per byte delivered (0.20 GB per CPU-second):
+  windows evicted each other, and every miss doubled them. The budget alone gave 0.32 there, and lost
+  with 8 clients, because smaller windows mean more thread wake-ups.
+- The guess that the budget would end the amplification was wrong. `quick_cache` admits a recently
+  evicted key to the hot queue without rebalancing, so a cyclic scan shrank the cold queue to nothing.
+  Without ghosts the 32-client figure is 0.54. It costs about 1.7 points of misses in the Zipf test.
+- Mapping each block gained nothing over copying it.
+
+Disk hits remain slower than nginx: 0.64x (0.59-0.65) with 2 GiB of files and 4 clients. In the
+profile, `pread` takes 18%, wake-ups and context switches about 20%, and the checksum 3%. Not tried:
+long-lived mappings of whole segments, and `preadv2(RWF_NOWAIT)` on the network thread.
+
+## Cold start under many slow clients
+
+On 30 two-core edges, packages stalled for up to 10.9 s while fill saturated the CPUs. Two changes
+were made together: a busy edge skips read-ahead fills, and bulk verification yields after each block
+on at most half of the threads. Locally (4 edges, 1,000 clients at random offsets of a cold 1 GB
+image), the package stall did not reproduce:
+
+| Three paired runs | Before | After |
+|---|---|---|
+| Regional fill, MB | 672, 891, 1,037 | 554, 671, 688 |
+| Median longest stall, s | 3.80, 0.60, 0.53 | 3.24, 0.19, 0.30 |
+| Maximum stall, s | 10.1, 3.5, 3.6 | 9.7, 3.3, 3.1 |
+
+The first pair was confined to 8 busy cores. 45% of the edges' CPU time was the kernel zeroing new
+pages, which scheduling cannot remove.

@@ -1,0 +1,60 @@
+# Peer fill
+
+## Problem
+
+Origins must send each segment about once, although edges disagree about the membership and any of
+them may be slow, dead or lying.
+
+## Rendezvous owners against regional parents
+
+20 cold edges in 5 regions, a 40 ms round trip on every hop, about 900 Zipf package downloads, three seeds:
+
+```sh
+fleet-scenario zipf --edges 20 --regions 5 --packages 500 --images 0 --mix package --modes sha1 \
+  --slow 0 --aborts 0 --rate 60 --duration 15s --round-trip 40 --edge-set fill.topology=TOPOLOGY
+```
+
+| | `rendezvous` | `regional-parent` |
+|---|---|---|
+| Origin fill, MB | 533, 608, 571 | 1,040, 1,348, 812 |
+| Between regions, MB | 830, 1,030, 629 | 0 |
+| Download p50, ms | 197, 180, 154 | 143, 154, 141 |
+| Download p99, ms | 1,310, 1,180, 844 | 795, 934, 844 |
+
+Parents save a hop and all traffic between regions, but their origin traffic grows with the number of
+regions: 30 copies of a popular image. The origin uplink is the scarce resource, so rendezvous is the
+default and parents are a switch.
+
+## Loops
+
+The first design put a tier (regional or global) in each request. Single flight defeats that: with
+differing views, two edges' requests can join each other's fills and deadlock. Asking only peers with a
+higher score needs no field, because scores do not depend on views.
+
+Permits can deadlock across segments too, so there is one pool per distance of the next hop.
+
+A hedged request could name the peer to bypass, which would save one hedge delay. It was rejected
+because one edge's wrong or malicious suspicion would then cost an origin copy.
+
+## Hedging without multiplying origin traffic
+
+When the origin's uplink is the bottleneck, every edge sees slow peers. Three rules prevent all of them
+from turning to the origin. They were designed together and not measured separately.
+
+1. The delay follows the mean latency, and doubles with each hedge.
+2. The origin refuses a hedge for a segment that its own cap delays.
+3. A peer is avoided only if a node that was asked later delivers first, by a whole hedge delay.
+
+`fleet-scenario cold-image` gives 1.002 copies with 40 edges, with two of them paused (longest stall
+0.73-0.79 s), with an 80 ms round trip, and with 300 edges in 30 regions.
+
+## Transient stalls
+
+The assumption that avoiding a healthy peer is nearly free was wrong. The long tail has one copy per
+region, so avoiding its owners sends it to the origins again. On a machine that stalled for seconds,
+two of three warm Zipf runs had origin shares of 1.38% and 1.43%, with 55 to 75 avoidances; the run
+without any had 0.50%.
+
+A peer with 20 timely deliveries is now avoided only until its late response arrives. With 12 warm edges,
+paused four at a time for 2 s, three times in 20 s, origin share fell from 2.19-2.30% to 0.80-0.88%
+(three paired runs).
