@@ -58,3 +58,10 @@ without any had 0.50%.
 A peer with 20 timely deliveries is now avoided only until its late response arrives. With 12 warm edges,
 paused four at a time for 2 s, three times in 20 s, origin share fell from 2.19-2.30% to 0.80-0.88%
 (three paired runs).
+
+## Edges that are short of CPU
+
+On two starved cores, the 40-edge test measured 1.43 copies: edges blamed peers for their own
+scheduling delay. An edge whose hedge timer fires late now waits 50 times that lag, up to 4 s. With two
+40-edge fleets sharing one core, three runs gave 1.00, 1.59 and 2.84 copies before, and 1.00, 1.09 and
+1.25 after.

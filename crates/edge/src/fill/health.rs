@@ -116,6 +116,12 @@ impl Health {
     }
 }
 
+/// Returns the least hedge delay for an edge whose hedge timer fired `timer_lag` late. Such an edge
+/// is short of CPU, so the slowness is probably its own and a hedge would only add work.
+pub(super) fn compute_lag_delay(timer_lag: Duration) -> Duration {
+    (50 * timer_lag).min(2 * MAX_HEDGE_DELAY)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -25,7 +25,7 @@ use splitkey_link::{
 use tokio::sync::{Semaphore, watch};
 
 use self::{
-    health::{Fault, Health},
+    health::{Fault, Health, compute_lag_delay},
     metrics::METRICS,
     route::{Distance, Node, View},
 };
@@ -176,6 +176,7 @@ impl Upstream {
             .health
             .lock()
             .get_hedge_delay(is_bulk(&load.segment()), self.0.config.hedge_delay);
+        let mut lag_delay = Duration::ZERO;
         let mut requests = Requests::new();
         let (mut asked, mut unfinished) = (Vec::<Arc<Node>>::new(), Vec::<Arc<Node>>::new());
         // Those of `asked` that are at fault if a later node delivers first.
@@ -192,7 +193,8 @@ impl Upstream {
                 .is_some_and(|node| node.distance == Distance::Origin);
             let doubling_count = unfinished.len().clamp(1, 3) - 1 + usize::from(is_origin_next);
             let received_count = load.count_blocks() - initial_block_count;
-            let hedge_at = asked_at + hedge_delay * ((2 + received_count) << doubling_count) / 2;
+            let hedge_at = asked_at
+                + hedge_delay.max(lag_delay) * ((2 + received_count) << doubling_count) / 2;
             match next_node {
                 Some(node) if unfinished.is_empty() || Instant::now() >= hedge_at => {
                     let hedge = unfinished
@@ -226,7 +228,10 @@ impl Upstream {
             let (node, result) = tokio::select! {
                 biased;
                 Some(outcome) = requests.next() => outcome,
-                () = tokio::time::sleep_until(hedge_at.into()), if next_node.is_some() => continue,
+                () = tokio::time::sleep_until(hedge_at.into()), if next_node.is_some() => {
+                    lag_delay = lag_delay.max(compute_lag_delay(hedge_at.elapsed()));
+                    continue;
+                }
             };
             let is_other = |other: &Arc<Node>| !Arc::ptr_eq(other, &node);
             unfinished.retain(is_other);
