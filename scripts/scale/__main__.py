@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--scale", type=float, default=1, help="factor on clients and rates"
     )
+    parser.add_argument("--regions", type=int, default=30)
     parser.add_argument("--image-size", default="4GB")
     parser.add_argument(
         "--start-time", type=float, default=0, help="wait for this Unix time first"
@@ -63,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    inventory = Inventory(arguments.inventory, arguments.edges)
+    inventory = Inventory(arguments.inventory, arguments.edges, arguments.regions)
     workload = Workload(arguments.scale, arguments.image_size)
     credentials, data, output = (
         arguments.credentials,

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-MACHINES_PER_REGION = 10
 ROLES = ("origin", "edge", "client", "publisher")
 
 
@@ -35,7 +34,7 @@ class Node:
 class Inventory:
     """Reads lines of the form `ROLE HOST SITE`."""
 
-    def __init__(self, path: Path, edge_count: int | None) -> None:
+    def __init__(self, path: Path, edge_count: int | None, region_count: int) -> None:
         lines = (
             line.split() for line in path.read_text(encoding="utf-8-sig").splitlines()
         )
@@ -54,7 +53,7 @@ class Inventory:
         self.edges = []
         for index in range(edge_count or len(edge_machines)):
             machine_index = index % len(edge_machines)
-            region = f"region-{machine_index // MACHINES_PER_REGION}"
+            region = f"region-{machine_index * region_count // len(edge_machines)}"
             self.edges.append(
                 Node(
                     f"edge-{index}",

@@ -10,16 +10,16 @@ from pathlib import Path
 
 from inventory import Inventory
 
-PACKAGES = "--mix package --rate {2000}"
-SLOW_IMAGES = "--mix image --random-offsets --slow 1 --slow-rate 50kB --drain 0s"
+PACKAGES = "--mix package --rate {500}"
+SLOW_IMAGES = "--mix image --random-offsets --slow 1 --slow-rate 30kB --slow-spread 0.16 --drain 0s"
 
 # Each scenario is a set of concurrent loads. A number in braces is divided among the machines.
 SCENARIOS = {
     "packages": {"packages": f"{PACKAGES} --duration 30s"},
     "release-day": {
-        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 60s --warmup 60s --duration 110s",
-        "packages": f"{PACKAGES} --warmup 60s --duration 110s",
-        "whole-images": "--mix image --clients 1 --downloads 1 --duration 170s",
+        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 60s --warmup 60s --duration 140s",
+        "packages": f"{PACKAGES} --warmup 60s --duration 140s",
+        "whole-images": "--mix image --clients 1 --downloads 1 --duration 200s",
     },
     "publish": {
         "images": f"{SLOW_IMAGES} --clients {{50000}} --ramp 10s --duration 100s",
@@ -93,16 +93,17 @@ class Workload:
             edge for edge in inventory.edges if edge.machine.site == clients[index].site
         ]
         addresses = [f"{edge.machine.host}:{edge.https_port}" for edge in edges]
-        site_share = self.scale / sum(
-            client.site == clients[index].site for client in clients
-        )
+        site_clients = [
+            client for client in clients if client.site == clients[index].site
+        ]
+        site_share = self.scale / len(site_clients)
         processes: dict[str, subprocess.Popen[bytes]] = {}
         for load, template in SCENARIOS[scenario].items():
             name = f"{scenario}.{load}.{index}"
             share = site_share * len(edges) / len(inventory.edges)
             if load == "victims":
                 share = site_share if inventory.edges[0] in edges else 0
-            if share == 0:
+            if share == 0 or (load == "whole-images" and site_clients[0].host != host):
                 continue
             history = data_directory / f"{name}.history"
             history.unlink(missing_ok=True)

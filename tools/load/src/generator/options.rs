@@ -84,9 +84,12 @@ pub struct LoadOptions {
     /// Fraction of clients that are paced
     #[arg(long, default_value = "0", value_parser = parse_fraction)]
     pub slow: f64,
-    /// Mean bytes per second of a paced client; each draws from 0.5 to 1.5 times this
+    /// Mean bytes per second of a paced client
     #[arg(long, default_value = "1.25MB", value_parser = parse_size)]
     pub slow_rate: u64,
+    /// Largest difference between a paced client's rate and --slow-rate, as a fraction of it
+    #[arg(long, default_value = "0.5", value_parser = parse_fraction)]
+    pub slow_spread: f64,
     /// Paced clients stop reading after their first body bytes, until this time after the start
     #[arg(long, default_value = "0s", value_parser = parse_duration)]
     pub hold: Duration,

@@ -60,7 +60,7 @@ impl Traffic {
     pub fn draw_read_rate(&self, rng: &mut SmallRng) -> Option<f64> {
         let mean_rate = self.options.slow_rate.max(1) as f64;
         rng.random_bool(self.options.slow)
-            .then(|| mean_rate * rng.random_range(0.5..1.5))
+            .then(|| mean_rate * (1.0 + self.options.slow_spread * rng.random_range(-1.0..1.0)))
     }
 
     pub fn draw_file(&self, rng: &mut SmallRng) -> CorpusFile {
