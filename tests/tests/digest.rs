@@ -444,3 +444,55 @@ fn edge_serves_a_blob_only_with_its_token() -> Result<()> {
     }
     Ok(())
 }
+
+fn create_example_command(script_name: &str) -> Command {
+    let examples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../examples");
+    let mut command = Command::new("python3");
+    command.arg("-B").arg(examples.join(script_name));
+    command
+}
+
+#[test]
+fn python_client_agrees_with_the_specified_test_vectors() -> Result<()> {
+    create_example_command("check_test_vectors.py")
+        .run_checked()
+        .map(drop)
+}
+
+#[test]
+fn python_client_downloads_files_and_ranges() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    // Longer than one segment of 2,097,152 bytes.
+    let text: String = (0..270_000).map(|index| format!("{index:07}\n")).collect();
+    let files = [
+        ("/empty", ""),
+        ("/one-group", &text[..65_536]),
+        ("/two-groups", &text[..65_537]),
+        ("/text", &text),
+    ];
+    cluster.publish_files(&files)?;
+    let run_client = |path, ranges: &str| {
+        create_example_command("digest_client.py")
+            .args([&cluster.get_url(0, path), "--range", ranges, "--cacert"])
+            .arg(&cluster.ca_certificate)
+            .run_checked()
+    };
+    for (path, content) in files {
+        assert!(run_client(path, "")? == content, "{path}");
+    }
+    for (first, last) in [(0, 0), (2_097_000, 2_097_199), (2_159_990, 2_159_999)] {
+        assert_eq!(
+            run_client("/text", &format!("{first}-{last}"))?,
+            text[first..=last]
+        );
+    }
+    let ranges = "8-15,70000-70099";
+    let expected = (cluster.connect(0, Mode::Sha256)?)
+        .get("/text", &[("Range", &format!("bytes={ranges}"))])?;
+    assert_eq!(expected.status, 206);
+    assert_eq!(run_client("/text", ranges)?, expected.get_text());
+    assert!(
+        run_client("/missing", "").is_err_and(|error| error.to_string().contains("answered 404"))
+    );
+    Ok(())
+}
