@@ -70,11 +70,18 @@ impl EdgeNode {
             .context("keys `https_address` and `relay`")?;
 
         let revocations = control.clone();
-        tokio::spawn(listener.serve(
+        let serving = listener.serve(
             cache.router(),
             move |peer| revocations.is_revoked(peer),
             |_, _, _| (),
-        ));
+        );
+        let mut members = control.subscribe_members();
+        tokio::spawn(async move {
+            // The revoked names arrive with the first membership snapshot.
+            if members.changed().await.is_ok() {
+                serving.await;
+            }
+        });
 
         let registration = Registration {
             region: config.region.clone(),

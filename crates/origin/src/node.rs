@@ -89,14 +89,17 @@ impl OriginNode {
             admission: admission.clone(),
             certificates: certificates.clone(),
         };
+        let edge_router = fill::router(store, admission, catalog.subscribe()).merge(fleet.router());
         let router = catalog
             .router()
             .merge(reporter.start()?)
             .merge(operations::create_router(catalog.clone()))
             .merge(operations::create_renewal_router(config, catalog.clone())?)
-            .merge(fleet.router())
             .merge(publishing::router(replicator, fleet.clone()))
-            .merge(fill::router(store, admission, catalog.subscribe()));
+            .merge(operations::require_revocation_list(
+                edge_router,
+                catalog.clone(),
+            ));
         let state = catalog.subscribe();
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         tokio::spawn(listener.serve(

@@ -1,17 +1,28 @@
-use std::{fs, io::Read, net::TcpStream, path::Path, time::SystemTime};
+use std::{fs, io::Read, net::TcpStream, path::Path, process::Command, time::SystemTime};
 
 use anyhow::Result;
 use openssl::{
     ssl::{SslConnector, SslMethod},
     x509::X509,
 };
-use splitkey_link::{PeerIdentity, digest::BLOB_ALPN};
-use splitkey_tests::{Cluster, Mode, RunCommand, wait_until};
+use splitkey_link::{
+    CredentialFiles, Credentials, Endpoint, PeerIdentity, Role,
+    digest::BLOB_ALPN,
+    fleet::{HEARTBEAT_PATH, Heartbeat, HeartbeatReply},
+    rpc,
+};
+use splitkey_store::BlobRef;
+use splitkey_tests::{Cluster, Mode, Node, RunCommand, wait_until};
 
 use crate::{assert_contains, assert_failure, create_command};
 
 fn read_identity(certificate: &Path) -> Result<PeerIdentity> {
     PeerIdentity::from_certificate(&X509::from_pem(&fs::read(certificate)?)?.to_der()?)
+}
+
+fn read_link_address(node: &Node) -> String {
+    let config = node.read_config().unwrap();
+    config["link_address"].as_str().unwrap().to_owned()
 }
 
 /// Enrolls `name` again, and replaces its certificate and key in `directory`.
@@ -139,6 +150,87 @@ fn a_revoked_edge_is_disconnected_and_stays_refused_after_restarts() -> Result<(
     let status = cluster.get_status()?;
     assert_eq!(status["revoked_edges"], serde_json::json!(["edge-0"]));
     assert_eq!(status["edges"].as_array().unwrap().len(), 1);
+    Ok(())
+}
+
+#[test]
+fn restarted_nodes_refuse_a_revoked_edge_before_they_have_caught_up() -> Result<()> {
+    let cluster = Cluster::start(2, 2)?;
+    cluster.publish_files(&[("file", "content")])?;
+    assert_eq!(cluster.get(1, "/file")?.get_text(), "content");
+    let directory = cluster.state_directory.join("edge-0");
+    let credentials = Credentials::load(&CredentialFiles {
+        ca_certificate: cluster.state_directory.join("cluster-ca.pem"),
+        certificate: directory.join("edge.pem"),
+        private_key: directory.join("edge.key"),
+    })?;
+    let heartbeat = Heartbeat {
+        region: "region-0".into(),
+        link_address: read_link_address(&cluster.edges[0]),
+        public_addresses: Vec::new(),
+        capacity_bytes_per_second: None,
+        load: Default::default(),
+        cursor: None,
+    };
+    let segment_path = format!(
+        "/edge/segments/{}/7/0",
+        BlobRef::from_content(b"content").hash
+    );
+    let runtime = tokio::runtime::Runtime::new()?;
+    let (origin, peer) = (&cluster.origins[0], &cluster.edges[1]);
+    // Returns whether each kind of request succeeds with the credential of edge-0.
+    let send_requests = || {
+        let [origin, peer] = [origin, peer].map(|node| Endpoint {
+            name: node.name.clone(),
+            address: read_link_address(node),
+        });
+        runtime.block_on(async {
+            let client = rpc::Client::new(credentials.clone());
+            let read_segment = async |endpoint, role| {
+                let request = http::Request::get(&segment_path).body(Default::default());
+                client.send(endpoint, role, request.unwrap()).await.is_ok()
+            };
+            let reply =
+                client.call::<HeartbeatReply>(&origin, Role::Origin, HEARTBEAT_PATH, &heartbeat);
+            let renewal = client.call::<String>(&origin, Role::Origin, "/edge/renew", &());
+            [
+                reply.await.is_ok(),
+                renewal.await.is_ok(),
+                read_segment(&origin, Role::Origin).await,
+                read_segment(&peer, Role::Edge).await,
+            ]
+        })
+    };
+    assert_eq!(send_requests(), [true; 4]);
+
+    // origin-0 returns to a catalog from before the revocation, and has no quorum.
+    let (catalog, backup) = (
+        origin.data_directory.join("catalog"),
+        cluster.create_directory()?,
+    );
+    Command::new("cp")
+        .arg("-aT")
+        .args([&catalog, &backup])
+        .run_checked()?;
+    cluster
+        .create_admin_command("revoke edge-0")
+        .run_checked()?;
+    peer.terminate()?;
+    cluster.origins.iter().try_for_each(Node::kill)?;
+    fs::remove_dir_all(&catalog)?;
+    fs::rename(backup, catalog)?;
+    for node in [origin, peer] {
+        node.start()?;
+        wait_until("the node listens", || {
+            TcpStream::connect(read_link_address(node)).is_ok()
+        })?;
+    }
+    assert_eq!(send_requests(), [false; 4]);
+
+    cluster.origins[1].start()?;
+    origin.wait_until_ready()?;
+    peer.wait_until_ready()?;
+    assert_eq!(send_requests(), [false; 4]);
     Ok(())
 }
 

@@ -10,13 +10,14 @@ use std::{
 use axum::{Extension, Router, extract::State, routing::post};
 use http::StatusCode;
 use parking_lot::Mutex;
-use splitkey_catalog::Catalog;
+use splitkey_catalog::{Catalog, state::CatalogState};
 use splitkey_link::{
     PeerIdentity,
     digest::TokenSigner,
     fleet::{EdgeStatus, FleetStatus, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, STEERING_PATH},
     rpc::{self, Postcard},
 };
+use tokio::sync::watch;
 
 use self::registry::Registry;
 use crate::metrics::{SentKind, count_sent_bytes};
@@ -27,18 +28,17 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Fleet {
     registry: Arc<Mutex<Registry>>,
     token_signer: Arc<TokenSigner>,
+    state: watch::Receiver<Arc<CatalogState>>,
 }
 
 impl Fleet {
     /// Must be called on a tokio runtime.
     pub fn start(catalog: Catalog, token_signer: Arc<TokenSigner>) -> Self {
-        let registry = Arc::new(Mutex::new(Registry::new(
-            rand::random_range(1..u64::MAX),
-            Instant::now(),
-        )));
+        let registry = Arc::new(Mutex::new(Registry::new(rand::random_range(1..u64::MAX))));
         let fleet = Self {
             registry: registry.clone(),
             token_signer,
+            state: catalog.subscribe(),
         };
         let (state, cluster) = (catalog.subscribe(), catalog.subscribe_cluster());
         tokio::spawn(async move {
@@ -85,10 +85,12 @@ async fn handle_heartbeat(
     Extension(edge): Extension<PeerIdentity>,
     Postcard(heartbeat): Postcard<Heartbeat>,
 ) -> Result<Postcard<HeartbeatReply>, (StatusCode, String)> {
-    let result = fleet
-        .registry
-        .lock()
-        .handle_heartbeat(&edge.name, heartbeat, Instant::now());
+    let result = {
+        let mut registry = fleet.registry.lock();
+        // An edge serves its peers after its first snapshot, which must have every revocation.
+        registry.revoke_edges(fleet.state.borrow().get_revoked_edges());
+        registry.handle_heartbeat(&edge.name, heartbeat, Instant::now())
+    };
     let delta = result.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))?;
     let reply = HeartbeatReply {
         token_key: fleet.token_signer.get_public_key(),

@@ -19,7 +19,7 @@ use splitkey_link::{
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 /// An edge without a heartbeat for this long is no longer listed as down.
 const STATUS_RETENTION: Duration = Duration::from_hours(24);
-/// After this time a new origin process has heard from every live edge.
+/// This long after its first heartbeat, an origin process has heard from every live edge.
 const WARM_UP_TIME: Duration = Duration::from_secs(4);
 /// Bounds the deltas that one edge can cause in all others.
 const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ const MAX_PUBLIC_ADDRESSES: usize = 8;
 const MAX_LINK_ADDRESS_LENGTH: usize = 260;
 
 pub(super) struct Registry {
-    start_time: Instant,
+    first_heartbeat_time: Option<Instant>,
     edges: BTreeMap<String, Edge>,
     revoked: BTreeSet<String>,
     origins: Vec<Endpoint>,
@@ -72,9 +72,9 @@ impl ChangeLog {
 
 impl Registry {
     /// `epoch` is nonzero and unique to this process.
-    pub(super) fn new(epoch: u64, now: Instant) -> Self {
+    pub(super) fn new(epoch: u64) -> Self {
         Self {
-            start_time: now,
+            first_heartbeat_time: None,
             edges: BTreeMap::new(),
             revoked: BTreeSet::new(),
             origins: Vec::new(),
@@ -93,6 +93,7 @@ impl Registry {
     ) -> anyhow::Result<Option<MembershipDelta>> {
         validate_heartbeat(&heartbeat)?;
         ensure!(!self.revoked.contains(name), "edge {name} is revoked");
+        let first_heartbeat_time = *self.first_heartbeat_time.get_or_insert(now);
         let sent_bytes = heartbeat.load.sent_bytes;
         let edge = self.edges.entry(name.to_owned()).or_insert_with(|| Edge {
             heartbeat: heartbeat.clone(),
@@ -128,7 +129,7 @@ impl Registry {
         // An edge that already knows the fleet must not replace it with a partial view.
         let cursor = heartbeat.cursor.filter(|cursor| {
             now >= edge.next_delta_time
-                && (now >= self.start_time + WARM_UP_TIME
+                && (now >= first_heartbeat_time + WARM_UP_TIME
                     || [0, self.log.cursor.epoch].contains(&cursor.epoch))
         });
         edge.heartbeat = heartbeat;
@@ -271,7 +272,7 @@ mod tests {
     #[test]
     fn deltas_hold_only_the_changes_after_the_cursor() {
         let start = Instant::now();
-        let mut registry = Registry::new(1, start);
+        let mut registry = Registry::new(1);
         for name in ["a", "b"] {
             registry
                 .handle_heartbeat(name, create_heartbeat(None), start)
@@ -312,7 +313,7 @@ mod tests {
     #[test]
     fn restarted_origin_withholds_its_partial_view() {
         let start = Instant::now();
-        let mut registry = Registry::new(2, start);
+        let mut registry = Registry::new(2);
         let cursor = Cursor {
             epoch: 1,
             version: 1,
@@ -328,7 +329,7 @@ mod tests {
     #[test]
     fn flooding_edge_causes_few_changes_and_snapshots() {
         let now = Instant::now();
-        let mut registry = Registry::new(1, now);
+        let mut registry = Registry::new(1);
         let snapshot_count = (0..1000)
             .filter_map(|index| {
                 let mut heartbeat = create_heartbeat(Some(Cursor::default()));

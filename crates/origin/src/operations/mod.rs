@@ -3,6 +3,7 @@
 mod page;
 mod renewal;
 mod report;
+mod revocation;
 pub mod status;
 mod traffic;
 pub mod view;
@@ -12,7 +13,10 @@ use http::StatusCode;
 use splitkey_catalog::{Catalog, Command};
 use splitkey_link::{Role, rpc::Postcard, validate_name};
 
-pub(crate) use self::{page::create_page_router, renewal::create_renewal_router, report::Reporter};
+pub(crate) use self::{
+    page::create_page_router, renewal::create_renewal_router, report::Reporter,
+    revocation::require_revocation_list,
+};
 
 /// An edge's name to `()`.
 pub const REVOKE_PATH: &str = "/admin/revoke";
