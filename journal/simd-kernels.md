@@ -1,0 +1,50 @@
+# SIMD kernels for HMAC and CBC
+
+## Problem
+An origin computes an HMAC over every byte that it serves, and an edge encrypts every byte with CBC. Both are serial within a record. On one Zen 5 core the library reaches 1.2 GB/s (HMAC-SHA1), 1.0 (HMAC-SHA256) and 0.9 (CBC), which is no more than nginx delivers with everything included. Records are independent of each other, so the parallelism has to come from processing several at once.
+
+## Measuring on shared cores
+`cargo run --release -p splitkey-crypto --example kernel_throughput [FILTER]` prints all figures below. One binary gave between 9.4 and 18 GB/s from one second to the next, probably because the virtual cores are hardware threads whose siblings others use. Alternating whole runs could not resolve 10%. What worked: run all variants at the same time, pinned to the same core, and divide by thread CPU time. The kernel's time slices then alternate them every few milliseconds, and equal code agrees within 3%. Compare figures only within a row.
+
+## Sharing the message schedule
+Connections that tag the same record differ only in the key and the first block, so SHA's message expansion can be done once. There are two ways to assign the 16 lanes of a vector.
+
+| Lanes | Connections needed | Other properties |
+|---|---|---|
+| 16 connections, one record (the prototype before this repository; not rebuilt) | 16 gained 1.4x, 48 gained 2.5x | Vacant lanes are wasted; unshared work needs a second layout |
+| **16 records of a 256 KiB window, one connection** | see below | The schedule goes to a 5 KiB buffer; two or three connections then run their rounds interleaved, which hides the 2-cycle vector latency |
+
+| GB/s of tags, from memory, one run | library | SHA-NI | 1 connection | 2 | 3 | 4 | 8 | 16 | 48 |
+|---|---|---|---|---|---|---|---|---|---|
+| HMAC-SHA1 | 1.14 | 2.2 | 4.0 | 5.1 | 6.6 | 7.1 | 9.5 | 10.9 | 11.3 |
+| HMAC-SHA256 | 0.93 | 1.2 | 1.5 (2.0 to 3.2 in all later runs; cause not found) | 3.1 | 3.8 | 3.9 | 4.4 | 4.9 | 5.1 |
+
+Eight connections already get about 85% of the limit, and any count works. That decided the scheduler's design: it needs groups of 16, not 48, and so a third of the lookahead (tag-scheduler.md).
+
+The limit is the rounds: 6 vector operations each for SHA-1 and 16 for SHA-256. At four operations per cycle and 2.6 GHz that is 22 and 10.4 GB/s for a whole core, and half of it for one of two busy hardware threads. The best samples were 18.3 and 7.6.
+
+## Unequal lengths
+Headers, small files and the ends of ranges go through a lane scheduler: a lane takes the next record when its own ends, and each step picks the kernel for the number of occupied lanes.
+
+| 16 KiB records in a batch, GB/s, cached | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| HMAC-SHA1 (SHA-NI below 7 lanes) | 1.25 | 2.1 | 2.1 | 2.6 | 4.6 |
+| CBC (AES-NI up to 2 lanes) | 0.88 | 1.8 | 3.5 | 6.9 | 6.5, then 9.0 (first row below) |
+
+A 64 KiB response fills only four lanes, so both nodes batch across connections.
+
+## Each change by itself
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| CBC: hide the round keys' address from the optimizer, which had hoisted all 44 loads and spilled them to an unaligned stack | 6.1 | 8.9 | yes |
+| Prefetch 3 lines ahead, from memory: CBC; HMAC-SHA256 | 6.5; 1.8 | 7.2; 2.0 | yes |
+| Prefetch 8 lines ahead instead of 3, HMAC-SHA1 | 3.6 | 3.4 | no |
+| HMAC: inline the transposition without bounds checks and issue one prefetch every fourth round instead of 16 together. Cached, 1 connection; from memory, 8 connections | 5.4; 9.2 | 5.9; 11.4 | yes |
+| Also prefetch the whole next window sequentially | 6.2 | 6.0 | no |
+| A different prefetch distance for each lane, against DRAM bank conflicts | 6.2 | 6.4 | no, within noise |
+| Pin the instruction order with volatile barriers | 4.0 | 4.0 | no |
+
+Wrong guess: the unshared kernel looked latency-bound, but its speed follows its instruction count (about 1,060 per block against 520 shared), so reordering gains nothing. Unshared hashing from memory remains 15 to 25% below cached, and no prefetch pattern closed that.
+
+Not built: AVX2 kernels, which the prototype measured below SHA-NI; and a shared schedule for SHA-NI (1.3x in the prototype). CPUs without SHA-NI use the library.

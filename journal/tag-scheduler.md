@@ -1,0 +1,50 @@
+# Tag scheduler
+
+## Problem
+Tagging one connection at a time gives about 4 GB/s per core with HMAC-SHA1 and reads the content once per connection. Tagging a window for 16 connections together gives 11 GB/s and one read (simd-kernels.md). But clients arrive at different times and read at different rates, so they never ask for the same window at the same moment.
+
+## Design
+Tags are 0.12 to 0.2% of the content, so an edge can buffer them far ahead of the client.
+
+- A download whose reserve at the edge runs low starts a *sweep*. Every download whose cursor the sweep reaches follows it, as far as its own lookahead allows. They end at one cursor, so their next sweep is shared from its start. No timer delays work to form a batch.
+- A sweep is a series of 1 MiB tasks, each with its own sequence numbers, so one blob spreads over all cores. The worker reorders the results.
+- Literals and ranges up to 2 MiB never enter the scheduler: the worker tags them, batched across connections.
+
+A periodic sweep of each blob with 256 MB of lookahead was the starting design. It was not built, because the kernel needs groups of only 16, which demand-driven sweeps reach with 17 MB.
+
+## How far to run ahead
+The real scheduler on a virtual clock (`tagging/tests/scheduler.rs`): clients at random offsets of 4 GiB images at 0.3 to 2.2 MB/s, seconds 120 to 180, with the reserve of that time (1 MiB + 1 s). Cells give connections per scanned window, and MB tagged ahead per client.
+
+| A leader seeks | Followers run ahead by, in mean distances between clients | 10,000 clients, 1 image | 2,000, 1 image | 25,000, 20 images |
+|---|---|---|---|---|
+| nobody | 0 | 6.6; 8 | 2.3; 7 | 1.9; 7 |
+| nobody | 32 | 18.6; 18 | 8.1; 56 | 7.4; 72 |
+| 32 members | 32 | 15.6; 18 | 9.2; 57 | 9.2; 77 |
+| 32, and a follower continues the sweep while 16 remain | 32 | 15.0; 18 | 8.4; 57 | 9.8; 80 |
+| **16** | **32** | **19.2; 17** | **17.5; 52** | **16.8; 70** |
+| 16 | 64 | 25.7; 28 | 25.4; 82 | 19.6; 77 |
+
+Wrong guesses: seeking more members should share more, but it halves the sharing, probably because the leader outruns its followers' reach and finishes alone. Letting a follower continue the sweep, which imitates the periodic design, gained nothing.
+
+The cost is that tags run ahead of delivery while lookahead grows: with 20 images, 1.5 bytes were tagged per byte drained in the first 30 s, and sharing passed 10 only after a minute. A short benchmark sees this as waste (or, if its clients live off tags from the warm-up, as a gain), so read every figure beside its tagged/verified ratio. Lookahead never exceeds 4 MiB plus the bytes drained, which bounds what an abort wastes.
+
+## Order and fairness
+- A sweep keeps its priority until it ends. Interleaved sweeps would not reach each other, and sharing would collapse exactly under overload. A simulated origin with 64% of the capacity that unshared work needs serves all its clients.
+- Pure deadline order was the first version. At saturation every fast client has a sweep of about 2 s of its rate queued, so by calculation a package waits that long and the origin looks overloaded. The priority is now the deadline plus the refill's duration at 100 Mbit/s.
+- Once a deadline is missed, the edge with the least work goes first. Beside 16,000 connections with false credits, a simulated honest edge keeps over 97% of its demand, and only the faulty edge is marked overloaded.
+
+## Wake-ups
+128 KiB costs 10 to 30 µs to tag, about as much as waking a thread and writing to a link. With 32 MiB files, the worker thread had 18% of the origin's samples although it hashed almost nothing. Six alternating runs on a busy machine, origin GB per CPU-second with HMAC-SHA1; the ranges overlap, and the changes within a row were not measured separately:
+
+| Build | Median (range) |
+|---|---|
+| First version with SIMD kernels | 2.92 (2.62-3.70) |
+| + faster transposition; tags wait for the next credit unless needed; a burst under 1 ms stays on one thread | 3.21 (2.78-3.49) |
+| + only the next 1/16 of the reserve wakes the worker; no urgent credits once a range is fully tagged | 3.76 (2.93-4.56) |
+
+## Failures
+- A blob was unpinned at its last tag. An edge fetches content up to a lookahead later, so garbage collection reset a download. Pins now last until the credit.
+- A new download got at least 2 MiB of tags. When 25,000 clients of 25 kB/s arrived in 20 s, an origin with one bulk thread saturated on tags needed minutes later: 94,279 requests failed. With 1 MiB, all were admitted with no 503 (6,770 handshakes were still reset and retried). By calculation, that costs files above 2 MiB about 0.6 origin round trips.
+
+## Content that is not in memory
+Profile with HMAC-SHA1: reading from the page cache 30%, BLAKE3 19%, HMAC 21%, zeroing the buffer 2% (so a buffer pool was not built). Checking reloaded windows against a cheaper keyed checksum was rejected, because only bytes verified against the blob's hash may be tagged. `O_DIRECT` would remove the copy on a real disk and is untested. Bulk threads read synchronously, so a slow disk also delays cached images.
