@@ -15,7 +15,7 @@ use splitkey_tests::{
 
 use crate::workload::Site;
 
-/// Low enough that refilling emptied edges reaches it.
+/// Low enough that refilling emptied edges approaches it.
 const UPLINK_MEGABITS_PER_SECOND: u64 = 200;
 const DISK_SIZE: &str = "4G";
 
@@ -293,7 +293,7 @@ fn resize_disk(node: &Node, size: &str) -> Result<()> {
         .map(drop)
 }
 
-/// Flips a bit of, truncates, zeroes or deletes each file of the node that `is_selected` accepts.
+/// Flips a bit of, truncates, zeroes or deletes each nonempty file of the node that `is_selected` accepts.
 pub fn corrupt_files(
     node: &Node,
     random: &mut StdRng,
@@ -316,7 +316,6 @@ pub fn corrupt_files(
 }
 
 fn corrupt_file(path: &Path, random: &mut StdRng) -> std::io::Result<()> {
-    // Format markers are empty. A node refuses a directory without one, as documented.
     let bytes = fs::read(path)?;
     if bytes.is_empty() {
         return Ok(());

@@ -97,23 +97,26 @@ impl Inventory {
     }
 
     fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
-        let mut referenced = Vec::new();
+        let (mut retained, mut reserved) = (Vec::new(), Vec::new());
         state.visit_retained_blobs(&CatalogState::default(), |blob| {
-            referenced.push(abbreviate_blob(blob))
+            retained.push(abbreviate_blob(blob))
         });
         for (id, _) in state.iter_publications() {
             for batch in state.get_reserved_blobs(id).unwrap_or_default() {
-                referenced.extend(batch.iter().copied().map(abbreviate_blob));
+                reserved.extend(batch.iter().copied().map(abbreviate_blob));
             }
         }
-        referenced.sort_unstable();
-        let is_referenced = |blob| referenced.binary_search(&abbreviate_blob(blob)).is_ok();
+        retained.sort_unstable();
+        reserved.sort_unstable();
+        let is_retained = |blob| retained.binary_search(&abbreviate_blob(blob)).is_ok();
+        let is_reserved = |blob| reserved.binary_search(&abbreviate_blob(blob)).is_ok();
 
         let mut deleted_count = 0;
         for blob in self.store.list() {
             let blob = blob?;
             // The lock is held during the removal.
-            if !is_referenced(blob)
+            if !is_retained(blob)
+                && !is_reserved(blob)
                 && let Some(protected) = &*self.protected.lock()
                 && !protected.contains(&blob)
             {
@@ -126,7 +129,8 @@ impl Inventory {
         let mut checked_state = self.checked_state.lock();
         *checked_state = state.clone();
         let mut missing = self.missing.lock();
-        missing.retain(|blob| is_referenced(*blob));
+        // Origins do not keep reserved blobs replicated, so such a blob may be impossible to fetch.
+        missing.retain(|blob| is_retained(*blob));
         missing.extend(unlisted);
         Ok(deleted_count)
     }
@@ -134,7 +138,39 @@ impl Inventory {
 
 #[cfg(test)]
 mod tests {
+    use splitkey_catalog::state::{CatalogPath, Change, Command, Content, PublicationId};
+
     use super::*;
+
+    #[test]
+    fn blob_that_is_only_reserved_is_kept_but_not_missing() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let (stored, absent) = (store.insert(b"a").unwrap(), BlobRef::from_content(b"b"));
+        let id = PublicationId {
+            base_generation: 0,
+            nonce: 1,
+        };
+        let changes = [("a", stored), ("b", absent)].map(|(path, blob)| {
+            Change::Put(
+                CatalogPath::parse(path).unwrap(),
+                Content::File(blob).into(),
+            )
+        });
+        let mut state = CatalogState::default();
+        state.apply(Command::Begin { id, time: 1 }).unwrap();
+        let command = Command::Stage {
+            id,
+            batch_index: 0,
+            changes: changes.into(),
+        };
+        state.apply(command).unwrap();
+
+        let inventory = Inventory::new(store);
+        inventory.record_damage(absent);
+        assert_eq!(inventory.run_audit(|| Ok(state.clone())).unwrap(), 0);
+        assert_eq!(inventory.list_missing(&state).unwrap(), []);
+    }
 
     #[test]
     fn audit_spares_a_blob_that_was_counted_after_its_state_was_read() {
