@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
-use futures::future::select_ok;
+use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Role, read_pem, rpc};
 use splitkey_origin::operations::get_renewal_path;
 
@@ -61,19 +61,66 @@ async fn renew_certificate(
     origins: &[Endpoint],
     credentials: &Credentials,
 ) -> anyhow::Result<()> {
-    // A pooled connection could still be authenticated by an earlier, expired certificate.
-    let client = rpc::Client::new(credentials.clone());
-    let path = get_renewal_path(credentials.identity().role);
-    let calls = origins
-        .iter()
-        .map(|origin| Box::pin(client.call::<String>(origin, Role::Origin, &path, &())));
-    let first_success = select_ok(calls);
-    let (certificate, _) = tokio::time::timeout(REQUEST_TIMEOUT, first_success).await??;
-    Credentials::from_pem(
+    let mut requests = FuturesUnordered::from_iter(
+        (origins.iter())
+            .map(|issuer| request_usable_certificate(files, origins, issuer, credentials)),
+    );
+    let first_success = async {
+        let mut errors = Vec::new();
+        while let Some(result) = requests.next().await {
+            match result {
+                Ok(certificate) => return Ok(certificate),
+                Err(error) => errors.push(format!("{error:#}")),
+            }
+        }
+        bail!(errors.join("; "))
+    };
+    let certificate = tokio::time::timeout(REQUEST_TIMEOUT, first_success).await??;
+    write_file_durably(&files.certificate, certificate, PUBLIC_MODE)?;
+    credentials.reload(files)
+}
+
+/// A certificate from an issuer whose clock is ahead would lock this node out until it becomes
+/// valid, so a second clock must accept it: this node's, or another origin's if this is the issuer.
+async fn request_usable_certificate(
+    files: &CredentialFiles,
+    origins: &[Endpoint],
+    issuer: &Endpoint,
+    credentials: &Credentials,
+) -> anyhow::Result<String> {
+    let certificate = request_certificate(issuer, credentials).await?;
+    let renewed = Credentials::from_pem(
         &read_pem(&files.ca_certificate)?,
         &certificate,
         &read_pem(&files.private_key)?,
     )?;
-    write_file_durably(&files.certificate, certificate, PUBLIC_MODE)?;
-    credentials.reload(files)
+    let identity = renewed.identity();
+    let not_before = humantime::format_rfc3339_seconds(identity.not_before);
+    ensure!(
+        identity.not_before <= SystemTime::now(),
+        "the certificate from {issuer} is not valid until {not_before}; check both clocks"
+    );
+    if identity.role == Role::Origin && *identity.name == *issuer.name {
+        let other_origins = origins.iter().filter(|origin| origin.name != issuer.name);
+        let replies = FuturesUnordered::from_iter(
+            other_origins.map(|origin| request_certificate(origin, &renewed)),
+        );
+        // Any status shows that the origin accepted the certificate.
+        let has_status = |reply| ready(matches!(reply, Ok(_) | Err(rpc::Error::Status { .. })));
+        ensure!(
+            replies.is_empty() || replies.any(has_status).await,
+            "no other origin accepts a certificate that is valid from {not_before}; check this origin's clock"
+        );
+    }
+    Ok(certificate)
+}
+
+async fn request_certificate(
+    origin: &Endpoint,
+    credentials: &Credentials,
+) -> Result<String, rpc::Error> {
+    // A pooled connection could still be authenticated by an earlier, expired certificate.
+    let client = rpc::Client::new(credentials.clone());
+    let path = get_renewal_path(credentials.identity().role);
+    client.call(origin, Role::Origin, &path, &()).await
 }
