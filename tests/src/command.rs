@@ -1,5 +1,6 @@
-//! Runs a program to its end.
+//! Runs a program to its end, or with another clock.
 
+use std::path::Path;
 use std::process::{Command, ExitStatus};
 
 use anyhow::{Context, Result, ensure};
@@ -43,4 +44,15 @@ impl RunCommand for Command {
         );
         Ok(stdout)
     }
+}
+
+/// Runs `program` with libfaketime, which shifts its wall clock as the `FAKETIME*` variables say.
+pub fn create_faketime_command(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    command
+        .env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        // A killed process would leave its shared memory behind.
+        .env("FAKETIME_DISABLE_SHM", "1");
+    command
 }

@@ -1,18 +1,17 @@
 //! An origin whose clock is ahead issues certificates that no other node accepts yet.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, RunCommand, wait_until};
+use splitkey_tests::{Cluster, RunCommand, create_faketime_command, wait_until};
 
 #[test]
 fn renewal_at_an_origin_whose_clock_is_ahead_locks_no_node_out() -> Result<()> {
     let cluster = Cluster::start(3, 1)?;
     let create_skewed_command = |offset: &str, arguments: &str| {
-        let mut command = Command::new("faketime");
+        let mut command = create_faketime_command(&cluster.binary);
         command
-            .args(["-m", "--exclude-monotonic", "-f", offset])
-            .arg(&cluster.binary)
+            .env("FAKETIME", offset)
             .args(arguments.split(' '))
             .arg("--config");
         command

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::ValueEnum;
 use rand::prelude::*;
 use splitkey_checker::history::Event;
@@ -210,19 +210,22 @@ impl<'a> Injector<'a> {
 
     fn ensure_nodes_running(&self) -> Result<()> {
         for (index, node) in self.machines.list_nodes().enumerate() {
-            ensure!(
-                self.stopped_indexes.contains(&index) || node.get_process().is_running(),
-                "{} exited by itself",
-                node.name
-            );
+            if !self.stopped_indexes.contains(&index) {
+                self.machines.ensure_running(node)?;
+            }
         }
         Ok(())
     }
 
     fn wait_until_all_ready(&self) -> Result<()> {
-        self.machines
-            .list_nodes()
-            .try_for_each(Node::wait_until_ready)?;
+        for node in self.machines.list_nodes() {
+            let mut result = Ok(());
+            wait_until(&format!("{} is ready", node.name), || {
+                result = self.ensure_nodes_running();
+                result.is_err() || node.is_ready()
+            })?;
+            result?;
+        }
         // A corrupt copy counts toward a blob's majority until it is read.
         wait_until("every origin has every blob", || {
             !self.has_corrupted_blobs

@@ -6,11 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use splitkey_load::cluster::DevCluster;
 use splitkey_tests::{
-    ClusterOptions, Direction, Node, ProcessGroup, Proxy, RunCommand, find_binary,
+    ClusterOptions, Direction, Node, ProcessGroup, Proxy, RunCommand, create_faketime_command,
+    find_binary,
 };
 
 use crate::workload::Site;
@@ -49,11 +50,19 @@ struct NetworkPath {
 pub struct Machines {
     pub cluster: DevCluster,
     paths: Vec<NetworkPath>,
-    faketime_library: String,
 }
 
 impl Machines {
     pub fn start(origin_count: usize, edge_count: usize, log_directory: &Path) -> Result<Self> {
+        // The dynamic loader ignores a missing library.
+        let year = create_faketime_command(Path::new("date"))
+            .env("FAKETIME", "2001-06-01 00:00:00")
+            .arg("+%Y")
+            .run_checked()?;
+        ensure!(
+            year == "2001\n",
+            "libfaketime has no effect: install the faketime package"
+        );
         let options = ClusterOptions {
             origin_set: ORIGIN_SETTINGS.map(Into::into).into(),
             edge_set: EDGE_SETTINGS.map(Into::into).into(),
@@ -72,9 +81,6 @@ impl Machines {
                 group,
             )?,
             paths: Vec::new(),
-            faketime_library: Command::new("faketime")
-                .args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"])
-                .run_checked()?,
         };
         machines.list_nodes().try_for_each(Node::kill)?;
         for index in 0..origin_count + edge_count {
@@ -167,7 +173,7 @@ impl Machines {
 
     pub fn start_node(&self, node: &Node) -> Result<()> {
         node.start_command(
-            Command::new(&self.cluster.binary)
+            create_faketime_command(&self.cluster.binary)
                 .args([
                     if node.region.is_some() {
                         "edge"
@@ -177,11 +183,25 @@ impl Machines {
                     "--config",
                 ])
                 .arg(&node.config)
-                .env("LD_PRELOAD", self.faketime_library.trim())
                 .env("FAKETIME_TIMESTAMP_FILE", self.get_file_path(node, "clock"))
-                .env("FAKETIME_CACHE_DURATION", "1")
-                .env("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+                .env("FAKETIME_CACHE_DURATION", "1"),
         )
+    }
+
+    /// Fails if the node has exited, unless it refused to start because its clock was past the
+    /// expiry of its credential. Then it is started again, as the systemd unit would do.
+    pub fn ensure_running(&self, node: &Node) -> Result<()> {
+        if node.get_process().is_running() {
+            return Ok(());
+        }
+        let log = fs::read_to_string(self.get_file_path(node, "restarted.log"))?;
+        let last_line = log.lines().next_back().unwrap_or_default();
+        ensure!(
+            last_line.starts_with("splitkey: ") && last_line.contains(".pem expired at "),
+            "{} exited by itself: {last_line}",
+            node.name
+        );
+        self.start_node(node)
     }
 
     /// Steps the wall clock of a running node, within a second.
