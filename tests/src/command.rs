@@ -51,8 +51,13 @@ pub fn create_faketime_command(program: &Path) -> Command {
     let mut command = Command::new(program);
     command
         .env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
-        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
-        // A killed process would leave its shared memory behind.
-        .env("FAKETIME_DISABLE_SHM", "1");
+        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     command
+}
+
+/// Deletes the shared memory that libfaketime leaves behind when process `pid` is killed.
+pub fn remove_faketime_files(pid: u32) {
+    for prefix in ["faketime_shm", "sem.faketime_sem"] {
+        let _ = std::fs::remove_file(format!("/dev/shm/{prefix}_{pid}"));
+    }
 }

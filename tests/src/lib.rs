@@ -10,7 +10,7 @@ mod proxy;
 
 pub use client::{Client, Response, read_head};
 pub use cluster::Cluster;
-pub use command::{CommandOutput, RunCommand, create_faketime_command};
+pub use command::{CommandOutput, RunCommand, create_faketime_command, remove_faketime_files};
 pub use proxy::{Direction, Proxy};
 pub use splitkey_load::cluster::{
     ClusterOptions, Metrics, Node, PortRange, Process, ProcessGroup, Signal, TIMEOUT,

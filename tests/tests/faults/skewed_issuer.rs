@@ -3,7 +3,9 @@
 use std::fs;
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, RunCommand, create_faketime_command, wait_until};
+use splitkey_tests::{
+    Cluster, RunCommand, create_faketime_command, remove_faketime_files, wait_until,
+};
 
 #[test]
 fn renewal_at_an_origin_whose_clock_is_ahead_locks_no_node_out() -> Result<()> {
@@ -32,6 +34,7 @@ fn renewal_at_an_origin_whose_clock_is_ahead_locks_no_node_out() -> Result<()> {
     wait_until("origin 0 has tried to renew its credential", || {
         fs::read_to_string(&log_path).is_ok_and(|log| log.contains("the credential"))
     })?;
+    remove_faketime_files(issuer.get_process().pid);
     let log = fs::read_to_string(&log_path)?;
     assert!(!log.contains("renewed the credential"), "{log}");
     issuer.wait_until_ready()?;

@@ -11,7 +11,7 @@ use rand::prelude::*;
 use splitkey_load::cluster::DevCluster;
 use splitkey_tests::{
     ClusterOptions, Direction, Node, ProcessGroup, Proxy, RunCommand, create_faketime_command,
-    find_binary,
+    find_binary, remove_faketime_files,
 };
 
 use crate::workload::Site;
@@ -172,6 +172,7 @@ impl Machines {
     }
 
     pub fn start_node(&self, node: &Node) -> Result<()> {
+        remove_faketime_files(node.get_process().pid);
         node.start_command(
             create_faketime_command(&self.cluster.binary)
                 .args([
@@ -251,6 +252,7 @@ impl Drop for Machines {
     fn drop(&mut self) {
         for node in self.list_nodes() {
             let _ = node.kill();
+            remove_faketime_files(node.get_process().pid);
             let _ = Command::new("umount")
                 .arg("--lazy")
                 .arg(&node.data_directory)

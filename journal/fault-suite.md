@@ -1,0 +1,80 @@
+# Fault suite and history checker
+
+## Problem
+
+Each component's tests assert what its author expected, one fault at a time. Nothing compared what
+clients received with what publishers were told while faults overlapped. The checker's rules were
+written from the design and docs/, before reading the origin, edge or catalog code.
+
+## Decisions
+
+**No linearizability search.** A general checker searches over orders, and each write with an
+unknown outcome doubles that search. Here about 15% of the write commands are killed. But
+generations are numbered, and one publisher plans each generation's tree; its retries and racing
+copies aim at the same number. Every response then has an interval of possible generations, and
+taking the oldest that explains it is optimal. The cost: two publishers with different trees never
+race in this suite.
+
+**One recording process.** The load generator's history has wall-clock times. Across machines, a
+check would have to forgive tens of milliseconds, which is longer than a follower's usual lag. So
+the publisher and all clients share a monotonic clock, and only the nodes are remote. That history
+also lacks HEAD, 404, listings and dates, so the suite has its own client and reuses only the seeded
+content.
+
+**Clients that idle.** A closed-loop client blocks on a paused origin at once, with a request that
+predates every later publish, so its answer can never be stale. A third of the clients therefore wait
+up to 1.5 s before each request, also inside a pipeline, and all wait 20 s for an answer.
+
+**Files that are uploaded once.** Publishing a whole tree uploads whatever the origins lack, which
+would hide a lost blob. About a fifth of the writes add a file whose source is then deleted. The
+final exports must have them.
+
+**Faults without hooks.** A tmpfs per node, shrunk by a remount, gives a real ENOSPC. libfaketime
+reads its offset from a file, so a running leader's clock can be stepped. A TCP proxy holds bytes
+during a partition and delivers them late. It cannot drop packets, and tmpfs cannot lose unsynced
+writes; the run on separate machines covers both.
+
+**Sequence numbers.** A client cannot see them. Deriving MAC keys and trying numbers against each
+captured tag would show no more than the client's own verification does, given edges that forward
+every tag. So the rule is that no record fails verification. Tags that no client read are unchecked.
+
+## Can it fail?
+
+Each defect is a patch in tools/faults/mutations, run once with the 26 faults of CI.
+
+| Defect | Violations |
+|---|---|
+| Responses use the local state without a barrier | 652 of freshness |
+| Sequence number 39 is used twice on some connections | 21 of sequence numbers |
+| A restart drops the last 10 log entries | 1 of durability; the run ends there |
+
+## What it found
+
+No run of the unmodified product had a wrong byte, a stale answer or a lost publish.
+
+1. **A blob that stayed missing.** With five origins, after 85 faults, one origin logged "cannot repair
+   blobs" for two minutes. It looked like data loss, but the blob's generations had expired. The loser
+   of a publish race still reserved it, no other origin had it any more, and the audit kept reserved
+   blobs in the missing set. The missing-blobs alert would have fired for a day. The audit now keeps
+   only retained blobs there.
+2. **A skewed origin locked nodes out.** Random faults missed this: their clock steps are powers of
+   ten, 10⁷ s is 116 days, renewal starts after 122, and 10⁸ s is past expiry. Asking what lay between
+   led to a directed test. An origin 200 days ahead renewed its own certificate into the future. An
+   issuer more than a day ahead would do that to any node whose renewal is due. A renewed certificate
+   must now be valid by a second clock before it replaces the old one.
+
+## Mistakes in the suite
+
+- The publish under 10,000 transfers first used 1 MiB files. An origin tags 4 MiB ahead, so it had
+  finished every response before the publish. An assertion on tagged bytes showed that; the files now
+  have 5 MiB.
+- An edge restarted with its clock three years ahead refused its "expired" credential, and the suite
+  reported an outage. That exit is intended, and systemd retries. The suite now restarts a node after
+  exactly that message.
+- Killed processes left libfaketime's semaphores behind, named by process ID, and a later `faketime`
+  with the same ID failed. The suite now preloads the library itself.
+
+## Not examined
+
+An origin with a full disk logs a warning for every failed copy: about 2,600 lines in 13 minutes of
+runs. After a clock step into the future, `Last-Modified` stays there, since it must increase.
