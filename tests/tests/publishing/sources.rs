@@ -103,6 +103,18 @@ fn rsync_staging_special_files_and_escaping_symlinks_are_not_published() -> Resu
 }
 
 #[test]
+fn absolute_symlink_through_an_alias_of_the_root_is_published() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("d/Packages", "1")])?;
+    let alias = cluster.create_directory()?.join("alias");
+    symlink(&source.root, &alias)?;
+    symlink(alias.join("d/Packages"), source.root.join("d/link"))?;
+    source.publish("")?;
+    assert_eq!(fetch_text(&cluster, "/d/link")?, "1");
+    Ok(())
+}
+
+#[test]
 fn change_that_keeps_size_and_modification_time_is_published() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     let source = Source::create(&cluster, &[("changed", "1"), ("unchanged", "0")])?;

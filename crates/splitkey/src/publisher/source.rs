@@ -228,7 +228,15 @@ impl Scanner<'_> {
     fn read_symlink(&self, path: &Path) -> Result<Option<PathBuf>> {
         let depth = path.strip_prefix(self.root)?.components().count() - 1;
         let mut target = fs::read_link(path)?;
-        if let Ok(below_root) = target.strip_prefix(self.root) {
+        // An absolute target may reach the root through symlinks, as the command's argument may.
+        let root_alias = (target.ancestors())
+            .filter(|ancestor| {
+                ancestor.is_absolute()
+                    && ancestor.canonicalize().is_ok_and(|path| path == self.root)
+            })
+            .last();
+        if let Some(root_alias) = root_alias {
+            let below_root = target.strip_prefix(root_alias)?;
             let to_root = if depth == 0 {
                 ".".into()
             } else {
