@@ -36,6 +36,19 @@ Revocation is by name, in the replicated catalog, so it covers every renewal of 
 list distribution. Because any name can be revoked, a mistyped one would print success and leave the
 edge connected; `revoke` therefore refuses a name that no origin has heard from, unless forced.
 
+The listener checks the last applied state, which is empty or old after a restart. That was first thought
+to matter only for renewal. But an origin restarted with an empty disk and no quorum listed a revoked edge
+as `up` within a second, and a restarted edge served it segments until its first membership snapshot.
+
+| Option | Verdict |
+|---|---|
+| A read barrier for each heartbeat and fill | A lost quorum would stop the fills that responses in progress need |
+| Refuse every edge connection until the first quorum | Clients would get a reset instead of an authentic 503 |
+| Barriers for heartbeats and fills until one has succeeded | Chosen. Relay links need no more, because each response takes a barrier. Until then, `status` shows no edge for that origin |
+
+An edge likewise accepts no peer before its first snapshot. An origin that stays up but is cut off during
+a revocation still serves fill to that edge until it rejoins; the content is public.
+
 Only edges can be revoked. A leaked origin includes the CA key, so it needs a new CA anyway. Revoking a
 publisher would be useful and is not built.
 

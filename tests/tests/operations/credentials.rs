@@ -178,7 +178,7 @@ fn restarted_nodes_refuse_a_revoked_edge_before_they_have_caught_up() -> Result<
     );
     let runtime = tokio::runtime::Runtime::new()?;
     let (origin, peer) = (&cluster.origins[0], &cluster.edges[1]);
-    // Returns whether each kind of request succeeds with the credential of edge-0.
+    // Returns whether each kind of request is authorized with the credential of edge-0.
     let send_requests = || {
         let [origin, peer] = [origin, peer].map(|node| Endpoint {
             name: node.name.clone(),
@@ -188,7 +188,10 @@ fn restarted_nodes_refuse_a_revoked_edge_before_they_have_caught_up() -> Result<
             let client = rpc::Client::new(credentials.clone());
             let read_segment = async |endpoint, role| {
                 let request = http::Request::get(&segment_path).body(Default::default());
-                client.send(endpoint, role, request.unwrap()).await.is_ok()
+                match client.send(endpoint, role, request.unwrap()).await {
+                    Err(rpc::Error::Status { status, .. }) => status == 404,
+                    result => result.is_ok(),
+                }
             };
             let reply =
                 client.call::<HeartbeatReply>(&origin, Role::Origin, HEARTBEAT_PATH, &heartbeat);
