@@ -1,5 +1,13 @@
 //! Subcommands and configuration files of the `splitkey` binary.
 
+/// Like `println!`, but ignores a closed standard output, so that the exit code still reports
+/// what the command did.
+macro_rules! print_outcome {
+    ($($argument:tt)*) => {
+        drop(std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($argument)*))))
+    };
+}
+
 pub mod admin;
 pub mod commands;
 pub mod config;

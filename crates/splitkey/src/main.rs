@@ -1,6 +1,9 @@
 //! CDN whose edges serve HTTPS without the power to alter a response.
 
-use std::{io, process::ExitCode};
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use clap::Parser;
 use splitkey::{Cli, exit_code};
@@ -19,7 +22,7 @@ fn main() -> ExitCode {
             ExitCode::from(141)
         }
         Err(error) => {
-            eprintln!("splitkey: {error:#}");
+            let _ = writeln!(io::stderr(), "splitkey: {error:#}");
             ExitCode::from(exit_code::get_exit_code(&error))
         }
     }

@@ -3,7 +3,7 @@ use std::{fs, net::TcpListener, path::Path, process::Command};
 use anyhow::{Context, Result};
 use serde_json::Value;
 use splitkey_tests::{
-    Process, ProcessGroup, RunCommand, Signal, TIMEOUT, find_binary,
+    Cluster, Process, ProcessGroup, RunCommand, Signal, TIMEOUT, find_binary,
     programs::create_isolated_command, wait_until,
 };
 
@@ -132,6 +132,61 @@ fn default_cluster_serves_stops_and_restarts() -> Result<()> {
             .iter()
             .any(|node| is_process_present(node))
     );
+    Ok(())
+}
+
+#[test]
+fn hangup_stops_the_nodes_unless_it_is_ignored() -> Result<()> {
+    for (option, is_ignored) in [
+        ("--default-signal=HUP", false),
+        ("--ignore-signal=HUP", true),
+    ] {
+        let group = ProcessGroup::create(&std::env::temp_dir())?;
+        let mut command = create_isolated_command("env", &group.directory);
+        let arguments = format!(
+            "dev --origins 1 --edges 1 --state-dir state --base-port {}",
+            group.reserve_ports(5)?
+        );
+        command
+            .arg(option)
+            .arg(find_binary("splitkey")?)
+            .args(arguments.split(' '));
+        let process = group.spawn(&mut command, "dev")?;
+        let description_file = group.directory.join("state/cluster.json");
+        wait_until("dev has started", || description_file.exists())?;
+        let description = serde_json::from_slice(&fs::read(&description_file)?)?;
+        process.send_signal(Signal::HUP);
+        if is_ignored {
+            create_command(&group.directory, "status --config state/admin.toml")?.run_checked()?;
+        } else {
+            process.wait_for_exit(TIMEOUT)?;
+        }
+        assert_eq!(description_file.exists(), is_ignored);
+        for node in list_nodes(&description) {
+            assert_eq!(is_process_present(node), is_ignored);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn commands_keep_their_exit_code_when_their_output_is_closed() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    for (arguments, expected_code) in [
+        ("doctor", 0),
+        ("bootstrap", 0),
+        ("origins list", 141),
+        ("remove absent", 1),
+        ("revoke edge-0", 0),
+    ] {
+        let (_, writer) = std::io::pipe()?;
+        let mut command = cluster.create_admin_command(arguments);
+        let status = command
+            .stdout(writer.try_clone()?)
+            .stderr(writer)
+            .status()?;
+        assert_eq!(status.code(), Some(expected_code), "{arguments}");
+    }
     Ok(())
 }
 

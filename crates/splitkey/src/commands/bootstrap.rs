@@ -14,8 +14,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Admin { rpc, origins, .. } = Admin::load(&arguments.admin.config).await?;
     match splitkey_catalog::admin::bootstrap(&rpc, &origins, arguments.timeout).await? {
-        true => println!("Created the cluster."),
-        false => println!("The cluster already exists; nothing was changed."),
+        true => print_outcome!("Created the cluster."),
+        false => print_outcome!("The cluster already exists; nothing was changed."),
     }
     Ok(())
 }

@@ -121,7 +121,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         RoleArgument::Publisher => enrollment.write_node(directory, Role::Publisher, name, &[])?,
         RoleArgument::Steering => enrollment.write_node(directory, Role::Steering, name, &[])?,
     }
-    println!(
+    print_outcome!(
         "Enrolled {name}. Copy the files in {} to its machine.",
         directory.display()
     );

@@ -66,7 +66,7 @@ pub fn run(Arguments { directory, origins }: Arguments) -> anyhow::Result<()> {
             "copy its files to /etc/splitkey/origin on that origin",
         ));
     }
-    println!(
+    print_outcome!(
         "Created:\n{}Next, give each origin the site's certificates, start them and run `splitkey bootstrap`.",
         format_table(&rows)
     );

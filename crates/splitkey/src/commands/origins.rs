@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{io::Write, time::Duration};
 
 use anyhow::ensure;
 use splitkey_catalog::admin::{self, ClusterStatus, OriginRole};
@@ -52,10 +52,11 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     match action {
         Action::List { json, .. } => {
             let status = admin::get_status(&rpc, &origins).await?;
-            match json {
-                true => println!("{}", serde_json::to_string_pretty(&status)?),
-                false => print_status(&status),
-            }
+            let text = match json {
+                true => serde_json::to_string_pretty(&status)? + "\n",
+                false => format_status(&status),
+            };
+            std::io::stdout().write_all(text.as_bytes())?;
         }
         Action::Add {
             name,
@@ -67,7 +68,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             let added = Endpoint { name, address };
             admin::add_origin(&rpc, &origins, &added).await?;
             admin::wait_until_ready(&rpc, &added, timeout).await?;
-            println!(
+            print_outcome!(
                 "Added {}. List it under `origins` in each configuration file.",
                 added.name
             );
@@ -82,7 +83,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 "{name} is not a member; see `splitkey origins list`"
             );
             admin::remove_origin(&rpc, &origins, &name).await?;
-            println!(
+            print_outcome!(
                 "Removed {name}. Stop it, and delete it from `origins` in each configuration file."
             );
         }
@@ -90,7 +91,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn print_status(status: &ClusterStatus) {
+fn format_status(status: &ClusterStatus) -> String {
     let mut rows = vec![["NAME", "ADDRESS", "ROLE", "DISK", "LOG INDEX"].map(String::from)];
     rows.extend(status.origins.iter().map(|origin| {
         [
@@ -105,8 +106,9 @@ fn print_status(status: &ClusterStatus) {
                 .map_or("-".into(), |index| index.to_string()),
         ]
     }));
-    print!("{}", format_table(&rows));
+    let mut text = format_table(&rows);
     if let Some(problem) = &status.problem {
-        println!("\n{} has no leader: {problem}", status.reporter);
+        text += &format!("\n{} has no leader: {problem}\n", status.reporter);
     }
+    text
 }

@@ -21,9 +21,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         accept_data_loss: arguments.accept_data_loss,
     };
     let recovered = recover(&rpc, &origins, &options).await?;
-    println!(
+    print_outcome!(
         "Recovered generation {} from the log of {}.",
-        recovered.generation, recovered.coordinator
+        recovered.generation,
+        recovered.coordinator
     );
     Ok(())
 }

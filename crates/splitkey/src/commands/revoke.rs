@@ -55,6 +55,6 @@ pub async fn run(
                 .await?)
         })
         .await?;
-    println!("Revoked {edge_name}.");
+    print_outcome!("Revoked {edge_name}.");
     Ok(())
 }

@@ -127,9 +127,7 @@ pub async fn publish_plan(
     let Some(generation) = generation else {
         return print_changes(&plan.changes);
     };
-    // The exit code reports the commit, even if standard output is closed.
-    let _ = writeln!(
-        std::io::stdout(),
+    print_outcome!(
         "generation {generation} confirmed: {}; uploaded {} blobs ({})",
         summarize_changes(&plan.changes),
         publication.uploaded_count,

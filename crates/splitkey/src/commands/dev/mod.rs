@@ -7,7 +7,6 @@ mod site;
 
 use std::{
     fs::{self, File},
-    io::Write,
     num::NonZeroU16,
     path::{Path, PathBuf},
     time::Duration,
@@ -58,6 +57,10 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
+    // Nodes reload on SIGHUP, so they would outlive a closed terminal. `nohup` stays in effect.
+    let mut hangups = (!is_hangup_ignored()?)
+        .then(|| signal(SignalKind::hangup()))
+        .transpose()?;
     let temporary_directory;
     let state_directory = match &arguments.state_dir {
         Some(directory) => directory,
@@ -95,11 +98,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         biased;
         _ = terminations.recv() => Ok(()),
         _ = interrupts.recv() => Ok(()),
+        Some(()) = async { hangups.as_mut()?.recv().await } => Ok(()),
         result = serve => result,
     };
     remove_description();
     processes.stop_all().await;
     result
+}
+
+fn is_hangup_ignored() -> anyhow::Result<bool> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let mask = (status.lines().find_map(|line| line.strip_prefix("SigIgn:")))
+        .context("/proc/self/status has no SigIgn")?;
+    Ok(u128::from_str_radix(mask.trim(), 16)? & 1 == 1)
 }
 
 /// Creates `directory`, and returns its absolute path and an exclusive lock on it.
@@ -196,9 +207,7 @@ fn print_summary(arguments: &Arguments, cluster: &Cluster, description_file: &Pa
     let url = format!("https://{}:{port}/{path}", cluster.hostname);
     let ca_certificate = cluster.ca_certificate.to_string_lossy();
     let ca_certificate = shlex::try_quote(&ca_certificate).unwrap_or_default();
-    // A closed standard output must not stop the cluster.
-    let _ = writeln!(
-        std::io::stdout(),
+    print_outcome!(
         "The cluster is serving (origins: {}, edges: {}). Download a file:\n\n  \
          curl --cacert {ca_certificate} {url}\n\n\
          Status page:  http://{}/\n\

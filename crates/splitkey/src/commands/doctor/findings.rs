@@ -27,7 +27,7 @@ impl Findings {
                 "FAIL"
             }
         };
-        println!("{label:4}  {subject}: {message:#}");
+        print_outcome!("{label:4}  {subject}: {message:#}");
     }
 
     /// Fails if any check failed.
@@ -40,7 +40,7 @@ impl Findings {
             failure_count == 0,
             "failed checks: {failure_count}, warnings: {warning_count}"
         );
-        println!("No check failed (warnings: {warning_count}).");
+        print_outcome!("No check failed (warnings: {warning_count}).");
         Ok(())
     }
 }
