@@ -14,6 +14,16 @@ beside an unlimited flood. The price is that one edge alone gets 8/9 of a gauge.
 
 Passthrough bodies are charged in full at their start. Charging as they are sent would admit any number of images at once.
 
+That made a body above 8/9 of the burst (5.3 GiB) inadmissible for ever, behind a retryable 503. A plain negative balance
+would admit it, but a 20 GiB body would then block all passthrough for 4 hours at the base rate. So the part above 3/4 of
+the burst is a separate debt, which only surplus refill repays and which blocks only the next such body. The total sent is
+at most the refill, plus the burst, plus one body.
+
+Budgets were per edge, but worker turns and reads were per link, and links were unbounded: the listener released its
+permit when it handed a relay stream over. Each link now holds one of its edge's 256 permits. Turns rotate over edges and
+then over an edge's links, so an edge with one link beside one with 256 gets half the turns instead of 1/257. An edge's
+links share one read quota per loop iteration. Writes are still per link, and workers do not coordinate their shares.
+
 ## The cap
 
 A token bucket emits its rate plus its burst in a second, so they are 96% and 3% of the cap. The end-to-end test still
@@ -41,9 +51,20 @@ ceiling at 96%.
 
 ## Handshakes
 
-Handshakes queue per link and are served in turn. The queue may hold 10,000 for 3 s, so that a failed edge's clients are
-paced and not refused. After that it admits only 256.
+A failed edge's clients should be paced, and a lasting overload refused. The first design allowed a worker 10,000 queued
+handshakes for 3 s, and then 256. On a machine so loaded that a worker did 1,075 a second, `handshake-overload` had 67%
+goodput and its probe saw no refusal in 9 s: the count was 9 s of work.
 
-This is not proven under overload. The one run of `handshake-overload`, on a machine so loaded that a worker did 1,075
-handshakes a second, had 67% goodput, and its probe saw no refusal in 9 s. The likely cause is that the burst allowance is a
-count, which was then about 9 s of work. A limit in measured time is the next thing to try.
+The limits are now predicted delays, 3 s and then 50 ms: the edge's queue length, times two turns, times the runnable
+edges, times a moving average of the wall time per turn. The state is per edge, so one edge's flood does not use up
+another's burst allowance, and an empty queue restores the allowance only 1 s after the last refusal.
+
+Three alternating runs, development profile, load average 60 to 85:
+
+| Limit | Goodput | Refusal p99, ms | Served p50, ms | `handshake-burst` p99 (all 10,000 served), s |
+|---|---|---|---|---|
+| Count | 101%, 79%, 85% | 22, 32, 15 | 122, 170, 182 | 1.3, 1.3, 1.8 |
+| Delay | 98%, 80%, 59% | 22, 34, 25 | 59, 77, 89 | 1.7, 2.0, 2.1 |
+
+These runs show a halved queueing delay and no gain in goodput. Capacity is measured 5 s earlier than goodput, so on a
+shared machine their ratio also follows the other load.

@@ -24,4 +24,9 @@ A test with the real aria2 found the last case. Its request has no `Range` and i
   on the first such request for a replaced path, and caches the result. The request waits, because a response without
   the field is the unsafe one. aria2 now reports a checksum error.
 
-The 412 stays, because aria2 reads `Digest` only from the first response of a run. `--no-want-digest-header` reopens the case.
+The 412 stays, because aria2 reads `Digest` only from the first response of a run.
+
+`--no-want-digest-header` reopened the case: aria2 1.37 exited 0 with a file that changed version at 4 MiB. It honours a
+`Digest` that it did not ask for, so its `User-Agent` now selects the field too, and the same scenario passes. The committed
+test sends an empty `Want-Digest` instead, because aria2 1.36 lacks the option. Changing `--user-agent` as well still
+defeats the guard; closing that would make every client wait for the hash.

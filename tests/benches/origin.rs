@@ -1,7 +1,7 @@
 //! Measures the origin where a closed-loop throughput benchmark cannot.
 //!
 //! `cargo build --release && cargo bench --workspace --bench origin -- SCENARIO...`, where a scenario
-//! is `wide-area`, `uplink-overload`, `handshake-overload` or `listing`.
+//! is `wide-area`, `uplink-overload`, `handshake-overload`, `handshake-burst` or `listing`.
 
 use std::{
     fs,
@@ -29,6 +29,7 @@ fn main() -> Result<()> {
             "wide-area" => measure_wide_area_latency()?,
             "uplink-overload" => measure_uplink_overload()?,
             "handshake-overload" => measure_handshake_overload()?,
+            "handshake-burst" => measure_handshake_burst()?,
             "listing" => measure_listings()?,
             _ => bail!("unknown scenario {scenario:?}"),
         }
@@ -248,6 +249,26 @@ fn measure_handshake_overload() -> Result<()> {
         report.measured.complete_responses as f64 / 3.0,
         ARGUMENTS,
     )
+}
+
+/// Connects 10,000 clients at once, as after the failure of an edge. They do not retry.
+fn measure_handshake_burst() -> Result<()> {
+    const ARGUMENTS: &str =
+        "--package-size 1kB --new-connections 1 --clients 10000 --downloads 10000";
+    let options = ClusterOptions::new(1, 4).with_origin_setting("workers=4");
+    let cluster = start_warm_cluster(options, ARGUMENTS)?;
+    let report = run_load(&cluster, &format!("{ARGUMENTS} --retries 0 --threads 12"))?;
+    let complete_count = report.sum_timeline().complete_responses;
+    let times = report
+        .download_time
+        .into_values()
+        .next()
+        .unwrap_or_default();
+    println!(
+        "handshake burst: {complete_count} of 10000 served, {}",
+        format_quantiles(&times)
+    );
+    Ok(())
 }
 
 fn measure_listings() -> Result<()> {

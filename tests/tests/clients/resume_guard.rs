@@ -131,3 +131,20 @@ fn aria2_with_four_segments_cannot_mix_versions() -> Result<()> {
     }
     .check_resumption()
 }
+
+/// An empty field stands in for `--no-want-digest-header`, which aria2 1.36 lacks.
+#[test]
+fn aria2_without_want_digest_cannot_mix_versions() -> Result<()> {
+    Scenario {
+        downloader: Downloader::Aria2,
+        arguments: &[
+            "-x4",
+            "--min-split-size=4M",
+            "--header=Want-Digest:",
+            "--log=-",
+            "--log-level=info",
+        ],
+        other_bytes: SIZE / 2,
+    }
+    .check_resumption()
+}

@@ -350,3 +350,19 @@ fn lying_peer_is_detected_and_costs_clients_nothing() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn relay_links_of_one_edge_are_bounded() -> Result<()> {
+    let cluster = start_cluster(ClusterOptions::new(1, 2))?;
+    let open_link = || -> Result<RawLink> {
+        let mut link = connect_link(&cluster)?;
+        link.receive_frame()?;
+        Ok(link)
+    };
+    let links: Vec<_> = (0..300).map_while(|_| open_link().ok()).collect();
+    // The edge process holds the remaining links.
+    assert!((240..256).contains(&links.len()), "{} links", links.len());
+    check_correct_edge(&cluster)?;
+    drop(links);
+    wait_until("closed links no longer count", || open_link().is_ok())
+}

@@ -50,6 +50,25 @@ fn passthrough_over_its_budget_gets_503_while_other_edges_and_split_mode_are_ser
     })
 }
 
+#[test]
+fn idle_origin_serves_one_passthrough_body_larger_than_the_burst() -> Result<()> {
+    let settings = [
+        "admission.passthrough_burst=\"1 MiB\"",
+        "admission.passthrough_base_rate=\"0 B\"",
+    ];
+    let cluster = start_cluster(1, &settings)?;
+    cluster.publish_seeded_file("/package", 1, 64 << 10)?;
+    cluster.publish_seeded_file("/image", 1, 4 << 20)?;
+    let mut client = cluster.connect(0, Mode::Tls13)?;
+    assert_eq!(
+        identify_version("/image", 0, &client.get("/image", &[])?.body)?,
+        1
+    );
+    assert_eq!(client.get("/image", &[])?.status, 503);
+    assert_eq!(client.get("/package", &[])?.status, 200);
+    Ok(())
+}
+
 /// Opens connections through edge 0 until one is refused.
 fn connect_until_refused(cluster: &Cluster) -> Vec<Client> {
     (0..1000)

@@ -3,6 +3,7 @@
 mod admission;
 mod bad_input;
 mod serving;
+mod tls_options;
 
 use anyhow::Result;
 use splitkey_tests::{Cluster, ClusterOptions};

@@ -12,8 +12,11 @@ const SHARE_FACTOR: f64 = 8.0;
 /// Refills visit every edge, so they are applied at most this often.
 const REFILL_INTERVAL: Duration = Duration::from_millis(5);
 
+/// The part of one amount above this fraction of the capacity may be taken as debt.
+const DEBT_THRESHOLD: f64 = 0.75;
+
 /// Index of an edge name.
-pub(super) type EdgeIndex = usize;
+pub(crate) type EdgeIndex = usize;
 
 /// A gauge (`refill_rate` of 0) or a leaky bucket, with the usage of each edge.
 pub(super) struct Budget {
@@ -21,6 +24,8 @@ pub(super) struct Budget {
     refill_rate: f64,
     refilled_at: Option<Instant>,
     total_usage: f64,
+    /// Repaid only by refills that exceed `total_usage`, so it never displaces smaller amounts.
+    debt: f64,
     usage_by_edge: FxHashMap<EdgeIndex, f64>,
 }
 
@@ -31,6 +36,7 @@ impl Budget {
             refill_rate,
             refilled_at: None,
             total_usage: 0.0,
+            debt: 0.0,
             usage_by_edge: FxHashMap::default(),
         }
     }
@@ -50,6 +56,7 @@ impl Budget {
     /// Reduces the total usage by `amount`, and each edge's usage in proportion.
     pub fn refill(&mut self, amount: f64) {
         if amount >= self.total_usage {
+            self.repay_debt(amount - self.total_usage);
             self.total_usage = 0.0;
             self.usage_by_edge.clear();
             return;
@@ -68,6 +75,22 @@ impl Budget {
             self.add_usage(edge, amount);
         }
         fits
+    }
+
+    /// Like `try_take`, for an `amount` that may exceed the capacity. Returns the part that became
+    /// debt. New debt is refused while earlier debt is outstanding.
+    pub fn try_take_with_debt(&mut self, edge: EdgeIndex, amount: f64) -> Option<f64> {
+        let debt = (amount - self.capacity * DEBT_THRESHOLD).max(0.0);
+        let may_borrow = self.debt == 0.0 && self.capacity > 0.0;
+        if (debt > 0.0 && !may_borrow) || !self.try_take(edge, amount - debt) {
+            return None;
+        }
+        self.debt += debt;
+        Some(debt)
+    }
+
+    pub fn repay_debt(&mut self, amount: f64) {
+        self.debt = (self.debt - amount).max(0.0);
     }
 
     pub fn fits(&self, edge: EdgeIndex, amount: f64) -> bool {

@@ -16,10 +16,8 @@ use bytesize::ByteSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::{
-    budget::{Budget, EdgeIndex},
-    uplink::Uplink,
-};
+pub(crate) use self::budget::EdgeIndex;
+use self::{budget::Budget, uplink::Uplink};
 use crate::metrics;
 
 /// Memory charged for a connection apart from its buffered input.
@@ -44,7 +42,7 @@ pub struct AdmissionConfig {
     pub passthrough_percent: u8,
     /// Such bytes allowed per second in addition, so that a site without other traffic serves them.
     pub passthrough_base_rate: ByteSize,
-    /// Unused allowance that can accumulate. A body above 8/9 of it is never admitted.
+    /// Unused allowance that can accumulate. The part of a body above 3/4 of it becomes debt.
     pub passthrough_burst: ByteSize,
 }
 
@@ -218,6 +216,10 @@ struct EdgeState {
 pub struct EdgeShare(Arc<EdgeState>);
 
 impl EdgeShare {
+    pub(crate) fn get_edge_index(&self) -> EdgeIndex {
+        self.0.index
+    }
+
     /// Waits until `payload_length` bytes of fill may be sent. Edges are served in round-robin
     /// order, and a package never queues behind the chunks of images, for which `is_bulk` is true.
     /// `requested_at` is when the edge asked for the segment.
@@ -323,12 +325,14 @@ impl EdgeShare {
     /// Takes a whole body that the origin sends itself from the passthrough budget.
     pub(crate) fn admit_body(&self, length: u64, now: Instant) -> Result<BodyPermit, Refusal> {
         let mut budget = self.0.budgets.passthrough.lock();
-        if !budget.advance_to(now).try_take(self.0.index, length as f64) {
-            return Err(Refusal::Passthrough);
-        }
+        let debt = budget
+            .advance_to(now)
+            .try_take_with_debt(self.0.index, length as f64)
+            .ok_or(Refusal::Passthrough)?;
         Ok(BodyPermit {
             share: self.clone(),
             unsent_length: length,
+            debt,
         })
     }
 
@@ -360,6 +364,8 @@ impl Drop for ConnectionPermit {
 pub(crate) struct BodyPermit {
     share: EdgeShare,
     unsent_length: u64,
+    /// The part of the body that was charged as debt.
+    debt: f64,
 }
 
 impl BodyPermit {
@@ -373,7 +379,34 @@ impl Drop for BodyPermit {
         let EdgeShare(edge) = &self.share;
         if self.unsent_length > 0 {
             let mut budget = edge.budgets.passthrough.lock();
-            budget.add_usage(edge.index, -(self.unsent_length as f64));
+            let unsent_debt = self.debt.min(self.unsent_length as f64);
+            budget.repay_debt(unsent_debt);
+            budget.add_usage(edge.index, unsent_debt - self.unsent_length as f64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oversized_body_blocks_only_other_oversized_bodies_until_its_debt_is_repaid() {
+        const LENGTH: u64 = 20 << 30;
+        let share = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
+        let start = Instant::now();
+        // An aborted body leaves neither usage nor debt.
+        drop(share.admit_body(LENGTH, start).unwrap());
+        share.admit_body(LENGTH, start).unwrap().record_sent(LENGTH);
+        assert!(share.admit_body(500 << 20, start).is_ok());
+        // The base rate of 1 MiB/s repays 20 GiB in 20,480 s.
+        for (seconds, is_admitted) in [(0, false), (20_479, false), (20_481, true)] {
+            let now = start + Duration::from_secs(seconds);
+            assert_eq!(
+                share.admit_body(LENGTH, now).is_ok(),
+                is_admitted,
+                "at {seconds} s"
+            );
         }
     }
 }

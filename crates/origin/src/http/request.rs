@@ -119,7 +119,7 @@ impl<'a> Request<'a> {
                 b"if-match" => request.if_match.push(value),
                 b"if-none-match" => request.if_none_match.push(value),
                 b"user-agent" => request.user_agent = Some(value),
-                b"want-digest" => request.has_want_digest = true,
+                b"want-digest" => request.has_want_digest |= !value.is_empty(),
                 b"referer" => request.referer = Some(value),
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {

@@ -109,9 +109,12 @@ impl Site {
             },
         );
         // aria2 fills a missing first segment from a request without a range, which no range rule can
-        // refuse. It does ask for a digest, and verifies the assembled file against it.
-        response.needs_digest =
-            request.has_want_digest && state.has_held_other_content(&target.path);
+        // refuse. It verifies the assembled file against a digest, even one that it did not ask for.
+        let verifies_digest = request.has_want_digest
+            || request
+                .user_agent
+                .is_some_and(|agent| agent.starts_with(b"aria2/"));
+        response.needs_digest = verifies_digest && state.has_held_other_content(&target.path);
         response
     }
 

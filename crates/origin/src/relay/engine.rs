@@ -1,7 +1,6 @@
 //! Everything that a worker does apart from I/O: frames and time go in, frames come out.
 
 use std::{
-    collections::VecDeque,
     mem,
     net::SocketAddr,
     task::Waker,
@@ -18,19 +17,20 @@ use splitkey_link::{
 
 use super::{
     Dependencies,
-    link::{HandshakeBacklog, Link, LinkError},
+    link::{Link, LinkError},
+    scheduler::Scheduler,
     sink::FrameSink,
 };
 use crate::{
     access_log::LogBuffer,
-    admission::Admission,
+    admission::{Admission, EdgeIndex, Refusal},
     connection::{Connection, Context, Environment, Need, Peer},
     http::Site,
     metrics::{METRICS, SentKind, add_link_overhead},
 };
 
 /// Rounds of one handshake step and one body slice in a call of `run`: at most about 1 ms.
-const TURNS_PER_RUN: usize = 8;
+const TURNS_PER_RUN: u32 = 8;
 
 /// The period of the timeouts and of the reports to shared counters.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,8 +57,9 @@ pub struct Engine {
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     next_batch: Vec<ConnectionKey>,
     /// Links with queued handshakes or bodies, which take turns.
-    runnable_links: VecDeque<LinkIndex>,
-    handshake_backlog: HandshakeBacklog,
+    scheduler: Scheduler,
+    /// When the previous call of `run` began, if it left turns queued.
+    saturated_at: Option<Instant>,
     /// Links that may have new output.
     dirty_links: Vec<LinkIndex>,
     delayed_connections: Vec<ConnectionKey>,
@@ -90,8 +91,8 @@ impl Engine {
             links: Slab::new(),
             connections: SlotMap::with_key(),
             next_batch: Vec::new(),
-            runnable_links: VecDeque::new(),
-            handshake_backlog: HandshakeBacklog::default(),
+            scheduler: Scheduler::new(),
+            saturated_at: None,
             dirty_links: Vec::new(),
             delayed_connections: Vec::new(),
             delayed_links: Vec::new(),
@@ -138,10 +139,8 @@ impl Engine {
         self.connections
             .retain(|_, (link_index, _)| *link_index != index);
         self.environment.port.close_link(link.peer.tag_link);
-        if !link.handshake_queue.is_empty() {
-            self.handshake_backlog.remove_link();
-        }
-        self.runnable_links.retain(|other| *other != index);
+        self.scheduler
+            .remove_link(link.get_edge_index(), index, link.handshake_queue.len());
         self.dirty_links.retain(|other| *other != index);
         self.delayed_links.retain(|other| *other != index);
         METRICS.open_connections.sub(link.connections.len() as i64);
@@ -150,6 +149,10 @@ impl Engine {
 
     pub fn get_edge_name(&self, index: LinkIndex) -> &str {
         &self.links[index].peer.identity.name
+    }
+
+    pub(super) fn get_edge_index(&self, index: LinkIndex) -> EdgeIndex {
+        self.links[index].get_edge_index()
     }
 
     /// Whether the link may be read. It may not while its edge leaves a large backlog unread.
@@ -213,7 +216,15 @@ impl Engine {
         if id <= mem::replace(&mut link.last_id, id) {
             return Err(LinkError::ReusedConnectionId(id));
         }
-        match link.admit_connection(&self.handshake_backlog, now) {
+        let admission = if self
+            .scheduler
+            .try_admit_handshake(link.get_edge_index(), now)
+        {
+            link.peer.share.admit_connection(now)
+        } else {
+            Err(Refusal::Handshakes)
+        };
+        match admission {
             Ok(permit) => {
                 let connection = Connection::new(id, client_address.ip(), permit, now);
                 link.connections
@@ -267,9 +278,7 @@ impl Engine {
             Need::Event => {}
             Need::Barrier => self.next_batch.push(key),
             Need::HandshakeTurn { is_first } => {
-                if link.handshake_queue.is_empty() {
-                    self.handshake_backlog.add_link(now);
-                }
+                self.scheduler.add_handshake(link.get_edge_index(), now);
                 if is_first {
                     link.handshake_queue.push_back(key)
                 } else {
@@ -302,7 +311,7 @@ impl Engine {
 
     fn mark_runnable(&mut self, index: LinkIndex) {
         if !mem::replace(&mut self.links[index].is_runnable, true) {
-            self.runnable_links.push_back(index);
+            self.scheduler.push_link(self.get_edge_index(index), index);
         }
     }
 
@@ -368,12 +377,17 @@ impl Engine {
 
     /// Does about 1 ms of the queued work at most. Returns whether more is ready.
     pub fn run(&mut self, now: Instant) -> bool {
+        if let Some(start) = self.saturated_at {
+            self.scheduler
+                .record_turn_duration((now - start) / TURNS_PER_RUN);
+        }
         for _ in 0..TURNS_PER_RUN {
-            let Some(index) = self.runnable_links.pop_front() else {
+            let Some(index) = self.scheduler.pop_link() else {
                 break;
             };
             self.run_turn(index, now);
         }
+        self.saturated_at = self.scheduler.has_runnable_link().then_some(now);
         let mut sink = FrameSink {
             links: &mut self.links,
             connections: &mut self.connections,
@@ -388,17 +402,16 @@ impl Engine {
         for key in sink.changed_connections {
             self.update(key, now, |_, _| {});
         }
-        has_tag_work || !self.runnable_links.is_empty()
+        has_tag_work || self.scheduler.has_runnable_link()
     }
 
     fn run_turn(&mut self, index: LinkIndex, now: Instant) {
         let link = &mut self.links[index];
         link.is_runnable = false;
         if let Some(key) = link.handshake_queue.pop_front() {
-            if link.handshake_queue.is_empty() {
-                self.handshake_backlog.remove_link()
-            } else {
-                self.mark_runnable(index)
+            self.scheduler.remove_handshake(link.get_edge_index());
+            if !link.handshake_queue.is_empty() {
+                self.mark_runnable(index);
             }
             self.update(key, now, |connection, context| {
                 connection.run_handshake(key.data().as_ffi(), context)
@@ -502,6 +515,6 @@ impl Engine {
 
     /// Whether [`Self::run`] or [`Self::take_barrier_batch`] has work that needs no outside event.
     pub fn has_ready_work(&self) -> bool {
-        !self.runnable_links.is_empty() || !self.next_batch.is_empty()
+        self.scheduler.has_runnable_link() || !self.next_batch.is_empty()
     }
 }

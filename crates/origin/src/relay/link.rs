@@ -8,10 +8,7 @@ use std::{
 use splitkey_link::frame::{ConnectionId, FrameError};
 
 use super::engine::ConnectionKey;
-use crate::{
-    admission::{ConnectionPermit, Refusal},
-    connection::Peer,
-};
+use crate::{admission::EdgeIndex, connection::Peer};
 
 /// With more unsent bytes than this, a link gets no more bulk tags or body slices, so that small
 /// responses never queue behind much.
@@ -25,16 +22,6 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// While output waits less than this for the uplink, the wait slows the clients and none is refused.
 const OUTPUT_DELAY_LIMIT: Duration = Duration::from_millis(40);
-
-/// Handshakes may queue for this long, which absorbs the clients of a failed edge.
-const HANDSHAKE_BURST: Duration = Duration::from_secs(3);
-
-/// The longest queue of a worker: about `HANDSHAKE_BURST` of work.
-const BURST_QUEUE_LENGTH: usize = 10_000;
-
-/// When the queue has not been empty for `HANDSHAKE_BURST`, it is overloaded and may not grow past
-/// this length, which is about 50 ms of work.
-const OVERLOADED_QUEUE_LENGTH: usize = 256;
 
 /// Why a link must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -87,6 +74,10 @@ impl Link {
         }
     }
 
+    pub fn get_edge_index(&self) -> EdgeIndex {
+        self.peer.share.get_edge_index()
+    }
+
     pub fn has_room_for_bulk(&self) -> bool {
         self.peer.output.get_unsent().len() < BULK_BACKLOG
     }
@@ -111,26 +102,6 @@ impl Link {
         } else {
             (sampled_at, sampled_length - length)
         };
-    }
-
-    /// `backlog` describes the handshake queues of all the worker's links.
-    pub fn admit_connection(
-        &self,
-        backlog: &HandshakeBacklog,
-        now: Instant,
-    ) -> Result<ConnectionPermit, Refusal> {
-        let is_overloaded = backlog
-            .started_at
-            .is_some_and(|start| now >= start + HANDSHAKE_BURST);
-        let limit = if is_overloaded {
-            OVERLOADED_QUEUE_LENGTH
-        } else {
-            BURST_QUEUE_LENGTH
-        };
-        if self.handshake_queue.len() * backlog.link_count >= limit {
-            return Err(Refusal::Handshakes);
-        }
-        self.peer.share.admit_connection(now)
     }
 
     /// Checks the timeouts, and charges the backlog and `buffered_length` of input to the edge.
@@ -162,24 +133,5 @@ impl Drop for Link {
         self.peer
             .share
             .account_buffers(-(self.accounted_memory as i64));
-    }
-}
-
-/// The links of one worker that have queued handshakes, and since when there has been one.
-#[derive(Default)]
-pub(super) struct HandshakeBacklog {
-    link_count: usize,
-    started_at: Option<Instant>,
-}
-
-impl HandshakeBacklog {
-    pub fn add_link(&mut self, now: Instant) {
-        self.link_count += 1;
-        self.started_at.get_or_insert(now);
-    }
-
-    pub fn remove_link(&mut self) {
-        self.link_count -= 1;
-        self.started_at.take_if(|_| self.link_count == 0);
     }
 }

@@ -2,6 +2,7 @@
 
 mod engine;
 mod link;
+mod scheduler;
 mod sink;
 mod worker;
 
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use splitkey_catalog::Catalog;
 use splitkey_link::{PeerIdentity, RelayStream, ServerStream, digest::TokenSigner};
 use splitkey_store::BlobStore;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use self::worker::{Command, Worker};
 pub use self::{
@@ -26,6 +27,9 @@ use crate::{
     access_log::AccessLog, admission::Admission, connection::Sha256Cache, http::HttpConfig,
     tagging::Tagging, tls::SiteCertificates,
 };
+
+/// An edge needs at most one link per worker of its own.
+const MAX_LINKS_PER_EDGE: usize = 256;
 
 /// What every worker uses.
 #[derive(Clone)]
@@ -46,9 +50,14 @@ pub struct Relay(Arc<Workers>);
 
 struct Workers {
     mailboxes: Vec<(mpsc::Sender<Command>, Waker)>,
-    /// An edge's links go to consecutive workers, and each edge starts at a different one.
-    next_worker_by_edge: Mutex<HashMap<Arc<str>, usize>>,
+    links_by_edge: Mutex<HashMap<Arc<str>, EdgeLinks>>,
     access_log: AccessLog,
+}
+
+struct EdgeLinks {
+    /// An edge's links go to consecutive workers, and each edge starts at a different one.
+    next_worker: usize,
+    permits: Arc<Semaphore>,
 }
 
 /// Starts `worker_count` threads.
@@ -69,27 +78,39 @@ pub fn start(
     }
     Ok(Relay(Arc::new(Workers {
         mailboxes,
-        next_worker_by_edge: Mutex::default(),
+        links_by_edge: Mutex::default(),
         access_log: dependencies.access_log,
     })))
 }
 
 impl Relay {
-    /// Hands an edge's authenticated link to a worker.
+    /// Hands an edge's authenticated link to a worker, or closes it if the edge has too many.
     pub fn accept_link(&self, identity: PeerIdentity, stream: ServerStream) {
-        let worker_index = {
-            let mut next_workers = self.0.next_worker_by_edge.lock();
-            let edge_count = next_workers.len();
-            let next_worker = next_workers
+        let (worker_index, permit) = {
+            let mut edges = self.0.links_by_edge.lock();
+            let edge_count = edges.len();
+            let links = edges
                 .entry(identity.name.clone())
-                .or_insert(edge_count);
-            *next_worker += 1;
-            *next_worker % self.0.mailboxes.len()
+                .or_insert_with(|| EdgeLinks {
+                    next_worker: edge_count,
+                    permits: Arc::new(Semaphore::new(MAX_LINKS_PER_EDGE)),
+                });
+            links.next_worker += 1;
+            (
+                links.next_worker % self.0.mailboxes.len(),
+                links.permits.clone().try_acquire_owned(),
+            )
+        };
+        let Ok(permit) = permit else {
+            let edge = &*identity.name;
+            tracing::warn!("link refused: edge {edge} already has {MAX_LINKS_PER_EDGE} links");
+            return;
         };
         match RelayStream::from_server(stream) {
-            Ok(stream) => {
-                self.send_command(worker_index, Command::AddLink(identity, Box::new(stream)))
-            }
+            Ok(stream) => self.send_command(
+                worker_index,
+                Command::AddLink(identity, Box::new(stream), permit),
+            ),
             Err(error) => tracing::warn!(edge = &*identity.name, %error, "cannot take over a link"),
         }
     }

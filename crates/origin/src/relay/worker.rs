@@ -19,14 +19,14 @@ use mio::{Interest, Token, unix::SourceFd};
 use rustc_hash::FxHashMap;
 use splitkey_catalog::{Catalog, CatalogState, FreshState};
 use splitkey_link::{PeerIdentity, RelayStream};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
-use super::{BarrierBatch, Dependencies, Engine, LinkError, LinkIndex};
+use super::{BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, scheduler::ReadQuotas};
 
 const WAKE_TOKEN: Token = Token(usize::MAX);
 
 /// The most that one link is read, or written, in a turn of the loop.
-const READ_LENGTH: usize = 32 << 10;
+const READ_LENGTH: usize = ReadQuotas::LENGTH;
 const WRITE_LENGTH: usize = 256 << 10;
 
 /// The wait of a link that the uplink cap holds back.
@@ -40,7 +40,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_LINGER: Duration = Duration::from_millis(500);
 
 pub(super) enum Command {
-    AddLink(PeerIdentity, Box<RelayStream>),
+    AddLink(PeerIdentity, Box<RelayStream>, OwnedSemaphorePermit),
     /// The worker drops the sender when it ends.
     Drain(oneshot::Sender<()>),
 }
@@ -62,6 +62,9 @@ impl Wake for WorkerWaker {
 
 struct Socket {
     stream: RelayStream,
+    /// Counts the link against `MAX_LINKS_PER_EDGE`.
+    _permit: OwnedSemaphorePermit,
+    read_at: Instant,
     /// The start of a frame.
     partial_input: Vec<u8>,
     is_readable: bool,
@@ -81,6 +84,8 @@ pub(super) struct Worker {
     sockets: FxHashMap<LinkIndex, Socket>,
     /// The links to read or write in this turn.
     active_links: Vec<LinkIndex>,
+    read_order: Vec<(Instant, LinkIndex)>,
+    read_quotas: ReadQuotas,
     /// In the order in which they began. A barrier without a batch only tests the quorum.
     barriers: VecDeque<(BoxFuture<'static, Option<FreshState>>, Option<BarrierBatch>)>,
     probe_at: Instant,
@@ -115,6 +120,8 @@ impl Worker {
             commands,
             sockets: FxHashMap::default(),
             active_links: Vec::new(),
+            read_order: Vec::new(),
+            read_quotas: ReadQuotas::default(),
             barriers: VecDeque::new(),
             probe_at: now,
             drain_signals: Vec::new(),
@@ -203,7 +210,9 @@ impl Worker {
     fn handle_commands(&mut self, now: Instant) -> bool {
         loop {
             match self.commands.try_recv() {
-                Ok(Command::AddLink(identity, stream)) => self.add_link(identity, *stream, now),
+                Ok(Command::AddLink(identity, stream, permit)) => {
+                    self.add_link(identity, *stream, permit, now)
+                }
                 Ok(Command::Drain(signal)) => {
                     self.engine.start_drain();
                     self.drain_signals.push(signal);
@@ -214,7 +223,13 @@ impl Worker {
         }
     }
 
-    fn add_link(&mut self, identity: PeerIdentity, stream: RelayStream, now: Instant) {
+    fn add_link(
+        &mut self,
+        identity: PeerIdentity,
+        stream: RelayStream,
+        permit: OwnedSemaphorePermit,
+        now: Instant,
+    ) {
         let index = self.engine.add_link(identity, now);
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registration = self.poll.registry().register(
@@ -224,6 +239,8 @@ impl Worker {
         );
         let socket = Socket {
             stream,
+            _permit: permit,
+            read_at: now,
             partial_input: Vec::new(),
             is_readable: true,
             is_writable: true,
@@ -261,9 +278,15 @@ impl Worker {
         }
     }
 
+    /// The links of an edge share one quota, so the least recently read link is first.
     fn read_links(&mut self, now: Instant) {
-        for position in (0..self.active_links.len()).rev() {
-            let index = self.active_links[position];
+        self.read_quotas.reset_usage();
+        let links = self.active_links.iter();
+        self.read_order
+            .extend(links.map(|index| (self.sockets[index].read_at, *index)));
+        self.read_order
+            .sort_unstable_by(|left, right| right.cmp(left));
+        while let Some((_, index)) = self.read_order.pop() {
             if let Err(error) = self.read_link(index, now) {
                 self.remove_link(index, &error);
             }
@@ -275,13 +298,25 @@ impl Worker {
             .sockets
             .get_mut(&index)
             .expect("an active link has a socket");
-        if socket.is_readable && self.engine.accepts_input(index) {
+        let edge = self.engine.get_edge_index(index);
+        if socket.is_readable
+            && self.engine.accepts_input(index)
+            && self.read_quotas.has_quota(edge)
+        {
+            socket.read_at = now;
             self.plaintext.clear();
             self.plaintext.extend_from_slice(&socket.partial_input);
             socket.is_readable = socket
                 .stream
                 .receive(&mut self.ciphertext, &mut self.plaintext)?
                 || socket.is_read_closed;
+            // A read that filled the buffer is charged in full, even if it was all TLS padding.
+            let read_length = if socket.is_readable {
+                READ_LENGTH
+            } else {
+                self.plaintext.len()
+            };
+            self.read_quotas.charge_read(edge, read_length);
             let consumed_length = self.engine.receive(index, &self.plaintext, now)?;
             socket.partial_input = self.plaintext.chunk()[consumed_length..].to_vec();
         }
