@@ -132,7 +132,14 @@ fn default_cluster_serves_stops_and_restarts() -> Result<()> {
             .iter()
             .any(|node| is_process_present(node))
     );
-    Ok(())
+
+    run_shell("rm -r 'the state'/origin-[01]/data")?;
+    let arguments = format!("dev --state-dir . --base-port {}", group.reserve_ports(20)?);
+    group.spawn(&mut create_command(&state_directory, &arguments)?, "lost")?;
+    wait_until("dev explains the loss of most disks", || {
+        fs::read_to_string(group.directory.join("lost.log"))
+            .is_ok_and(|log| log.contains("splitkey recover"))
+    })
 }
 
 #[test]

@@ -24,6 +24,7 @@ use crate::{
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+const ERROR_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// An idle edge takes about 19 MB with transparent huge pages, and 4 MB without.
 const MAX_EDGES_WITH_HUGE_PAGES: usize = 64;
 
@@ -106,6 +107,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     result
 }
 
+/// Logs why origins are not ready, such as lost disks that need `splitkey recover`.
+async fn report_origin_errors(admin: &Admin) -> ! {
+    loop {
+        tokio::time::sleep(ERROR_REPORT_INTERVAL).await;
+        for origin in collect_status(&admin.rpc, &admin.origins).await.origins {
+            if let Some(error) = origin.error {
+                tracing::warn!("waiting for {}: {error}", origin.endpoint.name);
+            }
+        }
+    }
+}
+
 fn is_hangup_ignored() -> anyhow::Result<bool> {
     let status = fs::read_to_string("/proc/self/status")?;
     let mask = (status.lines().find_map(|line| line.strip_prefix("SigIgn:")))
@@ -149,7 +162,10 @@ async fn start_cluster(
     };
     let start = async {
         let admin = Admin::load(&cluster.admin_config).await?;
-        splitkey_catalog::admin::bootstrap(&admin.rpc, &admin.origins, START_TIMEOUT).await?;
+        tokio::select! {
+            result = splitkey_catalog::admin::bootstrap(&admin.rpc, &admin.origins, START_TIMEOUT) => result?,
+            never = report_origin_errors(&admin) => never,
+        };
         let revoked_edges = collect_status(&admin.rpc, &admin.origins)
             .await
             .revoked_edges;
