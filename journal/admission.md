@@ -68,3 +68,14 @@ Three alternating runs, development profile, load average 60 to 85:
 
 These runs show a halved queueing delay and no gain in goodput. Capacity is measured 5 s earlier than goodput, so on a
 shared machine their ratio also follows the other load.
+
+Three more at load average 8 to 11:
+
+| Limit | Measured capacity, /s | Goodput | Goodput, /s | Refusal p99, ms | `handshake-burst` p99, s |
+|---|---|---|---|---|---|
+| Count | 1,654, 2,043, 1,366 | 85%, 59%, 115% | 1,408, 1,201, 1,564 | 15, 17, 14 | 1.6, 1.4, 1.3 |
+| Delay | 2,170, 1,902, 1,943 | 80%, 67%, 76% | 1,734, 1,271, 1,477 | 27, 17, 13 | 1.4, 1.6, 1.7 |
+
+The guess that the count caused the low goodput was wrong, and the 90% target is still missed. Two unpaired runs of the
+delay limit gave 97% and 121%, so the capacity estimate is unstable. In the second the worker was about 90% busy during the
+overload, and `Engine::receive`, which refuses, had 1% of its samples. A release build on a dedicated machine is next.
