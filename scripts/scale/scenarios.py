@@ -26,8 +26,8 @@ SCENARIOS = {
         "arrivals": f"{SLOW_IMAGES} --rate {{500}} --duration 100s",
     },
     "edge-failure": {
-        "victims": f"{SLOW_IMAGES} --clients {{10000}} --ramp 15s --hold 24s --duration 35s",
-        "packages": f"{PACKAGES} --duration 35s",
+        "victims": f"{SLOW_IMAGES} --clients {{10000}} --ramp 15s --hold 24s --duration 55s",
+        "packages": f"{PACKAGES} --duration 55s",
     },
     "peak": {
         "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 100s",
