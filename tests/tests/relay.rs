@@ -88,3 +88,16 @@ fn drain_refuses_new_clients_and_finishes_downloads() -> Result<()> {
     }
     process.wait_for_exit(TIMEOUT)
 }
+
+#[test]
+fn killed_edge_resets_a_client_that_is_not_reading() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    cluster.publish_seeded_file("/image", 1, 32 << 20)?;
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    client.send_bytes("GET /image HTTP/1.1\r\nHost: localhost\r\n\r\n")?;
+    client.read_head()?;
+    cluster.edges[0].kill()?;
+    wait_until("the client's socket is reset", || {
+        matches!(client.get_socket().take_error(), Ok(Some(_)))
+    })
+}

@@ -26,6 +26,9 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     // Accepted sockets inherit the TCP options.
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
+    // If the process dies, its clients get a reset at once. The kernel would otherwise drop many of
+    // the orphaned sockets silently, and their clients would wait for their own timeouts.
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     socket.bind(address)?;
     // The kernel lowers the backlog to net.core.somaxconn.
     socket.listen(i32::MAX as u32)

@@ -310,6 +310,7 @@ impl ClientSocket for Client {
     }
 
     fn shut_down_output(&mut self) {
+        enable_graceful_close(&self.stream);
         // It fails only after a reset, which the next read reports.
         self.stream.shutdown(Shutdown::Write).ok();
     }
@@ -325,6 +326,7 @@ impl ClientSocket for Client {
             .registry
             .deregister(&mut SourceFd(&descriptor))
             .expect("the socket is registered");
+        enable_graceful_close(&self.stream);
         let client = DigestClient {
             socket: self.stream,
             received,
@@ -334,6 +336,11 @@ impl ClientSocket for Client {
             reset_stream(error.into_inner().socket);
         }
     }
+}
+
+/// Undoes the listener's zero linger time, so that the send buffer is delivered after a close.
+fn enable_graceful_close(stream: &TcpStream) {
+    sockopt::set_socket_linger(stream, None).ok();
 }
 
 pub(super) fn reset_stream(stream: TcpStream) {
