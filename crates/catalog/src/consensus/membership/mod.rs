@@ -238,7 +238,14 @@ impl Node {
         let members = get_newest_members(metrics.membership_config.membership());
         if name == self.endpoint.name {
             ensure!(members.len() > 1, "{name} is the only origin");
-            self.transfer_leadership().await;
+            // A successor that was just added may not have been promoted yet.
+            let transfer = async {
+                while raft.is_leader() {
+                    self.transfer_leadership().await;
+                    self.wait_for_tick().await;
+                }
+            };
+            let _ = timeout(COMMIT_TIMEOUT, transfer).await;
             bail!("{name} is the leader, and no other voter took over");
         }
         let is_member = async || {
