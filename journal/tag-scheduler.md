@@ -48,3 +48,27 @@ The cost is that tags run ahead of delivery while lookahead grows: with 20 image
 
 ## Content that is not in memory
 Profile with HMAC-SHA1: reading from the page cache 30%, BLAKE3 19%, HMAC 21%, zeroing the buffer 2% (so a buffer pool was not built). Checking reloaded windows against a cheaper keyed checksum was rejected, because only bytes verified against the blob's hash may be tagged. `O_DIRECT` would remove the copy on a real disk and is untested. Bulk threads read synchronously, so a slow disk also delays cached images.
+
+## Measurements on a quiet machine
+Commit e5edef9, 32-core AMD EPYC guest, loopback. Median (range) of 3 runs unless marked.
+
+| Row | Figure | Target |
+|---|---|---|
+| Eight origin cores against one | 8.1x (8.1-9.3): 24.1 GB/s tagged (22.7-24.3) against 2.99 (2.45-2.99) | 6.5x, met |
+| Package p99 beside images, at 100% origin CPU | 2.65x (2.27-2.90): 9.73 ms (9.34-9.73) against 3.52 (3.36-4.29) | 2x at 80% CPU: exceeded at 100%, not measured at 80% |
+| Hot image, origin (one run) | 3.20 GB per CPU-second against nginx's 0.867: 3.7x | 8x, MISSED |
+| Hot image, edge (one run) | 2.38 GB per CPU-second: 2.7x | 2x, met |
+| First byte p99 at 100 ms, beside cold images | 107.5 ms (106.5-107.5); packages alone 104.4 (104.4-105.5) | 110 ms, met |
+
+The package run was meant to use 80% of eight cores but saturated them at 17.5 GB/s (17.2-18.0) of 42 offered, with 15,472-19,524 refused or closed connections and stalls of 5.2-5.3 s.
+The hot-image run had 2,624 503s and a longest stall of 13.1 s (nginx: 7.3 s). Its tagged/verified ratio was not captured.
+
+The busy development machine gave much more at commit 73df804: 89-104 GB/s on eight cores, and 10.2x for the hot image. Neither was reproduced. The cause is not known: a different CPU, less sharing between connections and a regression were not ruled out.
+
+```sh
+# Eight cores; for one, ORIGIN_CPUS=24 and workers=1.
+ORIGIN_CPUS=24-31 ORIGIN_SETTINGS=workers=8 tools/tag-load/run-local 1 2GB --clients 200 --modes sha1 --sample-interval 1000 --warmup 4s --duration 5s
+PACKAGE_RATE=500 ORIGIN_CPUS=24-31 ORIGIN_SETTINGS=workers=8 tools/tag-load/run-local 1 2GB --clients 10000 --client-rate 4.2MB --links 64 --sample-interval 1000 --ramp 8s --warmup 15s --duration 12s
+scripts/benchmark hot-image --edges 2 --rounds 1 -- --warmup 35s --duration 15s
+cargo bench --workspace --bench origin -- wide-area
+```
