@@ -1,0 +1,59 @@
+# Digest mode
+
+## Problem
+
+A client without CBC suites must still get P1 to P4 from an untrusted edge, at a cost to the origin
+that does not depend on the file's size.
+
+## What the origin sends
+
+| Option | Result |
+|---|---|
+| The hash and range in response headers | Cannot describe `multipart/byteranges`, which dnf needs through the proxy |
+| A separate endpoint that resolves paths | A second implementation of conditions, ranges and the resume guard |
+| The ordinary response, with a JSON manifest as its body (chosen) | The origin's HTTP code is unchanged; its list of body parts is the manifest |
+
+## Tokens
+
+A MAC would let the edge mint tokens, so they are Ed25519 signatures. Signing with the origin's link key
+would need no key distribution, but would use a TLS key for a second purpose. Each origin process makes
+its own key instead, and heartbeat replies carry the public half. Expiry is counted in the key's age, so
+a skewed clock on an edge refuses nobody.
+
+The client cannot know the cluster CA, so the manifest pins the edge's public key. Renewal keeps the key.
+
+## Resuming
+
+The client repeats its first request and compares the hash. No `If-Range` is needed, and a multipart
+response resumes like any other. It cannot resume a replaced version, because the origin issues tokens
+only for what a path holds now.
+
+## Speed
+
+`splitkey-load bench-digest`, medians of 3 to 5 rounds on a shared 32-core machine.
+
+| Step | Origin / nginx | One 59 kB file, `get` against curl |
+|---|---|---|
+| First version | 101x | 79 ms against 29 |
+| A single origin's consensus thread sleeps when idle (it woke 34 times a second) | 255x | 82 against 29 |
+| AWS-LC seeds from the operating system | 262x | 44 against 32; on idle machines 16 against 19 and 20 against 31 |
+
+The origin's figure is its idle cost divided by the transfer time, and says little about digest mode.
+
+The profile of one small download had over half of its samples in AWS-LC's CPU jitter entropy source. The
+setting that removes it is in `.cargo/config.toml`, which `cargo install --git` does not read. Another
+fifth was the kernel zeroing huge pages for the allocator; disabling them gave 35-39 ms against 48-62 at a
+load average of 116, and was not adopted. One later run on the shared machine gave 83 ms against 28 without
+the jitter source. Its cause was not found.
+
+The edge misses its 1.5x. Medians were 1.55, 1.10, 1.56 and 1.40 on the shared machine, and 1.18 and 0.89
+on 8-core machines, where eight clients compete with it. In the profile the kernel's send path has about
+60%, rustls's copy of the plaintext 15% and AES-GCM 12%; writes average 180 kB. Doubling the TLS and HTTP
+buffers to 512 KiB gave 1.38 against 1.40. Encrypting straight from the cache would save the copy, but needs
+our own TLS 1.3 record layer; the kernel here has no kTLS.
+
+## A wrong guess
+
+A flipped bit was expected to reach the response body as a rustls error. hyper sometimes replaces it with
+the text "connection error", so `get` exited with "network failure" instead of "tampering". The first
+end-to-end test caught it. The body now waits for the connection's own result.

@@ -1,0 +1,56 @@
+# Scale test
+
+## Problem
+
+Release day, a publish under load and a dead edge had only been tested on one machine.
+
+## Rehearsal: 8 origins, 30 edges, 44 machines
+
+- A publish was confirmed once a majority had the image. The other origins then lacked it for over 40 s and
+  sent 5,376 `blob_unavailable` refusals, with stalls up to 45 s. A publish now waits, within a bound, for every
+  origin that responds. The full-size runs had no such refusal.
+- Two-core edges were saturated by the cold fill, mostly in page faults. A busy edge now skips read-ahead
+  (journal/peer-fill.md), and the full-size runs limited the memory tier to 768 MiB.
+- The overlay network carried about 300 MB/s per machine, so clients were slowed from 50 to 30 kB/s.
+
+## Full size
+
+392 machines were not available, so three edges shared each of 100 machines.
+
+**A run was lost to a timeout of our own.** The first publish of 5.1 GiB to eight origins took about 300 s, against
+114 s in the rehearsal: it now waits for all eight, and one origin sent 28 GB of the copies, because an origin
+serves a blob only once it has all of it. The command was ended just before its commit. The catalog was unchanged,
+and a second publish took 5 s and uploaded nothing. Passing on segments as they arrive was not tried.
+
+**The next release-day run was not cold.** It showed an origin share of 0.36% with 0.4 GB of fill, less than one
+copy. Clients left over from the lost run had filled the fleet in the 15 s before it. The repeat, with no fill
+before its start, gave 0.82%.
+
+| | Partly warm | Cold |
+|---|---|---|
+| Downloads with a stall over 10 s | 56 | 306 |
+| Longest stall; p99 | 29.6 s; 4.7 s | 22.5 s; 6.4 s |
+| Package p99 (0.64 s unloaded) | 1.08 s | 1.21 s |
+
+With warm caches the same load stalled for 4.4 s at most, through two faults, and no origin refused anything in any
+of these runs. So the stalls come from the fill: random offsets make each edge fetch much of the image during the
+ramp, three edges to one network interface. They were not profiled at this size. `publish --prefetch` was not tried.
+
+## A dead edge
+
+The load generator's "resume time" had a p99 under 1 s in every run, and that was misleading: it starts when the
+client notices. Counted from the kill:
+
+| | Noticed within 5 s | Waited for their 30 s timeout |
+|---|---|---|
+| Ordinary sockets | 2,877 of 10,000 | 2,361 |
+| Zero linger time, so that the kernel resets them | 8,557 | 1,395 |
+
+With ordinary sockets the kernel keeps delivering a dead process's buffers, and many clients never got a FIN or a
+reset. The remaining 14% probably lost their reset, which TCP does not retransmit: 10,000 clients need all of that
+machine's 300 MB/s, and some had been stalled since before the kill. That cause is not confirmed. In a first attempt
+only 8,517 responses had started at the kill, so the scenario now holds its clients until all have one.
+
+## Left as it is
+
+Origins tagged 2.0 TB for 1.16 TB delivered on release day. Slow clients that stop after 200 s never use their lookahead.
