@@ -72,3 +72,9 @@ PACKAGE_RATE=500 ORIGIN_CPUS=24-31 ORIGIN_SETTINGS=workers=8 tools/tag-load/run-
 scripts/benchmark hot-image --edges 2 --rounds 1 -- --warmup 35s --duration 15s
 cargo bench --workspace --bench origin -- wide-area
 ```
+
+## Was the 3.7x a regression?
+
+No. With the code of d719efd, the Zen 5 development machine gave 13.0x and 13.2x on the hot image (11.5 and 12.0 GB per
+CPU-second, 1.02 tagged bytes per verified byte, no refusal, longest stall 0.3 s). The other machine's 3 GB/s per core
+matches the SHA-NI kernel, which has no shared schedule, but nobody recorded its CPU flags. Its refusals are unexplained.
