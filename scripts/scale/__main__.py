@@ -11,6 +11,7 @@ from pathlib import Path
 
 import nodes
 from inventory import Inventory
+from monitor import run_monitor
 from report import print_report
 from scenarios import SCENARIOS, Workload
 
@@ -44,7 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     start = commands.add_parser("start", help="start the nodes that are not running")
     start.add_argument("--origin-set", action="append", default=[], metavar="TOML_LINE")
     start.add_argument("--edge-set", action="append", default=[], metavar="TOML_LINE")
-    commands.add_parser("monitor", help="sample the origins").add_argument(
+    commands.add_parser("monitor", help="sample nodes and kernel").add_argument(
         "seconds", type=int
     )
     commands.add_parser("publish", help="publish the corpus").add_argument(
@@ -99,8 +100,7 @@ def main() -> None:
                     data,
                 )
         case "monitor":
-            origins = [node for node in own_nodes if node in inventory.origins]
-            nodes.run_monitor(inventory, origins, data, output, arguments.seconds)
+            run_monitor(inventory, arguments.host, data, output, arguments.seconds)
         case "publish" if "publisher" in roles:
             workload.publish_corpus(arguments.version, credentials, data, output)
         case "run" if "client" in roles:

@@ -1,7 +1,6 @@
-"""Creates credentials, and starts, signals and samples this machine's nodes."""
+"""Creates credentials, and starts, signals and queries this machine's nodes."""
 
 import contextlib
-import json
 import os
 import shutil
 import signal
@@ -12,9 +11,6 @@ import urllib.request
 from pathlib import Path
 
 from inventory import Inventory, Node
-
-KEEPALIVE_INTERVAL_SECONDS = 10
-DISCARD_PORT = 9
 
 
 def create_credentials(inventory: Inventory, directory: Path) -> None:
@@ -122,44 +118,3 @@ def fetch_metrics(node: Node) -> dict[str, float]:
         return {}
     samples = (line.rsplit(" ", 1) for line in lines if line.startswith("splitkey_"))
     return {name.removeprefix("splitkey_"): float(value) for name, value in samples}
-
-
-def sample_node(node: Node, data_directory: Path) -> dict[str, float]:
-    pid = find_pid(node, data_directory)
-    fields = Path(f"/proc/{pid}/stat").read_text().split()
-    return fetch_metrics(node) | {
-        "time": time.time(),
-        "cpu_seconds": (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK"),
-        "resident_bytes": int(fields[23]) * os.sysconf("SC_PAGE_SIZE"),
-    }
-
-
-def run_monitor(
-    inventory: Inventory,
-    origins: list[Node],
-    data_directory: Path,
-    output_directory: Path,
-    duration_seconds: int,
-) -> None:
-    """Samples `origins` every second, and keeps the paths of an overlay network open."""
-    addresses = [socket.gethostbyname(machine.host) for machine in inventory.machines]
-    keepalive_socket = socket.socket(type=socket.SOCK_DGRAM)
-    for second in range(duration_seconds):
-        for address in addresses[
-            second % KEEPALIVE_INTERVAL_SECONDS :: KEEPALIVE_INTERVAL_SECONDS
-        ]:
-            with contextlib.suppress(OSError):
-                keepalive_socket.sendto(b"\0", (address, DISCARD_PORT))
-        for origin in origins:
-            with (
-                contextlib.suppress(OSError),
-                (output_directory / f"{origin.name}.samples").open("a") as file,
-            ):
-                sample = sample_node(origin, data_directory)
-                print(
-                    json.dumps(
-                        {name: value for name, value in sample.items() if value}
-                    ),
-                    file=file,
-                )
-        time.sleep(1 - time.time() % 1)

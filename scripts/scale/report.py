@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
 
+from monitor import MACHINE_INTERVAL_SECONDS, Sample
 from scenarios import SCENARIOS
 
 # The largest difference that is assumed between two machines' clocks.
@@ -27,30 +28,74 @@ def print_report(scenario: str, directory: Path, has_timeline: bool) -> bool:
     for file in directory.rglob(f"{scenario}.*.report"):
         for second, totals in json.loads(file.read_text())["timeline"].items():
             verified_bytes[int(second)] += totals["verified_bytes"]
-    print_origin_costs(
-        directory, min(verified_bytes), max(verified_bytes) + 2, verified_bytes.total()
-    )
+    start_time, end_time = min(verified_bytes), max(verified_bytes) + 2
+    print_origin_costs(directory, start_time, end_time, verified_bytes.total())
+    for role in ("edge", "client"):
+        print_machine_costs(directory, role, start_time, end_time)
     return check_sessions(scenario, directory) and is_valid
+
+
+def read_samples(file: Path, start_time: int, end_time: int) -> list[Sample]:
+    samples = map(json.loads, file.read_text().splitlines())
+    return [sample for sample in samples if start_time <= sample["time"] <= end_time]
+
+
+def compute_increases(samples: list[Sample]) -> list[Sample]:
+    return [
+        {name: max(0, value - earlier.get(name, 0)) for name, value in later.items()}
+        for earlier, later in pairwise(samples)
+    ]
+
+
+def sum_counters(increases: list[Sample]) -> Sample:
+    totals: Sample = defaultdict(float)
+    for increase in increases:
+        for name, value in increase.items():
+            if "_total" in name or name == "cpu_seconds":
+                totals[name] += value
+    return totals
+
+
+def print_counters(totals: Sample) -> None:
+    for name, value in sorted(totals.items()):
+        if value:
+            print(f"{name}: {value:,.0f}")
+
+
+def print_machine_costs(
+    directory: Path, role: str, start_time: int, end_time: int
+) -> None:
+    histories = [
+        read_samples(file, start_time - MACHINE_INTERVAL_SECONDS, end_time)
+        for file in directory.rglob(f"*.{role}-machine")
+    ]
+    increases = [step for samples in histories for step in compute_increases(samples)]
+    if not increases:
+        return
+    cores = max(step["cpu_seconds"] / step["time"] for step in increases)
+    memory = max(
+        sample.get("tcp_memory_bytes", 0) for samples in histories for sample in samples
+    )
+    print(
+        f"== {len(histories)} {role} machines: peak {cores:.2f} cores, {memory / 2**20:.0f} MiB of TCP buffers"
+    )
+    print_counters(sum_counters(increases))
 
 
 def print_origin_costs(
     directory: Path, start_time: int, end_time: int, verified_bytes: int
 ) -> None:
     print(f"== origins, from {start_time} for {end_time - start_time} s")
-    totals: defaultdict[str, float] = defaultdict(float)
+    all_increases = []
     for file in sorted(directory.rglob("*.samples"), key=lambda file: file.name):
-        samples = [json.loads(line) for line in file.read_text().splitlines()]
         samples = [
             sample
-            for sample in samples
-            if start_time <= sample["time"] <= end_time and "consensus_term" in sample
+            for sample in read_samples(file, start_time, end_time)
+            if "consensus_term" in sample
         ]
         cores, megabits = [], []
-        for earlier, later in pairwise(samples):
-            increase = {
-                name: max(0, value - earlier.get(name, 0))
-                for name, value in later.items()
-            }
+        for increase in compute_increases(samples):
+            all_increases.append(increase)
             cores.append(increase["cpu_seconds"] / increase["time"])
             megabits.append(
                 sum(
@@ -61,9 +106,6 @@ def print_origin_costs(
                 * 8e-6
                 / increase["time"]
             )
-            for name, value in increase.items():
-                if "_total" in name or name == "cpu_seconds":
-                    totals[name] += value
         if cores:
             connections, links, memory = (
                 max(sample.get(name, 0) for sample in samples)
@@ -77,9 +119,8 @@ def print_origin_costs(
                 f"{file.stem}: mean {sum(cores) / len(cores):.3f} cores; peak {max(cores):.2f} cores, "
                 f"{max(megabits):.0f} Mbit/s, {connections:.0f} connections, {links:.0f} links, {memory / 2**20:.0f} MiB"
             )
-    for name, value in sorted(totals.items()):
-        if value:
-            print(f"{name}: {value:,.0f}")
+    totals = sum_counters(all_increases)
+    print_counters(totals)
     sent_bytes = sum(
         value for name, value in totals.items() if name.startswith(SENT_BYTES)
     )
