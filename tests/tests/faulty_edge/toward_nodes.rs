@@ -317,6 +317,13 @@ fn withheld_reads_cost_the_origin_bounded_memory() -> Result<()> {
     check_correct_edge(&cluster)
 }
 
+fn wait_until_peer_is_avoided(cluster: &Cluster) -> Result<()> {
+    wait_until("the correct edge avoids its peer", || {
+        let metrics = cluster.edges[1].read_metrics();
+        metrics.is_ok_and(|metrics| metrics.sum("splitkey_edge_fill_avoided_nodes_total") > 0.0)
+    })
+}
+
 #[test]
 fn lying_peer_is_detected_and_costs_clients_nothing() -> Result<()> {
     const FILE_SIZE: u64 = 1 << 20;
@@ -337,10 +344,7 @@ fn lying_peer_is_detected_and_costs_clients_nothing() -> Result<()> {
             assert_eq!(response.body.len() as u64, FILE_SIZE);
             assert_eq!(identify_version(&path, 0, &response.body)?, 1);
         }
-        wait_until("the correct edge avoids its peer", || {
-            let metrics = cluster.edges[1].read_metrics();
-            metrics.is_ok_and(|metrics| metrics.sum("splitkey_edge_fill_avoided_nodes_total") > 0.0)
-        })?;
+        wait_until_peer_is_avoided(&cluster)?;
     }
     assert_eq!(
         cluster
@@ -349,6 +353,30 @@ fn lying_peer_is_detected_and_costs_clients_nothing() -> Result<()> {
         0.0
     );
     Ok(())
+}
+
+#[test]
+fn owner_that_saturates_the_uplink_cannot_keep_hedges_refused() -> Result<()> {
+    const FILE_SIZE: u64 = 1 << 20;
+    // The correct edge resets its client long before its request to the peer times out.
+    let options = ClusterOptions::new(1, 2)
+        .with_origin_setting("admission.uplink_megabits_per_second=100")
+        .with_edge_setting("relay.send_timeout=30s");
+    let cluster = Cluster::start_with(options)?;
+    let faulty_edge = start_faulty_edge(&cluster)?;
+    faulty_edge.withhold_segments();
+    let count_hedges = || {
+        let metrics = cluster.edges[1].read_metrics()?;
+        anyhow::Ok(metrics.sum("splitkey_edge_fill_hedged_requests_total"))
+    };
+    let mut paths = (0..1000).map(|index| format!("/file-{index}"));
+    // The faulty edge owns half of the segments.
+    while count_hedges()? == 0.0 {
+        let path = paths.next().expect("the peer is asked for a segment");
+        cluster.publish_seeded_file(&path, 1, FILE_SIZE)?;
+        assert_eq!(identify_version(&path, 0, &cluster.get(1, &path)?.body)?, 1);
+    }
+    wait_until_peer_is_avoided(&cluster)
 }
 
 #[test]

@@ -7,12 +7,13 @@ mod fault;
 mod raw_link;
 mod record_proxy;
 mod stream_server;
+mod withholding;
 
 use std::{
     io,
     net::SocketAddr,
     ops::Range,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     task::{Context, Poll},
 };
 
@@ -25,7 +26,7 @@ use splitkey_edge::{
     fill::Upstream,
     relay::{self, ContentSource, Relay, RelayInputs},
 };
-use splitkey_link::{Credentials, NodeListener};
+use splitkey_link::{Credentials, Endpoint, NodeListener};
 use splitkey_store::BlobRef;
 use tokio::{
     net::TcpListener,
@@ -33,6 +34,7 @@ use tokio::{
     sync::{mpsc, watch},
 };
 
+use self::withholding::Withholding;
 pub use self::{
     fault::{Fault, Injection},
     raw_link::RawLink,
@@ -42,6 +44,8 @@ pub use self::{
 pub struct FaultyEdge {
     cache: FaultyCache,
     relay: Relay,
+    credentials: Credentials,
+    origin: Endpoint,
     _runtime: Runtime,
 }
 
@@ -75,6 +79,7 @@ impl FaultyEdge {
                 upstream,
             )?,
             injection: Arc::default(),
+            withholding: Arc::default(),
         };
         let (digest_sender, digest_receiver) = mpsc::channel(64);
         let inputs = RelayInputs {
@@ -110,6 +115,8 @@ impl FaultyEdge {
         Ok(Self {
             cache,
             relay,
+            credentials,
+            origin: config.origins[0].clone(),
             _runtime: runtime,
         })
     }
@@ -125,6 +132,14 @@ impl FaultyEdge {
         injection
     }
 
+    /// From now on answers no peer, while it appears to wait for the first origin's uplink.
+    pub fn withhold_segments(&self) {
+        self.cache.withholding.get_or_init(|| Withholding {
+            credentials: self.credentials.clone(),
+            origin: self.origin.clone(),
+        });
+    }
+
     pub fn clear_fault(&self) {
         *self.cache.injection.lock() = Arc::default();
     }
@@ -134,6 +149,7 @@ impl FaultyEdge {
 struct FaultyCache {
     cache: Cache,
     injection: Arc<Mutex<Arc<Injection>>>,
+    withholding: Arc<OnceLock<Withholding>>,
 }
 
 impl FaultyCache {

@@ -53,6 +53,9 @@ pub async fn serve_digest_clients(
 
 async fn serve_segment(State(cache): State<FaultyCache>, Path(path): Path<SegmentPath>) -> Body {
     let segment = path.to_segment().expect("peers request existing segments");
+    if let Some(withholding) = cache.withholding.get() {
+        withholding.request_forever(segment).await;
+    }
     create_body(&cache, segment.blob, segment.range())
 }
 

@@ -8,7 +8,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -43,6 +43,11 @@ use crate::{
 const TRANSFER_LIMITS: [usize; 2] = [8, 4];
 /// Approximate size of a response's HTTP/2 HEADERS frame and first DATA frame header.
 const RESPONSE_OVERHEAD: usize = 48;
+/// A hedge is refused at most until the edge that it would bypass has received this many more
+/// bytes. A malicious edge could otherwise keep a transfer of the segment queued for ever.
+const MAX_DEFERRAL_LENGTH: u64 = 32 << 20;
+/// More than the fills that an edge runs at once by default.
+const MAX_DEFERRAL_COUNT: usize = 2048;
 
 /// Returns the handler of edges' segment requests. `states` may be stale.
 pub fn router(
@@ -67,8 +72,24 @@ struct Server {
 struct Edge {
     share: EdgeShare,
     permits: [Arc<Semaphore>; 2],
-    /// Chunks that are waiting for the uplink budget.
-    throttled_count: AtomicUsize,
+    /// Small and bulk chunks that are waiting for the uplink budget.
+    throttled_counts: [AtomicUsize; 2],
+    /// Small and bulk chunks that have been granted the uplink.
+    turn_counts: [AtomicU64; 2],
+    /// This edge's refused hedges.
+    deferrals: Mutex<HashMap<Segment, Deferral>>,
+}
+
+impl Edge {
+    fn is_throttled(&self, size_class: usize) -> bool {
+        self.throttled_counts[size_class].load(Relaxed) > 0
+    }
+}
+
+/// The edge whose transfer a refused hedge waits for, and that edge's turn at which the wait ends.
+struct Deferral {
+    owner: Arc<Edge>,
+    last_turn: u64,
 }
 
 impl Server {
@@ -91,7 +112,9 @@ impl Server {
             Arc::new(Edge {
                 share: self.admission.get_edge_share(name),
                 permits: TRANSFER_LIMITS.map(|limit| Arc::new(Semaphore::new(limit))),
-                throttled_count: 0.into(),
+                throttled_counts: Default::default(),
+                turn_counts: Default::default(),
+                deferrals: Mutex::default(),
             })
         };
         self.edges
@@ -104,18 +127,33 @@ impl Server {
     /// Whether the uplink is what delays the request that `hedge` would bypass. Serving such a
     /// hedge would send a second copy when bandwidth is scarcest. Segments are spread evenly over
     /// the origins, so one that is saturated assumes that the others are too.
-    fn is_redundant(&self, segment: &Segment, hedge: Hedge) -> bool {
-        let is_throttled = |edge: &Arc<Edge>| edge.throttled_count.load(Relaxed) > 0;
-        match hedge {
-            Hedge::Peer => self
-                .transfers
-                .lock()
-                .get(segment)
-                .into_iter()
-                .flatten()
-                .any(is_throttled),
-            Hedge::Origin => self.transfers.lock().values().flatten().any(is_throttled),
+    fn is_redundant(&self, requester: &Edge, segment: Segment, hedge: Hedge) -> bool {
+        let transfers = self.transfers.lock();
+        if hedge == Hedge::Origin {
+            let mut receivers = transfers.values().flatten();
+            return receivers.any(|edge| edge.is_throttled(0) || edge.is_throttled(1));
         }
+        let size_class = usize::from(is_bulk(&segment));
+        let receivers = transfers.get(&segment).into_iter().flatten();
+        let mut owners = (receivers.filter(|edge| edge.is_throttled(size_class))).peekable();
+        let Some(&owner) = owners.peek() else {
+            return false;
+        };
+        let mut deferrals = requester.deferrals.lock();
+        if deferrals.len() == MAX_DEFERRAL_COUNT {
+            deferrals.clear();
+        }
+        // Each turn counts as a full chunk, so requests for short segments cannot extend the wait.
+        let chunk_length = owner.share.get_max_fill_length().min(256 << 10) as u64;
+        let deferral = deferrals.entry(segment).or_insert_with(|| Deferral {
+            owner: owner.clone(),
+            last_turn: owner.turn_counts[size_class].load(Relaxed)
+                + MAX_DEFERRAL_LENGTH / chunk_length,
+        });
+        owners.any(|owner| {
+            Arc::ptr_eq(owner, &deferral.owner)
+                && owner.turn_counts[size_class].load(Relaxed) < deferral.last_turn
+        })
     }
 }
 
@@ -150,16 +188,19 @@ impl Transfer {
     }
 
     async fn charge_uplink(&self, length: usize) {
+        let size_class = usize::from(is_bulk(&self.segment));
         let mut acquisition = pin!(self.edge.share.acquire_uplink(
             length,
             is_bulk(&self.segment),
             self.requested_at
         ));
         if futures::poll!(&mut acquisition).is_pending() {
-            self.edge.throttled_count.fetch_add(1, Relaxed);
-            scopeguard::defer! { self.edge.throttled_count.fetch_sub(1, Relaxed); }
+            let throttled_count = &self.edge.throttled_counts[size_class];
+            throttled_count.fetch_add(1, Relaxed);
+            scopeguard::defer! { throttled_count.fetch_sub(1, Relaxed); }
             acquisition.await;
         }
+        self.edge.turn_counts[size_class].fetch_add(1, Relaxed);
         count_sent_bytes(SentKind::Fill, length);
     }
 }
@@ -184,8 +225,8 @@ async fn serve_segment(
     Path(path): Path<SegmentPath>,
     Query(query): Query<SegmentQuery>,
 ) -> Result<impl IntoResponse, StatusCode> {
-    let share = &server.get_edge(&peer.name).share;
-    share
+    let edge = server.get_edge(&peer.name);
+    edge.share
         .acquire_uplink(RESPONSE_OVERHEAD, false, Instant::now())
         .await;
     count_sent_bytes(SentKind::Fill, RESPONSE_OVERHEAD);
@@ -196,7 +237,7 @@ async fn serve_segment(
     }
     if query
         .hedge
-        .is_some_and(|hedge| server.is_redundant(&segment, hedge))
+        .is_some_and(|hedge| server.is_redundant(&edge, segment, hedge))
     {
         return Err(StatusCode::TOO_MANY_REQUESTS);
     }
