@@ -99,8 +99,7 @@ pub fn run_digest_benchmark(options: &DigestBenchmarkOptions) -> Result<()> {
         }
         series[1].runs.push(figures);
     }
-    print_summary("digest", &series);
-    Ok(())
+    print_summary("digest", &series)
 }
 
 impl Server {

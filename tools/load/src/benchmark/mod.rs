@@ -1,6 +1,7 @@
 //! Runs a workload against nginx and splitkey alternately, with the same client.
 
 pub mod digest;
+mod machine;
 mod measurement;
 mod nginx;
 mod summary;
@@ -35,9 +36,10 @@ pub struct BenchmarkOptions {
     /// Runs of each server
     #[arg(long, default_value = "3")]
     rounds: NonZeroU64,
-    /// Data-path threads of each origin and edge, and nginx workers for each edge
-    #[arg(long, default_value_t = 1)]
-    workers: usize,
+    /// Data-path threads of each origin and edge, and nginx workers for each edge [default: 1; 2 for
+    /// shared-scan and 4 for slow-clients]
+    #[arg(long)]
+    workers: Option<usize>,
     /// Do not download the corpus through each edge before the first round
     #[arg(long)]
     cold: bool,
@@ -108,7 +110,7 @@ fn run_workload(options: &BenchmarkOptions, workload: Workload) -> Result<()> {
         }
         load.seed += 1;
     }
-    summary::print_summary(workload_name, &all_series);
+    summary::print_summary(workload_name, &all_series)?;
     ensure!(
         lowest_completion >= 0.999,
         "the figures do not count: a run's completion is {lowest_completion}"
@@ -124,8 +126,12 @@ fn start_backends(
 ) -> Result<Vec<(String, Backend)>> {
     let mut cluster = options.cluster.clone();
     let required_edge_count = load.clients.div_ceil(raise_descriptor_limit()? / 4 * 3);
-    cluster.edges = cluster.edges.max(required_edge_count as usize);
-    let workers = format!("workers={}", options.workers);
+    cluster.edges = cluster
+        .edges
+        .max(required_edge_count as usize)
+        .max(workload.get_min_edge_count());
+    let worker_count = options.workers.unwrap_or(workload.get_worker_count());
+    let workers = format!("workers={worker_count}");
     cluster
         .origin_set
         .splice(0..0, workload.get_origin_setting().map(String::from));
@@ -135,7 +141,7 @@ fn start_backends(
     let mut backends = Vec::new();
     if options.only.as_deref() != Some("splitkey") {
         let settings = NginxSettings {
-            worker_count: options.workers * cluster.edges,
+            worker_count: worker_count * cluster.edges,
             has_large_buffers: workload != Workload::SlowClients,
             limits_send_buffer: load.clients >= 1000,
         };

@@ -1,5 +1,8 @@
 //! Prints medians, ranges and ratios of alternating runs.
 
+use anyhow::Result;
+
+use super::machine::describe_machine;
 use super::measurement::Figures;
 
 /// The runs of one server, one per round.
@@ -61,8 +64,9 @@ pub fn format_run(figures: &Figures) -> String {
         .join(", ")
 }
 
-/// Prints each server's nonzero figures, then its ratios to the servers before it, round by round.
-pub fn print_summary(workload_name: &str, all_series: &[Series]) {
+/// Prints each server's nonzero figures, the machine, and each server's ratios to the servers before
+/// it, round by round.
+pub fn print_summary(workload_name: &str, all_series: &[Series]) -> Result<()> {
     for series in all_series {
         println!(
             "{workload_name}, {}: median (range) of {} runs",
@@ -76,6 +80,7 @@ pub fn print_summary(workload_name: &str, all_series: &[Series]) {
             }
         }
     }
+    println!("{}", describe_machine()?);
     for (index, series) in all_series.iter().enumerate() {
         for peer in &all_series[..index] {
             for (role, values) in series.get_efficiencies() {
@@ -96,4 +101,5 @@ pub fn print_summary(workload_name: &str, all_series: &[Series]) {
             }
         }
     }
+    Ok(())
 }

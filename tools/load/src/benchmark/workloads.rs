@@ -2,7 +2,7 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Workload {
-    /// One image, 10,000 paced clients at random offsets and different rates
+    /// One image, 10,000 paced clients at random offsets and different rates, on at least two edges
     HotImage,
     /// Distinct large files in the origin's memory cache
     LargeFiles,
@@ -40,7 +40,7 @@ impl Workload {
             Self::HotImage => &[
                 STAGGERED,
                 "--images 1 --image-size 1GiB --clients 10000 --slow-rate 300kB",
-                "--threads 12 --ramp 12s --hold 15s --warmup 25s --duration 10s",
+                "--threads 12 --ramp 12s --hold 15s --warmup 35s --duration 20s",
             ],
             Self::LargeFiles => &["--images 32 --image-size 32MiB --clients 32 --sequential"],
             Self::UncachedFiles => &["--images 64 --image-size 32MiB --clients 16 --sequential"],
@@ -69,6 +69,24 @@ impl Workload {
             ],
         };
         format!("{COMMON} {}", arguments.join(" "))
+    }
+
+    /// A saturated edge stalls paced clients, and the origin's lookahead then never reaches a steady
+    /// state.
+    pub fn get_min_edge_count(self) -> usize {
+        match self {
+            Self::HotImage | Self::SharedScan => 2,
+            _ => 1,
+        }
+    }
+
+    /// With fewer workers, admission control refuses some of the 25,000 clients.
+    pub fn get_worker_count(self) -> usize {
+        match self {
+            Self::SharedScan => 2,
+            Self::SlowClients => 4,
+            _ => 1,
+        }
     }
 
     pub fn get_origin_setting(self) -> Option<&'static str> {
