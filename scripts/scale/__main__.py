@@ -1,4 +1,6 @@
-"""Runs one machine's part of a scale test. splitkey and splitkey-load must be on PATH.
+"""Runs one machine's part of a scale test.
+
+splitkey, splitkey-load, splitkey-faults and splitkey-checker must be in one directory on PATH.
 
 Run `prepare` once and copy the credentials to every machine. Then run each other command on all
 machines: it does nothing where it does not apply. Collect the output directories for `report`.
@@ -12,6 +14,7 @@ from pathlib import Path
 import nodes
 from inventory import Inventory
 from monitor import run_monitor
+from recording import record_history
 from report import print_report
 from scenarios import SCENARIOS, Workload
 
@@ -54,12 +57,16 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("run", help="send a scenario's traffic").add_argument(
         "scenario", choices=SCENARIOS
     )
+    commands.add_parser(
+        "record", help="record and check a history; restart all nodes before its end"
+    ).add_argument("seconds", type=int, help="SIGTERM to record.pid ends it earlier")
     kill = commands.add_parser("kill", help="send SIGKILL to nodes")
     kill.add_argument("target", help="a node, region or role, or `leader`")
     kill.add_argument("--erase", action="store_true", help="also delete their data")
     report = commands.add_parser("report", help="print a scenario's results")
     report.add_argument("scenario", choices=SCENARIOS)
     report.add_argument("--timeline", action="store_true")
+    report.add_argument("--kill-time", type=float, help="Unix time of edge-0's death")
     return parser.parse_args()
 
 
@@ -107,6 +114,9 @@ def main() -> None:
             workload.run_scenario(
                 arguments.scenario, inventory, arguments.host, credentials, data, output
             )
+        case "record" if "recorder" in roles:
+            seconds = arguments.seconds
+            sys.exit(not record_history(inventory, credentials, data, output, seconds))
         case "kill":
             for node in own_nodes:
                 is_leader = arguments.target == "leader" and nodes.fetch_metrics(
@@ -117,10 +127,14 @@ def main() -> None:
                     node.region,
                     node.machine.role,
                 ):
-                    print(f"killing {node.name} at {time.time():.1f}")
+                    print(f"killing {node.name} at {time.time():.3f}")
                     nodes.kill_node(node, data, arguments.erase)
         case "report":
-            sys.exit(not print_report(arguments.scenario, output, arguments.timeline))
+            sys.exit(
+                not print_report(
+                    arguments.scenario, output, arguments.timeline, arguments.kill_time
+                )
+            )
 
 
 main()

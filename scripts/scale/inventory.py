@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ("origin", "edge", "client", "publisher")
+ROLES = ("origin", "edge", "client", "publisher", "recorder")
 
 
 @dataclass(frozen=True)

@@ -30,7 +30,7 @@ def create_credentials(inventory: Inventory, directory: Path) -> None:
         ]
         for edge in inventory.edges
     ]
-    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=localhost -addext subjectAltName=DNS:localhost"
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=localhost -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
     commands.append(
         [
             *request.split(),
@@ -51,7 +51,7 @@ def format_config(inventory: Inventory, node: Node, credentials: Path) -> str:
     common = f"""
         origins = [{origins}]
         link_address = "0.0.0.0:{node.link_port}"
-        metrics_address = "127.0.0.1:{node.metrics_port}"
+        metrics_address = "0.0.0.0:{node.metrics_port}"
         data_directory = "{node.name}"
         credentials.ca_certificate = "{credentials}/{node.name}/cluster-ca.pem"
         credentials.certificate = "{credentials}/{node.name}/{role}.pem"

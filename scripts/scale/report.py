@@ -9,12 +9,12 @@ from pathlib import Path
 from monitor import MACHINE_INTERVAL_SECONDS, Sample
 from scenarios import SCENARIOS
 
-# The largest difference that is assumed between two machines' clocks.
-CLOCK_TOLERANCE_SECONDS = 0.1
 SENT_BYTES = "origin_sent_bytes_total"
 
 
-def print_report(scenario: str, directory: Path, has_timeline: bool) -> bool:
+def print_report(
+    scenario: str, directory: Path, has_timeline: bool, kill_time: float | None
+) -> bool:
     """Returns whether the run counts: nothing wrong, stale or reused, and 99.9% complete."""
     is_valid = True
     for load in SCENARIOS[scenario]:
@@ -32,7 +32,7 @@ def print_report(scenario: str, directory: Path, has_timeline: bool) -> bool:
     print_origin_costs(directory, start_time, end_time, verified_bytes.total())
     for role in ("edge", "client"):
         print_machine_costs(directory, role, start_time, end_time)
-    return check_sessions(scenario, directory) and is_valid
+    return check_histories(scenario, directory, kill_time) and is_valid
 
 
 def read_samples(file: Path, start_time: int, end_time: int) -> list[Sample]:
@@ -132,28 +132,10 @@ def print_origin_costs(
     )
 
 
-def check_sessions(scenario: str, directory: Path) -> bool:
-    summaries = [
-        json.loads(file.read_text())
-        for file in directory.rglob(f"{scenario}.*.sessions")
-    ]
-    randoms = [random for summary in summaries for random in summary["server_randoms"]]
-    confirmation_times = {
-        int(file.stem): float(file.read_text())
-        for file in directory.rglob("*.confirmed")
-    }
-    is_stale = any(
-        request_time > confirmation_time + CLOCK_TOLERANCE_SECONDS
-        for summary in summaries
-        for version, request_time in summary["last_request_times"].items()
-        for confirmed_version, confirmation_time in confirmation_times.items()
-        if confirmed_version > int(version)
-    )
-    repeat_count = len(randoms) - len(set(randoms))
-    versions = sorted(
-        {version for summary in summaries for version in summary["last_request_times"]}
-    )
-    print(
-        f"== {len(randoms)} sessions, {repeat_count} repeated; versions {versions}, stale after a publish: {is_stale}"
-    )
-    return repeat_count == 0 and not is_stale
+def check_histories(scenario: str, directory: Path, kill_time: float | None) -> bool:
+    print("== histories", flush=True)
+    command = ["splitkey-checker", "merge"]
+    command += map(str, directory.rglob(f"{scenario}.*.summary"))
+    command += [f"--publishes={file}" for file in directory.rglob("publishes.jsonl")]
+    command += [f"--kill-time={kill_time}"] if kill_time else []
+    return subprocess.run(command, check=False).returncode == 0

@@ -3,6 +3,7 @@
 import json
 import math
 import re
+import socket
 import subprocess
 import time
 from dataclasses import dataclass
@@ -72,7 +73,13 @@ class Workload:
             ["splitkey", "publish", f"--config={credentials}/admin.toml", tree],
             check=True,
         )
-        (output_directory / f"{version}.confirmed").write_text(str(time.time()))
+        publish = {
+            "version": version,
+            "start_time": int(start_time * 1e6),
+            "confirmation_time": int(time.time() * 1e6),
+        }
+        with (output_directory / "publishes.jsonl").open("a") as file:
+            print(json.dumps(publish), file=file)
         print(
             f"version {version} confirmed at {time.time():.1f}, after {time.time() - start_time:.1f} s"
         )
@@ -119,10 +126,21 @@ class Workload:
             command += divide_load(template, share) + self.get_corpus_arguments()
             command += [f"--first-address={addresses[0]}"] if load == "victims" else []
             processes[name] = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-        for name, process in processes.items():
+        for process in processes.values():
             process.wait()
-            summary = summarize_history(data_directory / f"{name}.history")
-            (output_directory / f"{name}.sessions").write_text(json.dumps(summary))
+        victim = inventory.edges[0]
+        victim_address = (
+            f"{socket.gethostbyname(victim.machine.host)}:{victim.https_port}"
+        )
+        for name in processes:
+            command = [
+                "splitkey-checker",
+                "summarize",
+                f"{data_directory}/{name}.history",
+            ]
+            command += [f"--victim-edge={victim_address}"]
+            with (output_directory / f"{name}.summary").open("w") as summary:
+                subprocess.run(command, stdout=summary, check=True)
 
 
 def divide_load(template: str, share: float) -> list[str]:
@@ -130,17 +148,3 @@ def divide_load(template: str, share: float) -> list[str]:
     return re.sub(
         r"\{(\d+)\}", lambda match: str(math.ceil(int(match[1]) * share)), template
     ).split()
-
-
-def summarize_history(history: Path) -> dict[str, object]:
-    """Keeps what the checks across machines need: session identities, and each version's last request."""
-    server_randoms = []
-    last_request_times: dict[int, float] = {}
-    for entry in map(json.loads, history.read_text().splitlines()):
-        if entry["session"] and entry["request_index"] == 0:
-            server_randoms.append(entry["session"]["server_random"][16:32])
-        if version := entry["version"]:
-            last_request_times[version] = max(
-                last_request_times.get(version, 0), entry["request_time"] / 1e6
-            )
-    return {"server_randoms": server_randoms, "last_request_times": last_request_times}

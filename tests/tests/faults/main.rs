@@ -1,6 +1,7 @@
 //! Faults under load. docs/verification.md lists what is checked, and has the longer runs.
 
 mod many_transfers;
+mod shared_site;
 mod skewed_issuer;
 
 use std::process::Command;

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +20,9 @@ pub enum Event {
         changes: BTreeMap<String, Option<FileVersion>>,
     },
     Write(Write),
+    /// Another publisher, which changes none of the planned paths, committed this generation.
+    /// A plan with this number is void.
+    ForeignGeneration(u64),
     /// A result of `splitkey status`.
     Status {
         time: Range<u64>,
@@ -91,6 +95,17 @@ pub enum ClientKind {
     DigestProxy,
     /// `splitkey get`, which shows the content but no header fields.
     DigestGet,
+}
+
+impl ClientKind {
+    /// Whether `cipher`, as OpenSSL names it, is of the mode that this client must get.
+    pub(crate) fn expects_cipher(self, cipher: &str) -> bool {
+        cipher.ends_with(match self {
+            Self::SplitSha1 => "-AES128-SHA",
+            Self::SplitSha256 => "-AES128-SHA256",
+            _ => "_GCM_SHA256",
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,10 +222,14 @@ pub struct OriginSample {
 }
 
 pub fn read_history(path: &Path) -> Result<Vec<Event>> {
-    let read_events = || -> Result<_> {
-        let reader = BufReader::new(std::fs::File::open(path)?);
-        let events = serde_json::Deserializer::from_reader(reader).into_iter();
-        Ok(events.collect::<Result<_, _>>()?)
-    };
-    read_events().with_context(|| format!("cannot read history {}", path.display()))
+    read_json_lines(path)?.collect()
+}
+
+pub fn read_json_lines<T: DeserializeOwned>(
+    path: &Path,
+) -> Result<impl Iterator<Item = Result<T>>> {
+    let describe_failure = move || format!("cannot read {}", path.display());
+    let reader = BufReader::new(std::fs::File::open(path).with_context(describe_failure)?);
+    let values = serde_json::Deserializer::from_reader(reader).into_iter();
+    Ok(values.map(move |value| value.with_context(describe_failure)))
 }

@@ -1,6 +1,7 @@
 //! Checks a recorded history against the guarantees in docs/. It uses no code of the product.
 
 pub mod history;
+pub mod load;
 mod model;
 mod ordering;
 mod report;
@@ -16,7 +17,7 @@ const MAX_ORIGIN_SHARE_PERCENT: u64 = 5;
 pub fn check_history(history: &[Event]) -> Report {
     let mut report = Report::default();
     let model = Model::new(history);
-    let write_order = ordering::check_writes(history, &mut report);
+    let write_order = ordering::check_writes(history, &model, &mut report);
     ordering::check_responses(history, &model, &write_order, &mut report);
 
     let mut session_values = HashSet::new();
@@ -24,6 +25,7 @@ pub fn check_history(history: &[Event]) -> Report {
     for event in history {
         match event {
             Event::Plan { .. } | Event::Write(_) | Event::Status { .. } => {}
+            Event::ForeignGeneration(_) => report.add_count("generations of other publishers", 1),
             Event::Exchange(exchange) => check_exchange(exchange, &mut report),
             Event::Session(session) => check_session(session, &mut session_values, &mut report),
             Event::Export { generation, hashes } => {
@@ -152,14 +154,9 @@ fn check_session<'a>(
     report: &mut Report,
 ) {
     report.add_count("sessions", 1);
-    let has_expected_cipher = session.cipher.ends_with(match session.client {
-        ClientKind::SplitSha1 => "-AES128-SHA",
-        ClientKind::SplitSha256 => "-AES128-SHA256",
-        _ => "_GCM_SHA256",
-    });
     let is_unique = earlier_values.insert(&session.server_random)
         & earlier_values.insert(&session.server_key_share);
-    if !is_unique || !has_expected_cipher {
+    if !is_unique || !session.client.expects_cipher(&session.cipher) {
         let description = format!(
             "expected a full handshake of the client's mode, with a new random and key share: {session:?}"
         );

@@ -1,6 +1,6 @@
 //! The planned tree of each generation, and the responses that docs/http.md allows from it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::history::{
     Body, ClientKind, Condition, Event, Exchange, FileVersion, Listing, Request, Response,
@@ -8,6 +8,9 @@ use crate::history::{
 
 #[derive(Default)]
 pub struct Model<'a> {
+    /// The generation before the first plan.
+    pub initial_generation: u64,
+    pub foreign_generations: BTreeSet<u64>,
     /// For each request path, the generations that changed it.
     changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
     /// The first listing received with each path and entity tag, which is opaque.
@@ -17,11 +20,21 @@ pub struct Model<'a> {
 impl<'a> Model<'a> {
     pub fn new(history: &'a [Event]) -> Self {
         let mut model = Self::default();
+        for event in history.iter().rev() {
+            match *event {
+                Event::Plan { generation, .. } => model.initial_generation = generation - 1,
+                Event::ForeignGeneration(generation) => {
+                    model.foreign_generations.extend([generation])
+                }
+                _ => {}
+            }
+        }
         for event in history {
             if let Event::Plan {
                 generation,
                 changes,
             } = event
+                && !model.foreign_generations.contains(generation)
             {
                 for (path, file) in changes {
                     model

@@ -42,9 +42,17 @@ pub struct WriteOrder {
     confirmed: Timeline,
 }
 
-pub fn check_writes(history: &[Event], report: &mut Report) -> WriteOrder {
+pub fn check_writes(history: &[Event], model: &Model, report: &mut Report) -> WriteOrder {
     let mut order = WriteOrder::default();
-    let mut confirmed_generations = BTreeSet::new();
+    let mut confirmed_generations = model.foreign_generations.clone();
+    let skip_foreign_generations = |mut generation| {
+        while model.foreign_generations.contains(&(generation + 1)) {
+            generation += 1;
+        }
+        generation
+    };
+    let initial_generation = skip_foreign_generations(model.initial_generation);
+    order.possible.record_generation(0, initial_generation);
     for event in history {
         let Event::Write(write) = event else { continue };
         let outcome_name = match write.outcome {
@@ -66,7 +74,7 @@ pub fn check_writes(history: &[Event], report: &mut Report) -> WriteOrder {
         if write.outcome != WriteOutcome::Rejected {
             order
                 .possible
-                .record_generation(write.time.start, write.generation);
+                .record_generation(write.time.start, skip_foreign_generations(write.generation));
         }
     }
     for event in history {

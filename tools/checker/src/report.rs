@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 const PRINTED_VIOLATION_COUNT: usize = 3;
 
 /// docs/verification.md states the rules of each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Guarantee {
     Integrity,
     Freshness,
@@ -20,19 +22,43 @@ pub enum Guarantee {
     Recovery,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+pub struct Violations {
+    count: u64,
+    first_descriptions: Vec<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
 pub struct Report {
-    pub violations: BTreeMap<Guarantee, Vec<String>>,
+    pub violations: BTreeMap<Guarantee, Violations>,
     /// Shows that a history without violations exercised the rules.
     pub counts: BTreeMap<String, u64>,
 }
 
 impl Report {
     pub(crate) fn add_violation(&mut self, guarantee: Guarantee, description: String) {
-        self.violations
-            .entry(guarantee)
-            .or_default()
-            .push(description);
+        self.add_violations(guarantee, 1, &[description]);
+    }
+
+    fn add_violations(&mut self, guarantee: Guarantee, count: u64, descriptions: &[String]) {
+        let violations = self.violations.entry(guarantee).or_default();
+        violations.count += count;
+        violations
+            .first_descriptions
+            .extend_from_slice(descriptions);
+        violations
+            .first_descriptions
+            .truncate(PRINTED_VIOLATION_COUNT);
+    }
+
+    /// Sums the counts, so `other` must have no maximum.
+    pub(crate) fn add_report(&mut self, other: &Self) {
+        for (guarantee, violations) in &other.violations {
+            self.add_violations(*guarantee, violations.count, &violations.first_descriptions);
+        }
+        for (name, count) in &other.counts {
+            self.add_count(name, *count);
+        }
     }
 
     pub(crate) fn add_count(&mut self, name: impl Into<String>, count: u64) {
@@ -61,17 +87,17 @@ impl fmt::Display for Report {
         for (name, count) in &self.counts {
             writeln!(formatter, "{count:>14}  {name}")?;
         }
-        for (guarantee, descriptions) in &self.violations {
+        for (guarantee, violations) in &self.violations {
             writeln!(
                 formatter,
                 "VIOLATED {guarantee:?}: {} times",
-                descriptions.len()
+                violations.count
             )?;
-            for description in descriptions.iter().take(PRINTED_VIOLATION_COUNT) {
+            for description in &violations.first_descriptions {
                 writeln!(formatter, "  {description}")?;
             }
         }
-        let violation_count: usize = self.violations.values().map(Vec::len).sum();
+        let violation_count: u64 = self.violations.values().map(|entry| entry.count).sum();
         writeln!(formatter, "{violation_count:>14}  violations")
     }
 }

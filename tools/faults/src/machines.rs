@@ -151,6 +151,7 @@ impl Machines {
                 .map(|origin| origin.metrics_address)
                 .collect(),
             uplink_megabits_per_second: UPLINK_MEGABITS_PER_SECOND,
+            prefix: None,
         }
     }
 

@@ -15,6 +15,8 @@ use injector::{Injector, InjectorOptions};
 use machines::Machines;
 use recorder::Recorder;
 use splitkey_checker::{check_history, history::read_history};
+use splitkey_tests::TIMEOUT;
+use tokio::signal::unix::{SignalKind, signal};
 use workload::{Site, Workload, WorkloadOptions};
 
 /// Records a history of publishes and downloads while nodes fail, and checks it
@@ -27,13 +29,13 @@ enum Arguments {
         #[command(flatten)]
         faults: InjectorOptions,
     },
-    /// Use a running site while something else injects faults. DELETES THE SITE'S CONTENT
+    /// Use a running site while something else injects faults. Without --prefix, DELETES THE SITE'S CONTENT
     Record {
         #[command(flatten)]
         options: WorkloadOptions,
         #[command(flatten)]
         site: Site,
-        /// Time under load. All faults must end within it
+        /// Time under load, unless SIGTERM ends it earlier. All faults must end within it
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
     },
@@ -52,7 +54,7 @@ fn main() -> Result<()> {
         Arguments::Run { faults, .. } => {
             let machines =
                 Machines::start(faults.origins, faults.edges, &options.output_directory)?;
-            Workload::new(&machines.describe_site(), &recorder)?.record_history(
+            Workload::new(&machines.describe_site(), &recorder, TIMEOUT)?.record_history(
                 options,
                 |is_stopped| {
                     Injector::new(&machines, &recorder, options.seed)
@@ -61,13 +63,20 @@ fn main() -> Result<()> {
             )
         }
         Arguments::Record { site, duration, .. } => {
-            Workload::new(site, &recorder)?.record_history(options, |_| {
-                std::thread::sleep(*duration);
-                Ok(())
-            })
+            // A fault may last for the whole duration.
+            Workload::new(site, &recorder, *duration + TIMEOUT)?
+                .record_history(options, |_| wait_for_sigterm(*duration))
         }
     });
     check_history(&read_history(&history_path)?).print_verdict()
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn wait_for_sigterm(timeout: Duration) -> Result<()> {
+    let mut sigterm = signal(SignalKind::terminate())?;
+    eprintln!("recording");
+    let _ = tokio::time::timeout(timeout, sigterm.recv()).await;
+    Ok(())
 }
 
 /// Executes this program again in namespaces of its own, where it can mount the nodes' disks.

@@ -49,6 +49,8 @@ pub struct HistoryEntry {
     pub if_none_match: Option<String>,
     pub status: Option<u16>,
     pub etag: Option<String>,
+    pub content_length: Option<u64>,
+    pub content_range: Option<String>,
     /// Decoded from the body; `None` if fewer than eight bytes arrived.
     pub version: Option<u32>,
     pub verified_bytes: u64,
@@ -60,6 +62,8 @@ pub struct HistoryEntry {
     pub request_time: Option<u64>,
     /// After the response head arrived.
     pub head_time: Option<u64>,
+    /// After the first bytes of content were verified.
+    pub body_time: Option<u64>,
     pub end_time: u64,
 }
 

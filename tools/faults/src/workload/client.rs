@@ -183,7 +183,11 @@ impl<'a> Client<'a> {
             };
             let exchange = self.start_exchange(request, state);
             // After a failed write the read fails too, and that failure is recorded.
-            let _ = connection.send_request(&exchange.request, closing_index == Some(index));
+            let _ = connection.send_request(
+                self.workload.site,
+                &exchange.request,
+                closing_index == Some(index),
+            );
             exchanges.push(exchange);
         }
 
@@ -230,7 +234,7 @@ impl<'a> Client<'a> {
         );
         let output = self
             .workload
-            .create_digest_command("get", path)
+            .create_digest_command("get", &self.workload.site.resolve_path(path))
             .arg("--output")
             .arg(&output_path)
             .run_unchecked()?;

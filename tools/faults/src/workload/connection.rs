@@ -14,10 +14,11 @@ use splitkey_load::http::format_request;
 use splitkey_load::tls::create_session;
 use splitkey_tests::read_head;
 
+use super::Site;
 use super::tree::get_content_name;
 use crate::recorder::Recorder;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than a fault, so that the answers of a resumed or reconnected node are recorded.
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -86,10 +87,10 @@ impl Connection {
         }
     }
 
-    pub fn send_request(&mut self, request: &Request, is_last: bool) -> Result<()> {
+    pub fn send_request(&mut self, site: &Site, request: &Request, is_last: bool) -> Result<()> {
         let format_date =
             |date: &u64| httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_secs(*date));
-        let mut target = format!("/{}", request.path);
+        let mut target = site.resolve_path(&request.path);
         let mut headers = Vec::new();
         match &request.condition {
             Some(Condition::IfNoneMatch(tag)) => {

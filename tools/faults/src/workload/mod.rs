@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use client::Client;
 use publisher::Publisher;
+use rayon::prelude::*;
 use splitkey_checker::history::{ClientKind, Event, OriginSample};
 use splitkey_load::generator::Target;
 use splitkey_tests::{Metrics, ProcessGroup, find_binary, wait_until};
@@ -36,6 +37,9 @@ const MAX_REQUEST_DELAYS: [Duration; 3] = [
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
 /// One copy of the image is then 1% of the bytes delivered.
 const OFFLOAD_DOWNLOAD_COUNT: usize = 100;
+/// The checks after the last fault use one thread for each group of edges. Every mode is tried on
+/// the first group, and `split` mode on the others.
+const EDGE_GROUP_SIZE: usize = 4;
 const SENT_BYTES_METRIC: &str = "splitkey_origin_sent_bytes_total";
 
 #[derive(clap::Args)]
@@ -51,6 +55,20 @@ pub struct Site {
     /// The origins' admission.uplink_megabits_per_second
     #[arg(long, default_value_t = 2500)]
     pub uplink_megabits_per_second: u64,
+    /// Share the site with other publishers and clients: use only this directory, which must never
+    /// have existed. Their downloads must end first, because the origin share is measured last
+    #[arg(long)]
+    pub prefix: Option<String>,
+}
+
+impl Site {
+    /// The absolute path on the site of `path`, which is relative to the prefix.
+    fn resolve_path(&self, path: &str) -> String {
+        match &self.prefix {
+            Some(prefix) => format!("/{}/{path}", prefix.trim_matches('/')),
+            None => format!("/{path}"),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -64,6 +82,9 @@ pub struct WorkloadOptions {
     /// Concurrent clients
     #[arg(long, default_value_t = 96)]
     pub clients: usize,
+    /// Longest delay before each write. Another publisher commits only between two of them
+    #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
+    pub max_write_delay: Duration,
 }
 
 pub struct Workload<'a> {
@@ -72,10 +93,12 @@ pub struct Workload<'a> {
     binary: PathBuf,
     group: ProcessGroup,
     proxy_address: SocketAddr,
+    /// A write that is still repeated after this time is an outage.
+    commit_timeout: Duration,
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(site: &'a Site, recorder: &'a Recorder) -> Result<Self> {
+    pub fn new(site: &'a Site, recorder: &'a Recorder, commit_timeout: Duration) -> Result<Self> {
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let proxy_address = (Ipv4Addr::LOCALHOST, group.reserve_ports(1)?).into();
         let workload = Self {
@@ -84,8 +107,9 @@ impl<'a> Workload<'a> {
             binary: find_binary("splitkey")?,
             group,
             proxy_address,
+            commit_timeout,
         };
-        let mut command = workload.create_digest_command("proxy", "");
+        let mut command = workload.create_digest_command("proxy", "/");
         workload
             .group
             .spawn(command.arg(format!("--listen={proxy_address}")), "proxy")?;
@@ -110,8 +134,9 @@ impl<'a> Workload<'a> {
             anyhow::Ok(())
         };
         std::thread::scope(|scope| {
-            let mut threads =
-                vec![scope.spawn(|| repeat_step(&mut || publisher.commit_random_change()))];
+            let mut threads = vec![scope.spawn(|| {
+                repeat_step(&mut || publisher.commit_random_change(options.max_write_delay))
+            })];
             let kinds = HTTP_CLIENT_KINDS.into_iter().cycle().take(options.clients);
             let clients = kinds.zip(MAX_REQUEST_DELAYS.into_iter().cycle());
             let clients = clients.chain([(ClientKind::DigestGet, MAX_REQUEST_DELAYS[1]); 2]);
@@ -166,19 +191,26 @@ impl<'a> Workload<'a> {
                 )
             })?;
         }
+        let mut clients = Vec::new();
         for kind in HTTP_CLIENT_KINDS {
-            let mut client = Client::new(self, kind, 0)?;
-            for &address in &self.site.target.addresses {
-                for path in tree::list_small_paths()
-                    .into_iter()
-                    .chain([tree::IMAGE_PATH])
-                {
-                    wait_until(&format!("{address} serves {path} to {kind:?}"), || {
-                        client.download_path(address, path).is_some()
-                    })?;
-                }
-            }
+            let edge_count = match kind {
+                ClientKind::SplitSha256 => usize::MAX,
+                _ => EDGE_GROUP_SIZE,
+            };
+            let addresses = self.site.target.addresses.iter().take(edge_count);
+            clients.extend(addresses.map(|address| (kind, *address)));
         }
+        self.run_clients(&clients, |client, address| {
+            for path in tree::list_small_paths()
+                .into_iter()
+                .chain([tree::IMAGE_PATH])
+            {
+                wait_until(&format!("the edge serves {path}"), || {
+                    client.download_path(address, path).is_some()
+                })?;
+            }
+            Ok(())
+        })?;
         publisher.publish_tree(false)?;
         self.recorder.record_event(Event::Recovery {
             time: start_time..self.recorder.get_time(),
@@ -198,15 +230,13 @@ impl<'a> Workload<'a> {
         let kinds = HTTP_CLIENT_KINDS
             .into_iter()
             .filter(|kind| *kind != ClientKind::Passthrough);
-        let downloads = kinds.cycle().zip(self.site.target.addresses.iter().cycle());
-        let mut delivered_bytes = 0;
-        for (kind, &address) in downloads.take(OFFLOAD_DOWNLOAD_COUNT) {
-            delivered_bytes += Client::new(self, kind, 0)?
-                .download_path(address, tree::IMAGE_PATH)
-                .with_context(|| {
-                    format!("a {kind:?} download from {address} failed after recovery")
-                })?;
-        }
+        let addresses = self.site.target.addresses.iter().copied().cycle();
+        let clients = Vec::from_iter(kinds.cycle().zip(addresses).take(OFFLOAD_DOWNLOAD_COUNT));
+        let sizes = self.run_clients(&clients, |client, address| {
+            let size = client.download_path(address, tree::IMAGE_PATH);
+            size.context("a download failed after recovery")
+        })?;
+        let delivered_bytes = sizes.iter().sum();
         let origin_bytes = read_sent_bytes()? - initial_bytes;
         self.recorder.record_event(Event::Offload {
             origin_bytes,
@@ -215,18 +245,34 @@ impl<'a> Workload<'a> {
         Ok(())
     }
 
+    fn run_clients<T: Send>(
+        &self,
+        clients: &[(ClientKind, SocketAddr)],
+        run_client: impl Fn(&mut Client, SocketAddr) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let thread_count = self.site.target.addresses.len().div_ceil(EDGE_GROUP_SIZE);
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .build()?;
+        let results = clients.par_iter().with_max_len(1).map(|&(kind, address)| {
+            run_client(&mut Client::new(self, kind, 0)?, address)
+                .with_context(|| format!("{kind:?} client of {address}"))
+        });
+        pool.install(|| results.collect())
+    }
+
     fn create_directory(&self) -> Result<tempfile::TempDir> {
         Ok(tempfile::tempdir_in(&self.group.directory)?)
     }
 
-    /// Returns `splitkey get` or `splitkey proxy` for the URL of `path`, with every edge.
+    /// Returns `splitkey get` or `splitkey proxy` for the URL of the absolute `path`, with every edge.
     fn create_digest_command(&self, subcommand: &str, path: &str) -> Command {
         let target = &self.site.target;
         let mut command = Command::new(&self.binary);
         command
             .args([
                 subcommand,
-                &format!("https://{}/{path}", target.hostname),
+                &format!("https://{}{path}", target.hostname),
                 "--cacert",
             ])
             .arg(&target.ca_certificate)

@@ -6,16 +6,19 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::prelude::*;
 use splitkey_checker::history::{Event, FileVersion, Write, WriteOutcome};
-use splitkey_tests::{Content, RunCommand, TIMEOUT, wait_until};
+use splitkey_tests::{Content, RunCommand, wait_until};
 
 use super::Workload;
 use super::tree::*;
 
 /// Rollbacks and exports use this many generations, fewer than origins retain.
 const RECENT_TREE_COUNT: usize = 8;
+
+/// A write is killed within the time that the last confirmed one took, clamped to this range.
+const MAX_KILL_DELAYS: [Duration; 2] = [Duration::from_millis(60), Duration::from_secs(2)];
 
 type Tree = BTreeMap<String, FileVersion>;
 
@@ -25,10 +28,13 @@ pub struct Publisher<'a> {
     generation: u64,
     /// Index N is the tree of `generation` - N.
     recent_trees: VecDeque<Tree>,
+    /// A rollback to an earlier generation would undo another publisher's.
+    last_foreign_generation: u64,
+    max_kill_delay: Duration,
 }
 
 impl<'a> Publisher<'a> {
-    /// Replaces all of the site's content with the first tree.
+    /// Replaces everything below the prefix with the first tree.
     pub fn start(workload: &'a Workload, seed: u64) -> Result<Self> {
         let mut generation = None;
         wait_until("the status has a generation", || {
@@ -40,21 +46,25 @@ impl<'a> Publisher<'a> {
             random: StdRng::seed_from_u64(seed),
             generation: generation.unwrap_or_default(),
             recent_trees: VecDeque::new(),
+            last_foreign_generation: 0,
+            max_kill_delay: MAX_KILL_DELAYS[0],
         };
         publisher.publish_tree(true)?;
         Ok(publisher)
     }
 
-    pub fn commit_random_change(&mut self) -> Result<()> {
-        std::thread::sleep(Duration::from_millis(self.random.random_range(0..200)));
+    pub fn commit_random_change(&mut self, max_delay: Duration) -> Result<()> {
+        std::thread::sleep(max_delay.mul_f64(self.random.random()));
         let mut tree = self.recent_trees[0].clone();
         let package_path = PACKAGE_PATHS[self.random.random_range(..PACKAGE_PATHS.len())];
         match self.random.random_range(0..100) {
-            0..20 if tree.remove(package_path).is_some() => {
-                self.commit_tree(tree, &["remove", package_path])
-            }
+            0..20 if tree.remove(package_path).is_some() => self.commit_tree(
+                tree,
+                &["remove", &self.workload.site.resolve_path(package_path)],
+            ),
             20..35 => {
-                let age = self.random.random_range(..self.recent_trees.len());
+                let max_age = (self.generation - self.last_foreign_generation) as usize;
+                let age = max_age.min(self.random.random_range(..self.recent_trees.len()));
                 let generation = (self.generation - age as u64).to_string();
                 self.commit_tree(self.recent_trees[age].clone(), &["rollback", &generation])
             }
@@ -122,6 +132,48 @@ impl<'a> Publisher<'a> {
 
     /// Repeats the command in `arguments`, as docs/publishing.md says, until `tree` is committed.
     fn commit_tree(&mut self, tree: Tree, arguments: &[&str]) -> Result<()> {
+        loop {
+            let generation = self.generation + 1;
+            let (is_confirmed, current_generation) =
+                self.write_next_generation(&tree, arguments)?;
+            let is_shared = self.workload.site.prefix.is_some() && !is_confirmed;
+            ensure!(
+                current_generation == generation || (is_shared && current_generation > generation),
+                "the catalog is at generation {current_generation} after a write of generation {generation}"
+            );
+            // A generation that changed none of these paths may be another publisher's.
+            let is_own = !is_shared
+                || self.recent_trees.front() != Some(&tree) && {
+                    let hashes =
+                        self.export_generation(generation, self.workload.commit_timeout)?;
+                    hashes
+                        .iter()
+                        .eq(tree.iter().map(|(path, file)| (path, &file.hash)))
+                };
+            if is_own {
+                self.add_generation(tree.clone());
+            }
+            while self.generation < current_generation {
+                self.add_generation(self.recent_trees.front().cloned().unwrap_or_default());
+                self.last_foreign_generation = self.generation;
+                let event = Event::ForeignGeneration(self.generation);
+                self.workload.recorder.record_event(event);
+            }
+            if is_own || arguments[0] == "rollback" {
+                return Ok(());
+            }
+        }
+    }
+
+    fn add_generation(&mut self, tree: Tree) {
+        self.generation += 1;
+        self.recent_trees.push_front(tree);
+        self.recent_trees.truncate(RECENT_TREE_COUNT);
+    }
+
+    /// Repeats the command until the generation changes. Returns whether the command confirmed the
+    /// new generation, and its number.
+    fn write_next_generation(&mut self, tree: &Tree, arguments: &[&str]) -> Result<(bool, u64)> {
         let (workload, generation) = (self.workload, self.generation + 1);
         let previous_tree = self.recent_trees.front().cloned().unwrap_or_default();
         let changes = tree
@@ -135,18 +187,17 @@ impl<'a> Publisher<'a> {
             changes,
         });
 
-        let start = Instant::now();
-        for attempt_index in 0.. {
-            ensure!(
-                start.elapsed() < TIMEOUT,
-                "{arguments:?} did not commit within {TIMEOUT:?}"
-            );
+        let (start, timeout) = (Instant::now(), workload.commit_timeout);
+        // On a shared site, an unconditional write could commit as a later generation.
+        let mut is_conditional = workload.site.prefix.is_some();
+        while start.elapsed() < timeout {
             let has_competitor = self.random.random_bool(0.2);
-            let is_conditional = has_competitor || attempt_index > 0;
-            let kill_delay = Duration::from_micros(self.random.random_range(0..60_000));
+            is_conditional |= has_competitor;
+            let kill_delay = self.max_kill_delay.mul_f64(self.random.random());
             let kill_delay = self.random.random_bool(0.15).then_some(kill_delay);
             let run =
                 |kill_delay| run_write(workload, arguments, generation, is_conditional, kill_delay);
+            let attempt_start = Instant::now();
             let confirmed_generation = std::thread::scope(|scope| {
                 let competitor = has_competitor.then(|| scope.spawn(|| run(None)));
                 let confirmed_generation = run(kill_delay)?;
@@ -154,20 +205,20 @@ impl<'a> Publisher<'a> {
                     competitor.map(|thread| thread.join().expect("the competing write panicked"));
                 anyhow::Ok(confirmed_generation.or(other.transpose()?.flatten()))
             })?;
-            let current_generation = confirmed_generation.or_else(|| self.record_status());
-            match current_generation {
-                Some(current) if current == generation => break,
-                Some(current) => ensure!(
-                    current == self.generation && confirmed_generation.is_none(),
-                    "the catalog is at generation {current} after a write of generation {generation}"
-                ),
-                None => {}
+            if let Some(generation) = confirmed_generation {
+                self.max_kill_delay = attempt_start
+                    .elapsed()
+                    .clamp(MAX_KILL_DELAYS[0], MAX_KILL_DELAYS[1]);
+                return Ok((true, generation));
+            }
+            match self.record_status() {
+                Some(generation) if generation != self.generation => {
+                    return Ok((false, generation));
+                }
+                _ => is_conditional = true,
             }
         }
-        self.generation = generation;
-        self.recent_trees.push_front(tree);
-        self.recent_trees.truncate(RECENT_TREE_COUNT);
-        Ok(())
+        bail!("{arguments:?} did not commit within {timeout:?}")
     }
 
     fn record_status(&self) -> Option<u64> {
@@ -181,24 +232,40 @@ impl<'a> Publisher<'a> {
         Some(generation)
     }
 
+    /// Returns the hash of each exported file. A failed export is repeated for `retry_timeout`.
+    fn export_generation(
+        &self,
+        generation: u64,
+        retry_timeout: Duration,
+    ) -> Result<BTreeMap<String, String>> {
+        let start = Instant::now();
+        let directory = loop {
+            let directory = self.workload.create_directory()?;
+            let arguments = ["export", &format!("--generation={generation}")];
+            let mut command = create_admin_command(self.workload, &arguments);
+            match command.arg(directory.path()).run_checked() {
+                Ok(_) => break directory,
+                Err(error) if error.to_string().contains(" is not in generation ") => {
+                    break directory;
+                }
+                Err(error) if start.elapsed() >= retry_timeout => return Err(error),
+                Err(_) => {}
+            }
+        };
+        let mut hashes = BTreeMap::new();
+        for entry in walkdir::WalkDir::new(&directory) {
+            let path = entry?.into_path();
+            if path.is_file() {
+                let hash = blake3::hash(&fs::read(&path)?).to_string();
+                hashes.insert(path.strip_prefix(&directory)?.display().to_string(), hash);
+            }
+        }
+        Ok(hashes)
+    }
+
     pub fn export_recent_generations(&self) -> Result<()> {
         for generation in (0..=self.generation).rev().take(self.recent_trees.len()) {
-            let directory = self.workload.create_directory()?;
-            let root = directory.path().join("export");
-            create_admin_command(
-                self.workload,
-                &["export", &format!("--generation={generation}")],
-            )
-            .arg(&root)
-            .run_checked()?;
-            let mut hashes = BTreeMap::new();
-            for entry in walkdir::WalkDir::new(&root) {
-                let path = entry?.into_path();
-                if path.is_file() {
-                    let hash = blake3::hash(&fs::read(&path)?).to_string();
-                    hashes.insert(path.strip_prefix(&root)?.display().to_string(), hash);
-                }
-            }
+            let hashes = self.export_generation(generation, Duration::ZERO)?;
             self.workload
                 .recorder
                 .record_event(Event::Export { generation, hashes });
@@ -231,6 +298,9 @@ fn create_admin_command(workload: &Workload, arguments: &[&str]) -> Command {
     // Shorter than many faults, so that commands also end with a failure or an unknown outcome.
     if matches!(arguments[0], "publish" | "remove" | "rollback") {
         command.arg("--timeout=2s");
+    }
+    if matches!(arguments[0], "publish" | "export") {
+        command.arg(format!("--prefix={}", workload.site.resolve_path("")));
     }
     command.env("XDG_CACHE_HOME", &workload.group.directory);
     command
@@ -276,7 +346,7 @@ fn run_write(
         Some(1..=3) => WriteOutcome::Rejected,
         Some(4) | None => WriteOutcome::Unknown,
         Some(code) => {
-            anyhow::bail!("{command:?} exited with the undocumented code {code}: {output:?}")
+            bail!("{command:?} exited with the undocumented code {code}: {output:?}")
         }
     };
     workload.recorder.record_event(Event::Write(Write {

@@ -56,6 +56,7 @@ struct Download<'a> {
     first_failure_time: Option<Instant>,
     request_time: Option<u64>,
     head_time: Option<u64>,
+    body_time: Option<u64>,
 }
 
 /// Downloads `plan.file`, and records the result in `worker`.
@@ -87,6 +88,7 @@ pub async fn run_download(
         first_failure_time: None,
         request_time: None,
         head_time: None,
+        body_time: None,
     };
     let outcome = download.send_with_retries().await;
     let longest_stall = download.longest_stall.max(download.waiting_since.elapsed());
@@ -142,7 +144,7 @@ impl Download<'_> {
     async fn send_and_record(&mut self, exchange: &mut Exchange<'_>, attempt: u32) -> Outcome {
         let worker = self.worker;
         let start_time = get_unix_microseconds();
-        (self.request_time, self.head_time) = (None, None);
+        (self.request_time, self.head_time, self.body_time) = (None, None, None);
         let (outcome, error) = match worker
             .drain_end
             .run_until_cancelled(self.send_request(exchange))
@@ -184,6 +186,10 @@ impl Download<'_> {
             if_none_match: exchange.if_none_match.clone(),
             status: exchange.get_status(),
             etag: exchange.get_etag().map(String::from),
+            content_length: exchange
+                .get_header("content-length")
+                .and_then(|text| text.parse().ok()),
+            content_range: exchange.get_header("content-range").map(String::from),
             version: exchange.get_version(),
             verified_bytes: exchange.verified_bytes,
             outcome,
@@ -191,6 +197,7 @@ impl Download<'_> {
             start_time,
             request_time: self.request_time,
             head_time: self.head_time,
+            body_time: self.body_time,
             end_time: get_unix_microseconds(),
         });
         match connection {
@@ -311,6 +318,7 @@ impl Download<'_> {
         self.longest_stall = self.longest_stall.max(now - self.waiting_since);
         self.waiting_since = now;
         if byte_count > 0 && byte_count == exchange.verified_bytes {
+            self.body_time = Some(get_unix_microseconds());
             self.worker
                 .run
                 .progress

@@ -154,12 +154,16 @@ impl<'a> Exchange<'a> {
         matches!(self.get_status(), Some(200 | 206 | 304))
     }
 
+    pub fn get_header(&self, name: &str) -> Option<&str> {
+        self.head.as_ref()?.get_header(name)
+    }
+
     pub fn get_etag(&self) -> Option<&str> {
-        self.head.as_ref()?.get_header("etag")
+        self.get_header("etag")
     }
 
     pub fn get_retry_after_seconds(&self) -> Option<u64> {
-        self.head.as_ref()?.get_header("retry-after")?.parse().ok()
+        self.get_header("retry-after")?.parse().ok()
     }
 
     pub fn get_version(&self) -> Option<u32> {

@@ -1,0 +1,108 @@
+//! Checks the histories of `splitkey-load run --history`, which are too large to collect.
+//!
+//! Each machine reduces its history to a [`Summary`], and applies the rules that need no other
+//! machine. [`merge_summaries`] applies the rest. Times are microseconds since the Unix epoch.
+
+mod merge;
+mod summarize;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+pub use merge::merge_summaries;
+use serde::{Deserialize, Serialize};
+pub use summarize::Summarizer;
+
+use crate::Report;
+
+/// One request, with the fields of `splitkey_load::history::HistoryEntry` that the rules use.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Entry {
+    pub download_id: u64,
+    pub attempt: u32,
+    pub address: SocketAddr,
+    pub mode: Mode,
+    pub session: Option<Session>,
+    pub request_index: u64,
+    pub path: String,
+    pub offset: u64,
+    pub if_range: Option<String>,
+    pub if_none_match: Option<String>,
+    pub status: Option<u16>,
+    pub etag: Option<String>,
+    pub content_length: Option<u64>,
+    pub content_range: Option<String>,
+    pub version: Option<u32>,
+    pub verified_bytes: u64,
+    pub outcome: Outcome,
+    pub error: Option<String>,
+    pub request_time: Option<u64>,
+    pub head_time: Option<u64>,
+    pub body_time: Option<u64>,
+    pub end_time: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    Sha1,
+    Sha256,
+    Tls13,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Complete,
+    Aborted,
+    Unfinished,
+    Refused,
+    Failed,
+    Wrong,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Session {
+    pub cipher: String,
+    pub server_random: String,
+}
+
+/// A confirmed publish of one version of the whole corpus. Publishes do not overlap.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Publish {
+    pub version: u32,
+    pub start_time: u64,
+    pub confirmation_time: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Summary {
+    report: Report,
+    /// A hash of each connection's server random.
+    session_hashes: Vec<u64>,
+    versions: BTreeMap<u32, ServedInterval>,
+    /// The incomplete responses of the edge that is to be killed.
+    victims: Vec<Victim>,
+}
+
+/// Bounds the times of the responses with one version.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct ServedInterval {
+    first_head_time: u64,
+    last_request_time: u64,
+}
+
+impl ServedInterval {
+    fn include_interval(&mut self, other: Self) {
+        self.first_head_time = self.first_head_time.min(other.first_head_time);
+        self.last_request_time = self.last_request_time.max(other.last_request_time);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Victim {
+    head_time: u64,
+    end_time: u64,
+    /// When a later response of the same download delivered its first body bytes.
+    resume_time: Option<u64>,
+}
