@@ -153,12 +153,7 @@ impl<'a> Publisher<'a> {
             if is_own {
                 self.add_generation(tree.clone());
             }
-            while self.generation < current_generation {
-                self.add_generation(self.recent_trees.front().cloned().unwrap_or_default());
-                self.last_foreign_generation = self.generation;
-                let event = Event::ForeignGeneration(self.generation);
-                self.workload.recorder.record_event(event);
-            }
+            self.add_foreign_generations(current_generation);
             if is_own || arguments[0] == "rollback" {
                 return Ok(());
             }
@@ -169,6 +164,15 @@ impl<'a> Publisher<'a> {
         self.generation += 1;
         self.recent_trees.push_front(tree);
         self.recent_trees.truncate(RECENT_TREE_COUNT);
+    }
+
+    fn add_foreign_generations(&mut self, last_generation: u64) {
+        while self.workload.site.prefix.is_some() && self.generation < last_generation {
+            self.add_generation(self.recent_trees.front().cloned().unwrap_or_default());
+            self.last_foreign_generation = self.generation;
+            let event = Event::ForeignGeneration(self.generation);
+            self.workload.recorder.record_event(event);
+        }
     }
 
     /// Repeats the command until the generation changes. Returns whether the command confirmed the
@@ -263,16 +267,16 @@ impl<'a> Publisher<'a> {
         Ok(hashes)
     }
 
-    pub fn export_recent_generations(&self) -> Result<()> {
+    pub fn export_recent_generations(&mut self) -> Result<()> {
         for generation in (0..=self.generation).rev().take(self.recent_trees.len()) {
             let hashes = self.export_generation(generation, Duration::ZERO)?;
             self.workload
                 .recorder
                 .record_event(Event::Export { generation, hashes });
         }
-        self.record_status()
-            .map(drop)
-            .context("the final status has no generation")
+        let generation = self.record_status();
+        self.add_foreign_generations(generation.context("the final status has no generation")?);
+        Ok(())
     }
 }
 
