@@ -10,6 +10,8 @@ pub(crate) enum Level {
     Library,
     /// SHA-NI, AES-NI and SSE4.1.
     Sse,
+    /// All of the above and AVX2.
+    Avx2,
     /// All of the above, AVX-512F, AVX-512BW and VAES.
     Avx512,
 }
@@ -23,7 +25,11 @@ impl Backend {
             if has_feature!("sha") && has_feature!("aes") && has_feature!("sse4.1") {
                 let is_wide =
                     has_feature!("avx512f") && has_feature!("avx512bw") && has_feature!("vaes");
-                return Self(if is_wide { Level::Avx512 } else { Level::Sse });
+                return Self(match (has_feature!("avx2"), is_wide) {
+                    (true, true) => Level::Avx512,
+                    (true, false) => Level::Avx2,
+                    (false, _) => Level::Sse,
+                });
             }
         }
         Self(Level::Library)
@@ -31,7 +37,7 @@ impl Backend {
 
     /// Lists the backends of this CPU, slowest first.
     pub fn list_supported() -> impl Iterator<Item = Self> {
-        let levels = [Level::Library, Level::Sse, Level::Avx512];
+        let levels = [Level::Library, Level::Sse, Level::Avx2, Level::Avx512];
         levels
             .into_iter()
             .filter(|level| *level <= Self::detect().0)

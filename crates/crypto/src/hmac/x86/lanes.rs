@@ -1,15 +1,16 @@
 //! HMAC of messages with unequal lengths. A lane takes the next job as soon as its own is finished,
 //! and each step uses the kernel that is fastest for the number of occupied lanes.
 
-use std::{array, ops::Range};
+use std::{arch::x86_64::__m512i, array, ops::Range};
 
 use super::{
-    BLOCK_LENGTH, Block, HashFunction, KernelKey, LANE_COUNT, State, build_outer_block,
-    get_kernel_key, pad_message,
-    vector::{gather_states, scatter_states},
-    write_digest,
+    BLOCK_LENGTH, Block, HashFunction, KernelKey, State, build_outer_block, get_kernel_key,
+    kernel::{Kernel, compress_shared},
+    pad_message, sha_ni, write_digest,
 };
 use crate::{HEADER_LENGTH, HmacJob, Tag, backend::Level};
+
+const LANE_COUNT: usize = 16;
 
 /// The contiguous runs of blocks that make up one HMAC.
 #[derive(Clone, Copy)]
@@ -95,9 +96,7 @@ impl<'a> Lane<'a> {
 pub fn sign_jobs<H: HashFunction>(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
     let mut pending = (jobs.iter().enumerate())
         .filter(|(_, job)| job.key.algorithm == H::ALGORITHM)
-        .filter_map(|(index, job)| {
-            Some(Lane::new(index, job, get_kernel_key(job.key, Level::Sse)?))
-        });
+        .filter_map(|(index, job)| Some(Lane::new(index, job, get_kernel_key(job.key)?)));
     let mut lanes = arrayvec::ArrayVec::<Lane<'_>, LANE_COUNT>::new();
     let mut states = [State::default(); LANE_COUNT];
     loop {
@@ -126,16 +125,16 @@ fn compress_lanes<H: HashFunction>(
     states: &mut [State; LANE_COUNT],
     block_count: usize,
 ) {
-    if lanes.len() >= H::MIN_VECTOR_LANE_COUNT && lanes[0].key.level == Level::Avx512 {
+    if lanes.len() >= H::MIN_AVX512_LANE_COUNT && lanes[0].key.level == Level::Avx512 {
         // Vacant lanes hash the first lane's input into states that are not used.
         let inputs = array::from_fn(|index| {
             &lanes.get(index).unwrap_or(&lanes[0]).get_blocks()[..block_count]
         });
         // SAFETY: the first lane's key proves that the CPU has AVX-512.
         unsafe {
-            let mut vector_state = gather_states(states);
-            H::compress_vector(&mut vector_state, &inputs);
-            *states = scatter_states(&vector_state);
+            let mut packed = [__m512i::pack_states::<H>(states)];
+            compress_shared::<H, __m512i, LANE_COUNT>(&mut packed, &inputs);
+            *states = __m512i::unpack_states::<H>(&packed[0]);
         }
         return;
     }
@@ -159,6 +158,6 @@ fn compress_group<H: HashFunction, const COUNT: usize>(
     let inputs = array::from_fn(|index| &lanes[index].get_blocks()[..block_count]);
     let states = states.first_chunk_mut().expect("each lane has a state");
     // SAFETY: the lanes' keys prove that the CPU has SHA-NI.
-    unsafe { H::compress_sha_ni::<COUNT>(states, &inputs) };
+    unsafe { sha_ni::compress_states::<H, COUNT>(states, inputs) };
     COUNT
 }

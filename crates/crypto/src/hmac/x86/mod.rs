@@ -1,14 +1,23 @@
 //! Multi-buffer HMAC for x86-64: several messages are hashed at once, one per *lane*.
 
 #![allow(unsafe_code)]
-// The kernels index several lanes in one loop and compute constants from unrolled step numbers.
-#![allow(clippy::needless_range_loop, clippy::erasing_op, clippy::eq_op)]
+// An `unsafe fn` here requires only CPU features, as do the intrinsics that it calls. Operations
+// with any other requirement have their own `unsafe` block.
+#![allow(unsafe_op_in_unsafe_fn)]
+// The kernels index several arrays in one loop.
+#![allow(clippy::needless_range_loop)]
 
+mod avx2;
+mod avx512;
+mod kernel;
 mod lanes;
 mod sha1;
 mod sha256;
+mod sha_ni;
 mod vector;
 mod window;
+
+use std::arch::x86_64::__m128i;
 
 use zeroize::Zeroizing;
 
@@ -16,34 +25,36 @@ use self::{sha1::Sha1, sha256::Sha256, vector::Vector};
 use super::{HmacJob, HmacKey, KeyMaterial, MacAlgorithm, Tag, WINDOW_LENGTH, WindowSigner};
 use crate::{Backend, backend::Level};
 
-const LANE_COUNT: usize = 16;
 const BLOCK_LENGTH: usize = 64;
 
 type Block = [u8; BLOCK_LENGTH];
 /// A chaining value. SHA-1 uses the first five words.
 type State = [u32; 8];
-/// The chaining values of 16 lanes.
-type VectorState = [Vector; 8];
-/// The message words of one block of 16 lanes, each plus its round constant. SHA-256 uses 64.
-type Schedule = [Vector; 80];
+/// A chaining value in the layout of the SHA-NI instructions.
+type ShaNiState = [__m128i; 2];
 
-/// The kernels of one hash function. `compress_sha_ni` requires [`Level::Sse`] and the others require
-/// [`Level::Avx512`]; that is their only safety condition.
+/// The arithmetic of one hash function. Each method requires the CPU features of its register type.
 trait HashFunction {
     const ALGORITHM: MacAlgorithm;
+    const STATE_WORD_COUNT: usize = Self::ALGORITHM.tag_length() / 4;
     const INITIAL_STATE: State;
     /// With fewer occupied lanes, SHA-NI is faster than AVX-512.
-    const MIN_VECTOR_LANE_COUNT: usize;
+    const MIN_AVX512_LANE_COUNT: usize;
+    /// True if AVX2 runs the rounds of a shared schedule faster than SHA-NI does.
+    const PREFERS_AVX2: bool;
+    const ROUND_COUNT: usize;
+    /// The index in a [`State`] of each word of a [`ShaNiState`].
+    const SHA_NI_WORD_ORDER: [usize; 8];
+    /// The high and low half of the shuffle that turns 16 message bytes into SHA-NI's words.
+    const SHA_NI_BYTE_ORDER: [i64; 2];
 
-    /// Compresses `inputs[i]` into `states[i]`. The inputs have equal lengths.
-    unsafe fn compress_sha_ni<const COUNT: usize>(
-        states: &mut [State; COUNT],
-        inputs: &[&[Block]; COUNT],
-    );
-    /// Compresses `inputs[i]` into lane `i` of `state`. The inputs have equal lengths.
-    unsafe fn compress_vector(state: &mut VectorState, inputs: &[&[Block]; LANE_COUNT]);
-    /// Compresses the same inputs into each of two or more states.
-    unsafe fn compress_shared(states: &mut [VectorState], inputs: &[&[Block]; LANE_COUNT]);
+    /// Returns the round's message word plus its constant. `words` holds the last 16 message words.
+    unsafe fn expand_word<V: Vector>(round: usize, words: &mut [V; 16]) -> V;
+    unsafe fn run_round<V: Vector>(round: usize, state: &mut [V; 8], input: V);
+    /// Returns the input to the four rounds of `step`. `words` holds the last 16 message words.
+    unsafe fn expand_sha_ni_step(step: usize, words: &mut [__m128i; 4]) -> __m128i;
+    unsafe fn run_sha_ni_step(step: usize, working: ShaNiState, input: __m128i) -> ShaNiState;
+    unsafe fn finish_sha_ni_block(initial: ShaNiState, working: ShaNiState) -> ShaNiState;
 }
 
 /// The chaining values after the two padded key blocks. Its existence proves that the CPU supports
@@ -76,7 +87,9 @@ impl KernelKey {
                 .for_each(|(byte, key_byte)| *byte ^= key_byte);
             let mut state = Zeroizing::new(H::INITIAL_STATE);
             // SAFETY: `backend` proves that the CPU has SHA-NI.
-            unsafe { H::compress_sha_ni(std::array::from_mut(&mut *state), &[&*block]) };
+            unsafe {
+                sha_ni::compress_states::<H, 1>(std::array::from_mut(&mut *state), [&*block])
+            };
             state
         });
         Self {
@@ -87,10 +100,10 @@ impl KernelKey {
     }
 }
 
-fn get_kernel_key(key: &HmacKey, min_level: Level) -> Option<&KernelKey> {
+fn get_kernel_key(key: &HmacKey) -> Option<&KernelKey> {
     match &key.material {
-        KeyMaterial::Kernel(key) if key.level >= min_level => Some(key),
-        _ => None,
+        KeyMaterial::Kernel(key) => Some(key),
+        KeyMaterial::Library(_) => None,
     }
 }
 
@@ -127,15 +140,14 @@ pub(super) fn sign_batch(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
     lanes::sign_jobs::<Sha256>(jobs, tags);
 }
 
-/// Signs for the signers that have an AVX-512 key and returns the others.
+/// Signs for the signers that gain from a window kernel and returns the others.
 pub(super) fn sign_window<'a, 'b>(
     window: &[u8; WINDOW_LENGTH],
     header_suffix: [u8; 5],
     signers: &'a mut [WindowSigner<'b>],
-) -> impl Iterator<Item = &'a mut WindowSigner<'b>> {
-    window::sign_records::<Sha1>(window, header_suffix, signers);
-    window::sign_records::<Sha256>(window, header_suffix, signers);
+) -> Vec<&'a mut WindowSigner<'b>> {
+    let mut signers = signers.iter_mut().collect();
+    window::sign_records::<Sha1>(window, header_suffix, &mut signers);
+    window::sign_records::<Sha256>(window, header_suffix, &mut signers);
     signers
-        .iter_mut()
-        .filter(|signer| get_kernel_key(signer.key, Level::Avx512).is_none())
 }

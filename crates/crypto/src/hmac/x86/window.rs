@@ -1,93 +1,103 @@
 //! HMAC of one window under many keys, with a shared message schedule.
 //!
-//! The lanes are the window's 16 records. Only a record's first block contains the sequence number,
-//! so the other 256 are transposed and expanded once, and each signer runs only the rounds.
+//! The lanes are records of the window. Only a record's first block contains the sequence number,
+//! so the other 256 are loaded and expanded once, and each signer runs only the rounds.
 
-use std::{array, slice};
+use std::{
+    arch::x86_64::{__m128i, __m256i, __m512i},
+    array, slice,
+};
 
 use super::{
-    BLOCK_LENGTH, Block, HashFunction, KernelKey, LANE_COUNT, State, VectorState,
-    build_outer_block, get_kernel_key, pad_message,
-    vector::{gather_states, scatter_states},
-    write_digest,
+    BLOCK_LENGTH, Block, HashFunction, KernelKey, State, build_outer_block, get_kernel_key,
+    kernel::{Kernel, compress_shared},
+    pad_message, write_digest,
 };
 use crate::{
-    HEADER_LENGTH, WINDOW_LENGTH, WindowSigner, backend::Level, build_header,
+    HEADER_LENGTH, WINDOW_LENGTH, WINDOW_RECORD_COUNT, WindowSigner, backend::Level, build_header,
     hmac::FULL_RECORD_LENGTH,
 };
 
 const HEAD_LENGTH: usize = BLOCK_LENGTH - HEADER_LENGTH;
 
-/// Signs for the signers whose key is an AVX-512 key for `H`.
-pub fn sign_records<H: HashFunction>(
+/// Signs for the signers with a [`KernelKey`] for `H` and removes them, unless a batch is faster.
+pub fn sign_records<'a, H: HashFunction>(
     window: &[u8; WINDOW_LENGTH],
     header_suffix: [u8; 5],
-    signers: &mut [WindowSigner<'_>],
+    signers: &mut Vec<&mut WindowSigner<'a>>,
 ) {
-    let signers: Vec<_> = (signers.iter_mut())
-        .filter(|signer| signer.key.algorithm == H::ALGORITHM)
-        .filter_map(|signer| Some((get_kernel_key(signer.key, Level::Avx512)?, signer)))
+    let get_key = |signer: &WindowSigner<'a>| {
+        get_kernel_key(signer.key).filter(|_| signer.key.algorithm == H::ALGORITHM)
+    };
+    let keys: Vec<_> = signers
+        .iter()
+        .filter_map(|signer| get_key(signer))
         .collect();
-    if !signers.is_empty() {
-        // SAFETY: the keys prove that the CPU has AVX-512.
-        unsafe { sign_with_keys::<H>(window, header_suffix, signers) };
-    }
+    let sign = match (keys.first().map(|key| key.level), keys.len()) {
+        (Some(Level::Avx512), _) => sign_with_kernel::<H, __m512i, 16>,
+        (Some(Level::Avx2), 2..) if H::PREFERS_AVX2 => sign_with_kernel::<H, __m256i, 8>,
+        (_, 3..) => sign_with_kernel::<H, __m128i, 1>,
+        _ => return,
+    };
+    let mut signers: Vec<_> = signers
+        .extract_if(.., |signer| get_key(signer).is_some())
+        .collect();
+    // SAFETY: the first key proves that the CPU has the features of the chosen kernel.
+    unsafe { sign(window, header_suffix, &keys, &mut signers) };
 }
 
-#[target_feature(enable = "avx512f,avx512bw")]
-fn sign_with_keys<H: HashFunction>(
+/// # Safety
+/// The CPU must have the features of `K`.
+unsafe fn sign_with_kernel<H: HashFunction, K: Kernel<LANES>, const LANES: usize>(
     window: &[u8; WINDOW_LENGTH],
     header_suffix: [u8; 5],
-    signers: Vec<(&KernelKey, &mut WindowSigner<'_>)>,
+    keys: &[&KernelKey],
+    signers: &mut [&mut WindowSigner<'_>],
 ) {
-    let mut heads = [[0; BLOCK_LENGTH]; LANE_COUNT];
-    let mut tails = [[0; BLOCK_LENGTH]; LANE_COUNT];
-    let bodies = array::from_fn(|lane| {
-        let (head, rest) = window.as_chunks::<FULL_RECORD_LENGTH>().0[lane].split_at(HEAD_LENGTH);
-        let (body, tail) = rest.as_chunks();
-        heads[lane][HEADER_LENGTH..].copy_from_slice(head);
-        tails[lane][..tail.len()].copy_from_slice(tail);
-        pad_message(&mut tails[lane..=lane], HEADER_LENGTH + FULL_RECORD_LENGTH);
-        body
-    });
-
+    let records = window.as_chunks::<FULL_RECORD_LENGTH>().0;
     let mut states = Vec::with_capacity(signers.len());
-    for (key, signer) in &signers {
-        for (head, sequence) in heads.iter_mut().zip(signer.first_sequence..) {
-            head[..HEADER_LENGTH].copy_from_slice(&build_header(sequence, header_suffix));
-        }
-        states.push(compress_from_state::<H>(&key.inner_state, &heads));
-    }
-    for inputs in [bodies, tails.each_ref().map(slice::from_ref)] {
-        // SAFETY: this function has the kernels' target features.
-        unsafe {
-            match &mut states[..] {
-                [state] => H::compress_vector(state, &inputs),
-                states => H::compress_shared(states, &inputs),
+    for first_index in (0..WINDOW_RECORD_COUNT).step_by(LANES) {
+        let mut heads = [[0; BLOCK_LENGTH]; LANES];
+        let mut tails = [[0; BLOCK_LENGTH]; LANES];
+        let bodies = array::from_fn(|lane| {
+            let (head, rest) = records[first_index + lane].split_at(HEAD_LENGTH);
+            let (body, tail) = rest.as_chunks();
+            heads[lane][HEADER_LENGTH..].copy_from_slice(head);
+            tails[lane][..tail.len()].copy_from_slice(tail);
+            pad_message(&mut tails[lane..=lane], HEADER_LENGTH + FULL_RECORD_LENGTH);
+            body
+        });
+        for (key, signer) in keys.iter().zip(&*signers) {
+            for (head, sequence) in heads
+                .iter_mut()
+                .zip(signer.first_sequence + first_index as u64..)
+            {
+                head[..HEADER_LENGTH].copy_from_slice(&build_header(sequence, header_suffix));
             }
+            states.push(compress_from_state::<H, K, LANES>(&key.inner_state, &heads));
         }
-    }
-    for ((key, signer), state) in signers.into_iter().zip(&states) {
-        let blocks = scatter_states(state).each_ref().map(build_outer_block::<H>);
-        let digests = scatter_states(&compress_from_state::<H>(&key.outer_state, &blocks));
-        for (tag, digest) in signer
-            .tags
-            .chunks_exact_mut(H::ALGORITHM.tag_length())
-            .zip(&digests)
-        {
-            write_digest::<H>(digest, tag);
+        for inputs in [bodies, tails.each_ref().map(slice::from_ref)] {
+            compress_shared::<H, K, LANES>(&mut states, &inputs);
+        }
+        for ((key, signer), state) in keys.iter().zip(&mut *signers).zip(states.drain(..)) {
+            let blocks = K::unpack_states::<H>(&state)
+                .each_ref()
+                .map(build_outer_block::<H>);
+            let state = compress_from_state::<H, K, LANES>(&key.outer_state, &blocks);
+            let tags = signer.tags.chunks_exact_mut(H::ALGORITHM.tag_length());
+            for (tag, digest) in tags.skip(first_index).zip(&K::unpack_states::<H>(&state)) {
+                write_digest::<H>(digest, tag);
+            }
         }
     }
 }
 
 /// Compresses one block per lane, starting from `state` in every lane.
-#[target_feature(enable = "avx512f,avx512bw")]
-fn compress_from_state<H: HashFunction>(
+unsafe fn compress_from_state<H: HashFunction, K: Kernel<LANES>, const LANES: usize>(
     state: &State,
-    blocks: &[Block; LANE_COUNT],
-) -> VectorState {
-    let mut vector_state = gather_states(&[*state; LANE_COUNT]);
-    // SAFETY: this function has the kernel's target features.
-    unsafe { H::compress_vector(&mut vector_state, &blocks.each_ref().map(slice::from_ref)) };
-    vector_state
+    blocks: &[Block; LANES],
+) -> K::State {
+    let mut packed = [K::pack_states::<H>(&[*state; LANES])];
+    compress_shared::<H, K, LANES>(&mut packed, &blocks.each_ref().map(slice::from_ref));
+    packed[0]
 }
