@@ -5,6 +5,10 @@ use std::time::{Duration, Instant};
 /// Lookahead of a new connection. Each drained byte adds one byte, which bounds the work that an
 /// abort wastes by the work that was useful.
 const INITIAL_LOOKAHEAD: u64 = 4 << 20;
+/// How far a new connection runs ahead only to share work. It also grows with the drained bytes.
+const INITIAL_SHARED_LOOKAHEAD: u64 = 1 << 20;
+/// These first drained bytes add only half as much, because short or slow downloads gain little.
+const SLOW_GROWTH_LENGTH: u64 = 16 << 20;
 /// The edge should always hold tags for this long at the client's recent rate: the interval of its
 /// periodic credits plus a refill.
 const RESERVE_DURATION: Duration = Duration::from_millis(1500);
@@ -19,8 +23,10 @@ pub(super) struct Demand {
     pub urgent: u64,
     /// Below this, the connection starts a sweep.
     pub due: u64,
-    /// A sweep that the connection starts goes at least this far.
+    /// A sweep that the connection starts goes at least this far, unless it is late.
     pub refill: u64,
+    /// Below this, tagging may continue in order to share work with other connections.
+    pub shared_limit: u64,
     /// No work starts at or above this.
     pub limit: u64,
     pub bytes_per_second: f64,
@@ -35,6 +41,7 @@ impl Demand {
             urgent: convert(self.urgent),
             due: convert(self.due),
             refill: convert(self.refill),
+            shared_limit: convert(self.shared_limit),
             limit: convert(self.limit),
             ..self
         }
@@ -66,11 +73,14 @@ impl DrainMeter {
         let lookahead = (INITIAL_LOOKAHEAD + drained).min(max_lookahead.max(INITIAL_LOOKAHEAD));
         let ideal_reserve = MIN_RESERVE + self.recent_bytes as u64;
         let reserve = ideal_reserve.min(lookahead / 2);
+        let shared_lookahead =
+            INITIAL_SHARED_LOOKAHEAD + drained - drained.min(SLOW_GROWTH_LENGTH) / 2;
         Demand {
             drained,
             urgent: drained + (MIN_RESERVE / 2).max(reserve / 16),
             due: drained + reserve,
             refill: drained + 2 * reserve,
+            shared_limit: drained + shared_lookahead.clamp(2 * reserve, lookahead),
             limit: drained + lookahead,
             bytes_per_second: ideal_reserve as f64 / RESERVE_DURATION.as_secs_f64(),
         }

@@ -8,6 +8,9 @@
 //! refills, so a package does not queue behind fast image downloads. Once a deadline is missed, the
 //! edge that has received the least work goes first, so false credits gain an edge no more than an
 //! equal share.
+//!
+//! The later a sweep is, the less lookahead its tasks add. On a saturated origin, every download
+//! therefore receives a short refill every few seconds, instead of a long one after a long stall.
 
 use std::{
     collections::BTreeSet,
@@ -45,8 +48,13 @@ const FAIRNESS_TOLERANCE: u64 = 4 << 30;
 /// A sweep's virtual finish time is its deadline plus the duration of its refill at this rate in
 /// bytes per second (100 Mbit/s). Faster downloads slow down to it before any is refused.
 const GUARANTEED_RATE: f64 = 12.5e6;
+/// Bounds the duration above, which is how long slower downloads can delay a fast one.
+const MAX_REFILL_DURATION: Duration = Duration::from_secs(5);
 /// A link whose next sweep is this far past its virtual finish time should start no more long ranges.
 const OVERLOAD_LATENESS: Duration = Duration::from_secs(2);
+/// A sweep that is this far past its virtual finish time tags only what is due. It must exceed
+/// [`OVERLOAD_LATENESS`], or a saturated origin would keep admitting downloads.
+const MAX_LOOKAHEAD_LATENESS: Duration = Duration::from_secs(4);
 
 /// The whole windows of one response's blob range.
 pub(super) struct Download {
@@ -73,7 +81,9 @@ struct Sweep {
     /// When the leader's client will have used half of the tags that it had.
     deadline: Instant,
     leader_index: usize,
-    goal: u64,
+    /// The sweep ends between these two offsets, depending on its lateness.
+    min_goal: u64,
+    max_goal: u64,
     /// True if the leader cannot wait for its next credit to collect the results.
     is_urgent: bool,
 }
@@ -81,6 +91,12 @@ struct Sweep {
 impl Sweep {
     fn is_overdue(&self, now: Instant) -> bool {
         self.deadline < now && self.virtual_finish_time + OVERLOAD_LATENESS < now
+    }
+
+    /// Returns `max_offset` if the sweep is on time, falling linearly to `min_offset` as it gets late.
+    fn limit_lookahead(&self, min_offset: u64, max_offset: u64, now: Instant) -> u64 {
+        let lateness = (now - self.virtual_finish_time).div_duration_f64(MAX_LOOKAHEAD_LATENESS);
+        max_offset - ((max_offset - min_offset) as f64 * lateness.min(1.0)) as u64
     }
 }
 
@@ -184,11 +200,8 @@ impl Scheduler {
 
     /// Returns the next task. Consecutive tasks of one sweep may run concurrently.
     pub fn take_task(&mut self, now: Instant) -> Option<BulkTask> {
-        let Sweep {
-            deadline,
-            leader_index,
-            ..
-        } = self.choose_sweep(now)?;
+        let sweep = self.choose_sweep(now)?;
+        let leader_index = sweep.leader_index;
         let leader = &self.entries[leader_index].download;
         let (blob, start) = (leader.blob, leader.remaining.start);
         let end = (start + 1)
@@ -203,7 +216,7 @@ impl Scheduler {
             .chain(cursors.range((start, 0)..(start, leader_index)))
             .take(8 * MAX_MEMBER_COUNT)
             .map(|&(_, index)| index)
-            .filter(|&index| self.can_follow(index, useful_lookahead, deadline < now));
+            .filter(|&index| self.can_follow(index, useful_lookahead, &sweep, now));
         let indexes: Vec<_> = [leader_index]
             .into_iter()
             .chain(followers)
@@ -211,7 +224,7 @@ impl Scheduler {
             .collect();
         let members = indexes
             .into_iter()
-            .map(|index| self.advance_download(index, end, now))
+            .map(|index| self.advance_download(index, end, &sweep, now))
             .collect();
         Some(BulkTask {
             blob,
@@ -251,23 +264,38 @@ impl Scheduler {
             .max(self.virtual_time)
     }
 
-    fn can_follow(&self, index: usize, useful_lookahead: u64, is_leader_late: bool) -> bool {
+    fn can_follow(
+        &self,
+        index: usize,
+        useful_lookahead: u64,
+        leader: &Sweep,
+        now: Instant,
+    ) -> bool {
         let Entry { download, sweep } = &self.entries[index];
         let link = &self.links[download.link_index];
-        let limit = download
-            .demand
-            .limit
-            .min(download.demand.refill.saturating_add(useful_lookahead));
+        let demand = &download.demand;
+        let max_offset = demand
+            .shared_limit
+            .min(demand.refill.saturating_add(useful_lookahead));
+        let limit = leader.limit_lookahead(demand.due, max_offset, now);
         let has_excess_share = self.get_virtual_time(link) > self.virtual_time + FAIRNESS_TOLERANCE;
         (sweep.is_some() || download.remaining.start < limit)
-            && !(link.is_paused || is_leader_late && has_excess_share)
+            && !(link.is_paused || leader.deadline < now && has_excess_share)
     }
 
     /// Moves a download's offsets below `end`, and their sequence numbers, into a task.
-    fn advance_download(&mut self, index: usize, end: u64, now: Instant) -> TaskMember {
+    fn advance_download(
+        &mut self,
+        index: usize,
+        end: u64,
+        leader: &Sweep,
+        now: Instant,
+    ) -> TaskMember {
         let Entry { download, sweep } = &mut self.entries[index];
         let range = download.remaining.start..end.min(download.remaining.end);
-        let finished_sweep = sweep.filter(|sweep| sweep.goal <= range.end);
+        let finished_sweep = sweep.filter(|sweep| {
+            leader.limit_lookahead(sweep.min_goal, sweep.max_goal, now) <= range.end
+        });
         let member = TaskMember {
             recipient: Arc::clone(&download.recipient),
             reservation: download.reservation.split_to(count_records(range.clone())),
@@ -310,7 +338,7 @@ impl Scheduler {
         // Go beyond the refill only to reach other downloads, and only until there are enough.
         let last_cursor = self.scans[&download.blob]
             .cursors
-            .range((cursor, 0)..(demand.limit.min(end), 0))
+            .range((cursor, 0)..(demand.shared_limit.min(end), 0))
             .take(TARGET_MEMBER_COUNT)
             .fold(cursor, |_, &(other_cursor, _)| other_cursor);
         let buffered_seconds =
@@ -318,11 +346,13 @@ impl Scheduler {
         let deadline = now + Duration::from_secs_f64(buffered_seconds / 2.0);
         let refill_seconds = (demand.refill.min(end) - cursor) as f64 / GUARANTEED_RATE;
         let sweep = *sweep.insert(Sweep {
-            virtual_finish_time: deadline + Duration::from_secs_f64(refill_seconds),
+            virtual_finish_time: deadline
+                + Duration::from_secs_f64(refill_seconds).min(MAX_REFILL_DURATION),
             deadline,
             leader_index: index,
             is_urgent: cursor <= demand.drained.midpoint(demand.due),
-            goal: demand.refill.max(last_cursor).min(end),
+            min_goal: demand.due.min(end),
+            max_goal: demand.refill.max(last_cursor).min(end),
         });
         let link_index = download.link_index;
         self.update_link(link_index, |link| link.sweeps.insert(sweep));

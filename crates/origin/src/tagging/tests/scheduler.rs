@@ -19,6 +19,7 @@ use crate::tagging::{
 };
 
 const TICKS_PER_SECOND: u32 = 20;
+const TICK_DURATION: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
 const MAX_LOOKAHEAD: u64 = 256 << 20;
 
 struct Client {
@@ -29,7 +30,9 @@ struct Client {
     meter: DrainMeter,
     tagged: u64,
     drained: u64,
+    credited: u64,
     length: u64,
+    stalled_tick_count: u32,
 }
 
 #[derive(Debug, Default)]
@@ -39,14 +42,16 @@ struct Totals {
     drained: f64,
     /// Bytes that clients would have drained if they had had tags.
     shortfall: f64,
+    longest_stall: Duration,
 }
 
 struct Simulation {
     scheduler: Scheduler,
     generator: StdRng,
     now: Instant,
-    /// Bytes per second. A task costs its length once for itself and once for each member.
+    /// Bytes per second. A task costs its length `scan_cost` times for itself and once for each member.
     capacity: f64,
+    scan_cost: f64,
     clients: Vec<Client>,
     client_indexes: FxHashMap<*const Recipient, usize>,
 }
@@ -58,6 +63,7 @@ impl Simulation {
             generator: StdRng::seed_from_u64(1),
             now: Instant::now(),
             capacity,
+            scan_cost: 1.0,
             clients: Vec::new(),
             client_indexes: FxHashMap::default(),
         }
@@ -101,7 +107,9 @@ impl Simulation {
                 meter,
                 tagged: 0,
                 drained: 0,
+                credited: 0,
                 length: remaining.end - remaining.start,
+                stalled_tick_count: 0,
             });
         }
     }
@@ -109,13 +117,13 @@ impl Simulation {
     fn run_seconds(&mut self, seconds: u32) -> Totals {
         let mut totals = Totals::default();
         for tick in 0..seconds * TICKS_PER_SECOND {
-            self.now += Duration::from_secs(1) / TICKS_PER_SECOND;
+            self.now += TICK_DURATION;
             let mut budget = self.capacity / f64::from(TICKS_PER_SECOND);
             while budget > 0.0
                 && let Some(task) = self.scheduler.take_task(self.now)
             {
                 let length = (task.range.end - task.range.start) as f64;
-                budget -= length * (1 + task.members.len()) as f64;
+                budget -= length * (self.scan_cost + task.members.len() as f64);
                 totals.scanned += length;
                 for member in task.members {
                     let client =
@@ -135,10 +143,16 @@ impl Simulation {
                 client.drained += length;
                 totals.drained += length as f64;
                 totals.shortfall += (demand - length) as f64;
+                let is_stalled = demand > 0 && length == 0;
+                client.stalled_tick_count = (client.stalled_tick_count + 1) * u32::from(is_stalled);
+                totals.longest_stall = totals
+                    .longest_stall
+                    .max(TICK_DURATION * client.stalled_tick_count);
                 // An edge reports once a second, and earlier when it has under 400 ms of tags.
-                if phase % TICKS_PER_SECOND == 0
-                    || client.tagged - client.drained < 8 * client.bytes_per_tick
-                {
+                let is_credit_due = phase % TICKS_PER_SECOND == 0
+                    || client.tagged - client.drained < 8 * client.bytes_per_tick;
+                if is_credit_due && client.credited < client.drained {
+                    client.credited = client.drained;
                     client.meter.record_credit(client.drained, self.now);
                     let demand = client
                         .meter
@@ -242,4 +256,51 @@ fn new_download_overtakes_fast_downloads_on_a_saturated_origin() {
     simulation.add_clients(1, link_index, 1 << 40, 1e12);
     simulation.run_seconds(1);
     assert!(simulation.sum_drained(100..101) > 10e6);
+}
+
+#[test]
+fn saturated_origin_reports_overload_and_stalls_no_download_for_long() {
+    // The clients need 2.5 GB/s. Sharing gains nothing with a `scan_cost` of 0.
+    for scan_cost in [0.0, 2.0] {
+        let mut simulation = Simulation {
+            scan_cost,
+            ..Simulation::new(1.5e9)
+        };
+        let is_overloaded = Arc::default();
+        let link_index = simulation
+            .scheduler
+            .add_link("edge", Arc::clone(&is_overloaded));
+        simulation.add_clients(2000, link_index, 4 << 30, 1.25e6);
+        let totals = simulation.run_seconds(300);
+        assert!(totals.longest_stall < Duration::from_secs(6), "{totals:?}");
+        assert!(is_overloaded.load(Ordering::Relaxed));
+    }
+}
+
+#[test]
+fn slower_downloads_do_not_starve_a_fast_one() {
+    let mut simulation = Simulation::new(4e9);
+    let link_index = simulation.scheduler.add_link("edge", Arc::default());
+    simulation.add_clients(1, link_index, 1 << 45, 1e12);
+    simulation.run_seconds(10);
+    simulation.add_clients(100, link_index, 1 << 44, 40e6);
+    let totals = simulation.run_seconds(60);
+    assert!(totals.longest_stall < Duration::from_secs(6), "{totals:?}");
+}
+
+#[test]
+fn slow_downloads_get_little_lookahead_before_they_drain() {
+    const CLIENT_COUNT: usize = 5000;
+    let mut simulation = Simulation::new(80e9);
+    let link_index = simulation.scheduler.add_link("edge", Arc::default());
+    for _ in 0..10 {
+        simulation.add_clients(CLIENT_COUNT / 10, link_index, 1 << 30, 30e3);
+        simulation.run_seconds(1);
+    }
+    let clients = simulation.clients.iter();
+    let undrained: u64 = clients.map(|client| client.tagged - client.drained).sum();
+    assert!(
+        undrained / (CLIENT_COUNT as u64) < 2 << 20,
+        "{undrained} bytes are tagged but not drained"
+    );
 }
