@@ -5,11 +5,8 @@ use std::{cmp::Reverse, io, net::SocketAddr, sync::atomic::Ordering::Relaxed, ti
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 
-use super::{Relay, worker::reset_stream};
+use super::{Relay, unsent_limit::MIN_UNSENT_LENGTH, worker::reset_stream};
 
-/// Bounds the kernel memory of a slow client. A socket is writable below half of this length, so one
-/// full write always fits.
-const MAX_UNSENT_LENGTH: u32 = 512 << 10;
 /// Pause after a failed `accept`, which usually means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A starting edge leaves clients in the backlog until it has a link, for at most this long. They
@@ -25,7 +22,7 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     // Accepted sockets inherit the TCP options.
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(MIN_UNSENT_LENGTH)?;
     // If the process dies, its clients get a reset at once. The kernel would otherwise drop many of
     // the orphaned sockets silently, and their clients would wait for their own timeouts.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;

@@ -10,6 +10,7 @@ mod limits;
 mod link;
 mod listener;
 mod queue;
+mod unsent_limit;
 mod worker;
 
 use std::{

@@ -21,11 +21,13 @@ use rustix::{
     event::{PollFd, PollFlags, Timespec},
     net::sockopt,
 };
+use socket2::SockRef;
 use splitkey_link::RelayStream;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
+    unsent_limit::{MAX_UNSENT_LENGTH, UnsentLimit},
 };
 
 /// A client's token is its index, and a link's token is its index plus this value.
@@ -94,6 +96,7 @@ impl WorkerHandle {
         self.client_count.fetch_add(1, Relaxed);
         let client = Client {
             stream,
+            unsent_limit: UnsentLimit::new(Instant::now()),
             permit,
             assignment: Assignment(Arc::clone(self)),
         };
@@ -278,6 +281,7 @@ impl Wake for ClientWaker {
 
 struct Client {
     stream: TcpStream,
+    unsent_limit: UnsentLimit,
     permit: ClientPermit,
     assignment: Assignment,
 }
@@ -297,7 +301,11 @@ impl ClientSocket for Client {
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.stream.write(bytes)
+        let written_length = self.stream.write(bytes)?;
+        if let Some(limit) = self.unsent_limit.record_write(written_length, Instant::now) {
+            set_unsent_limit(&self.stream, limit);
+        }
+        Ok(written_length)
     }
 
     fn poll_capacity(&mut self) -> io::Result<usize> {
@@ -306,7 +314,8 @@ impl ClientSocket for Client {
             return Ok(0);
         }
         // Linux calls a socket writable when a third of its send buffer is free.
-        Ok(sockopt::socket_send_buffer_size(&self.stream)? / 3)
+        let free_length = sockopt::socket_send_buffer_size(&self.stream)? / 3;
+        Ok(free_length.min(self.unsent_limit.get_write_length()))
     }
 
     fn shut_down_output(&mut self) {
@@ -327,6 +336,7 @@ impl ClientSocket for Client {
             .deregister(&mut SourceFd(&descriptor))
             .expect("the socket is registered");
         enable_graceful_close(&self.stream);
+        set_unsent_limit(&self.stream, MAX_UNSENT_LENGTH);
         let client = DigestClient {
             socket: self.stream,
             received,
@@ -336,6 +346,10 @@ impl ClientSocket for Client {
             reset_stream(error.into_inner().socket);
         }
     }
+}
+
+fn set_unsent_limit(stream: &TcpStream, limit: u32) {
+    SockRef::from(stream).set_tcp_notsent_lowat(limit).ok();
 }
 
 /// Undoes the listener's zero linger time, so that the send buffer is delivered after a close.
