@@ -35,6 +35,7 @@ struct Shared {
     is_corrupting: AtomicBool,
     next_byte_limit: Mutex<Option<u64>>,
     default_byte_limit: Mutex<Option<u64>>,
+    upload_byte_limit: Mutex<Option<u64>>,
     held_count: AtomicU64,
     connection_count: AtomicU64,
     /// Cancels the connections that are open now.
@@ -114,6 +115,11 @@ impl Proxy {
         *self.shared.default_byte_limit.lock() = byte_count;
     }
 
+    /// Makes every later connection stop once it has sent `byte_count` bytes to the server.
+    pub fn hold_new_uploads_after(&self, byte_count: Option<u64>) {
+        *self.shared.upload_byte_limit.lock() = byte_count;
+    }
+
     pub fn is_holding(&self) -> bool {
         self.shared.held_count.load(SeqCst) > 0
     }
@@ -168,6 +174,7 @@ async fn relay_connection(
     byte_limit: u64,
     shared: Arc<Shared>,
 ) -> io::Result<()> {
+    let upload_byte_limit = shared.upload_byte_limit.lock().unwrap_or(u64::MAX);
     let mut server = TcpStream::connect(server_address).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
@@ -178,7 +185,7 @@ async fn relay_connection(
             client_reader,
             server_writer,
             Direction::ToServer,
-            u64::MAX,
+            upload_byte_limit,
             &shared
         ),
         forward_bytes(

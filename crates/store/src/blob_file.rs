@@ -14,7 +14,8 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     BlobRef, GROUP_SIZE, Proof, ReadError, SEGMENT_SIZE, Segment,
-    proof::{NODE_SIZE, Node, compute_node, encode_proof, hash_group, matches_root, merge_nodes},
+    proof::{NODE_SIZE, Node, compute_node, encode_proof, hash_group, matches_root},
+    tree::TreeLevels,
 };
 
 const GROUPS_PER_SEGMENT: u64 = SEGMENT_SIZE / GROUP_SIZE;
@@ -141,8 +142,8 @@ impl Write for BlobWriter {
 pub(crate) struct BlobFile {
     blob: BlobRef,
     file: File,
-    /// The tree from the segment nodes upward, level by level. Not verified.
-    upper_levels: Vec<Vec<ChainingValue>>,
+    /// The tree from the segment nodes upward.
+    upper_levels: TreeLevels,
 }
 
 impl BlobFile {
@@ -155,24 +156,13 @@ impl BlobFile {
         let mut opened = Self {
             blob,
             file,
-            upper_levels: Vec::new(),
+            upper_levels: TreeLevels::default(),
         };
         if blob.size > SEGMENT_SIZE {
             let first_index = blob.size.div_ceil(GROUP_SIZE);
-            let mut level =
+            let level =
                 opened.read_nodes(first_index..first_index + blob.size.div_ceil(SEGMENT_SIZE))?;
-            while level.len() > 1 {
-                let parents = level
-                    .chunks(2)
-                    .map(|pair| {
-                        pair.get(1)
-                            .map_or(pair[0], |right| merge_nodes(&pair[0], right))
-                    })
-                    .collect();
-                opened
-                    .upper_levels
-                    .push(std::mem::replace(&mut level, parents));
-            }
+            opened.upper_levels = TreeLevels::from_lowest(level);
         }
         Ok(opened)
     }
@@ -191,14 +181,8 @@ impl BlobFile {
                 return (group_count == 1)
                     .then(|| leaves[(node.start - segment_node.start) as usize]);
             }
-            let level = group_count
-                .div_ceil(GROUPS_PER_SEGMENT)
-                .next_power_of_two()
-                .ilog2();
-            Some(
-                self.upper_levels[level as usize]
-                    [((node.start / GROUPS_PER_SEGMENT) >> level) as usize],
-            )
+            let segments = node.start / GROUPS_PER_SEGMENT..node.end.div_ceil(GROUPS_PER_SEGMENT);
+            Some(self.upper_levels.get_node(&segments))
         });
         Proof::decode(self.blob, part, &encoded).map_err(|_| ReadError::Corrupt(self.blob))
     }
@@ -220,7 +204,7 @@ impl BlobFile {
         let mut nodes = vec![[0; NODE_SIZE]; (indexes.end - indexes.start) as usize];
         self.read_exact_at(
             nodes.as_flattened_mut(),
-            self.blob.size + indexes.start * NODE_SIZE as u64,
+            get_node_offset(self.blob, indexes.start),
         )?;
         Ok(nodes)
     }
@@ -232,7 +216,12 @@ impl BlobFile {
     }
 }
 
-fn get_segment_node(segment: Segment) -> Node {
+/// Returns the file offset of the stored node with `index`.
+pub(crate) fn get_node_offset(blob: BlobRef, index: u64) -> u64 {
+    blob.size + index * NODE_SIZE as u64
+}
+
+pub(crate) fn get_segment_node(segment: Segment) -> Node {
     let range = segment.range();
     range.start / GROUP_SIZE..range.end.div_ceil(GROUP_SIZE)
 }

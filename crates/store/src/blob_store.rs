@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use tokio::sync::broadcast;
 
 use crate::{
-    BlobPin, BlobRef, BlobWriter, GROUP_SIZE, Proof, StagedBlob, align_to_groups,
+    BlobPin, BlobRef, BlobWriter, GROUP_SIZE, PartialBlob, Proof, StagedBlob, align_to_groups,
     blob_file::{BlobFile, get_file_size},
     check_format_version,
     pin::PinTable,
@@ -108,6 +108,11 @@ impl BlobStore {
     /// Starts writing `blob`: write its content, call [`BlobWriter::finish`], then [`Self::commit`].
     pub fn create_writer(&self, blob: BlobRef) -> io::Result<BlobWriter> {
         BlobWriter::create(&self.get_staging_directory(), blob)
+    }
+
+    /// Like [`Self::create_writer`], for segments in any order. `blob` must exceed [`GROUP_SIZE`].
+    pub fn create_partial_blob(&self, blob: BlobRef) -> io::Result<PartialBlob> {
+        PartialBlob::create(&self.get_staging_directory(), blob)
     }
 
     /// Makes `batch` durable and readable, replacing existing copies. After a failure or a power

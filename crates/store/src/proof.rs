@@ -89,7 +89,7 @@ impl Proof {
         Ok(())
     }
 
-    fn find_node(&self, node: &Node) -> Option<ChainingValue> {
+    pub(crate) fn find_node(&self, node: &Node) -> Option<ChainingValue> {
         let index = self
             .nodes
             .binary_search_by_key(&node.start, |(known, _)| known.start)

@@ -11,8 +11,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use rand::prelude::*;
 use splitkey_store::{
-    BlobRef, BlobStore, GROUP_SIZE, ReadError, RendezvousSeed, SEGMENT_SIZE, Segment, VerifyError,
-    align_to_groups,
+    BlobRef, BlobStore, BlobTree, GROUP_SIZE, ReadError, RendezvousSeed, SEGMENT_SIZE, Segment,
+    VerifyError, align_to_groups,
     stream::{Decoder, get_encoded_size},
 };
 use tempfile::TempDir;
@@ -329,4 +329,52 @@ fn streams_and_scores_match_the_test_vectors() {
         RendezvousSeed::from_name("edge-0").compute_score(segment_id),
         0x9a33_596f_6014_34a7
     );
+}
+
+#[test]
+fn segments_in_any_order_make_the_same_file_as_a_sequential_write() {
+    for size in [
+        GROUP_SIZE + 1,
+        SEGMENT_SIZE,
+        SEGMENT_SIZE + 1,
+        5 * SEGMENT_SIZE + 3 * GROUP_SIZE,
+    ] {
+        let content = generate_content(size);
+        let [(_first, reference), (_second, store)] = [create_store(), create_store()];
+        let blob = reference.insert(&content).unwrap();
+        let leaves = Segment::list(blob)
+            .zip(content.chunks(SEGMENT_SIZE as usize))
+            .flat_map(|(segment, content)| BlobTree::compute_leaves(segment, content));
+        let tree = BlobTree::from_leaves(blob, leaves.collect());
+        let partial = store.create_partial_blob(blob).unwrap();
+        for segment in Vec::from_iter(Segment::list(blob)).into_iter().rev() {
+            let encoded = encode_range(&reference, blob, segment.range());
+            let proof_length = encoded.len() - segment.size() as usize;
+            assert_eq!(tree.encode_proof(segment), encoded[..proof_length]);
+            let alter_byte = |offset: usize| {
+                let mut altered = encoded.clone();
+                altered[offset] ^= 1;
+                altered
+            };
+            for (index, invalid) in [
+                (segment.index, alter_byte(0)),
+                (segment.index, alter_byte(encoded.len() - 1)),
+                (segment.index, encoded[1..].to_vec()),
+                (segment.index, Vec::new()),
+                (segment.index + 1, encoded.clone()),
+            ] {
+                let error = partial.write_segment(index, &invalid).unwrap_err();
+                assert_eq!(error.kind(), ErrorKind::InvalidData);
+            }
+            assert_eq!(partial.read_segment(segment.index).unwrap(), None);
+            assert!(partial.finish().is_none());
+            partial.write_segment(segment.index, &encoded).unwrap();
+            assert!(partial.read_segment(segment.index).unwrap() == Some(encoded));
+        }
+        assert!(!store.contains(blob));
+        store.commit(vec![partial.finish().unwrap()]).unwrap();
+        assert!(
+            fs::read(store.get_path(blob)).unwrap() == fs::read(reference.get_path(blob)).unwrap()
+        );
+    }
 }

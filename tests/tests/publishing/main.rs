@@ -2,6 +2,7 @@
 
 mod commands;
 mod durability;
+mod segments;
 mod sources;
 
 use std::{

@@ -1,6 +1,9 @@
 //! Handlers of the [publishing protocol](super::protocol).
 
-use std::{io, ops::ControlFlow};
+use std::{
+    io::{self, Read},
+    ops::ControlFlow,
+};
 
 use anyhow::Result;
 use axum::{Router, body::Body, extract::State, routing::post};
@@ -11,17 +14,17 @@ use splitkey_catalog::{
     state::{CatalogPath, Entry, PublicationId, Rejection, Tree},
 };
 use splitkey_link::rpc::Postcard;
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, stream::get_encoded_size};
 
-use super::{Replicator, get_unix_time, protocol::*};
+use super::{Replicator, get_unix_time, is_segmented, pack, protocol::*};
 use crate::{fill, fleet::Fleet};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
 
-type HttpError = (StatusCode, String);
+pub(super) type HttpError = (StatusCode, String);
 
-fn describe_unavailable(error: impl std::fmt::Display) -> HttpError {
+pub(super) fn describe_unavailable(error: impl std::fmt::Display) -> HttpError {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
 }
 
@@ -46,7 +49,9 @@ where
 /// Serves `/admin/publishing/*` and `/origin/publishing/*`.
 pub fn router(replicator: Replicator, fleet: Fleet) -> Router {
     Replicator::build_peer_router()
+        .merge(replicator.0.exchange.build_router())
         .route(UPLOAD_PATH, post(upload_pack))
+        .route(UPLOAD_STRIPE_PATH, post(upload_stripe))
         .route(DOWNLOAD_PATH, post(download_pack))
         .merge(route(|replicator, GetGeneration {}| async move {
             Ok(replicator.0.catalog.read_barrier().await?.generation())
@@ -165,14 +170,54 @@ async fn list_page(
     Ok(page.await)
 }
 
+fn describe_upload_error(error: io::Error) -> HttpError {
+    match error.kind() {
+        io::ErrorKind::InvalidData => (StatusCode::UNPROCESSABLE_ENTITY, error.to_string()),
+        _ => describe_unavailable(format_args!("cannot store the upload: {error}")),
+    }
+}
+
+async fn upload_stripe(State(replicator): State<Replicator>, body: Body) -> Result<(), HttpError> {
+    let notifier = replicator.clone();
+    let receive = replicator.run_blocking(move |shared| {
+        let (stripe, mut input) = pack::decode_body::<Stripe>(body)?;
+        let blob = stripe.blob;
+        if !is_segmented(&blob) {
+            let message = format!("a blob of {} bytes must be sent in a pack", blob.size);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let upload = shared.exchange.begin_upload(blob)?;
+        if stripe.index == 0 {
+            notifier.start_storing_on(notifier.list_peers(), [blob].into());
+        }
+        let mut encoded = Vec::new();
+        for segment in stripe.list_segments() {
+            encoded.resize(get_encoded_size(blob, segment.range()) as usize, 0);
+            input.read_exact(&mut encoded)?;
+            upload.write_segment(segment, &encoded)?;
+        }
+        Ok((stripe, upload))
+    });
+    let (stripe, upload) = receive.await.map_err(describe_upload_error)?;
+    upload.wait_until_complete().await;
+    if stripe.index > 0 {
+        return Ok(());
+    }
+    replicator
+        .ensure_blob(stripe.blob)
+        .await
+        .map_err(describe_unavailable)?;
+    replicator
+        .store_on_majority(&replicator.get_cluster_view(), [stripe.blob].into())
+        .await
+        .map_err(describe_unavailable)
+}
+
 async fn upload_pack(State(replicator): State<Replicator>, body: Body) -> Result<(), HttpError> {
     let blobs = replicator
         .receive_pack(body)
         .await
-        .map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidData => (StatusCode::UNPROCESSABLE_ENTITY, error.to_string()),
-            _ => describe_unavailable(format_args!("cannot store the upload: {error}")),
-        })?;
+        .map_err(describe_upload_error)?;
     replicator
         .store_on_majority(&replicator.get_cluster_view(), blobs)
         .await

@@ -1,6 +1,7 @@
 //! Publishing at an origin: the admin API, and the replication, repair and collection of blobs.
 
 mod admin;
+mod exchange;
 mod expiry;
 mod inventory;
 pub mod pack;
@@ -12,6 +13,7 @@ use std::time::{Duration, SystemTime};
 
 pub use admin::router;
 use bytesize::ByteSize;
+pub use exchange::{CONNECTIONS_PER_PEER, is_segmented};
 pub use replicator::Replicator;
 use serde::{Deserialize, Serialize};
 

@@ -9,6 +9,7 @@ use std::{
 use axum::body::Body;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use serde::{Serialize, de::DeserializeOwned};
 use splitkey_link::{Endpoint, Role, rpc};
 use splitkey_store::BlobRef;
 use tokio::{sync::mpsc, task::JoinHandle};
@@ -19,8 +20,8 @@ use super::protocol::split_by_size;
 pub const CHUNK_SIZE: usize = 256 << 10;
 /// A pack is the unit of retry and of `fsync`.
 const MAX_PACK_LENGTH: usize = 4096;
-pub(super) const MAX_PACK_SIZE: u64 = 64 << 20;
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+pub const MAX_PACK_SIZE: u64 = 64 << 20;
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn split_into_packs<T>(items: &[T], get_blob: impl Fn(&T) -> BlobRef) -> Vec<&[T]> {
     split_by_size(items, MAX_PACK_LENGTH, MAX_PACK_SIZE, |item| {
@@ -28,15 +29,15 @@ pub fn split_into_packs<T>(items: &[T], get_blob: impl Fn(&T) -> BlobRef) -> Vec
     })
 }
 
-/// Asks `origin` for the pack of `blobs`.
-pub async fn request_pack(
+/// Posts `message` to `origin`, and returns the response's body unread.
+pub async fn request_body(
     client: &rpc::Client,
     origin: &Endpoint,
     path: &str,
-    blobs: &[BlobRef],
+    message: &(impl Serialize + ?Sized),
 ) -> Result<Body, rpc::Error> {
     let request = http::Request::post(path)
-        .body(encode_header(blobs).into())
+        .body(encode_message(message).into())
         .expect("path is a valid URI");
     Ok(client
         .send(origin, Role::Origin, request)
@@ -44,14 +45,15 @@ pub async fn request_pack(
         .into_body())
 }
 
-fn encode_header(blobs: &[BlobRef]) -> Vec<u8> {
-    postcard::to_vec(blobs).expect("blobs have a postcard encoding")
+fn encode_message(message: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_vec(message).expect("messages have a postcard encoding")
 }
 
 struct BodyWriter(mpsc::Sender<io::Result<Bytes>>);
 
 impl Write for BodyWriter {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let data = &data[..data.len().min(CHUNK_SIZE)];
         let result = self.0.blocking_send(Ok(Bytes::copy_from_slice(data)));
         result
             .map(|()| data.len())
@@ -63,23 +65,37 @@ impl Write for BodyWriter {
     }
 }
 
-/// Calls `write_content` with each index of `blobs` on a blocking thread. If that fails, the body
-/// ends early and the task returns the error. Dropping the body ends the task without an error.
+/// A body and the task that writes it.
+pub type EncodedBody = (Body, JoinHandle<anyhow::Result<()>>);
+
+/// Runs [`encode_body`], calling `write_content` with each index of `blobs`.
 pub fn encode_pack(
     blobs: &[BlobRef],
     mut write_content: impl FnMut(usize, &mut dyn Write) -> anyhow::Result<()> + Send + 'static,
-) -> (Body, JoinHandle<anyhow::Result<()>>) {
+) -> EncodedBody {
+    let mut indexes = 0..blobs.len();
+    encode_body(blobs, move |output| {
+        indexes.try_for_each(|index| write_content(index, output))
+    })
+}
+
+/// Writes `header` and calls `write_content`, on a blocking thread. If that fails, the body ends
+/// early and the task returns the error. Dropping the body ends the task without an error.
+pub fn encode_body(
+    header: &(impl Serialize + ?Sized),
+    write_content: impl FnOnce(&mut dyn Write) -> anyhow::Result<()> + Send + 'static,
+) -> EncodedBody {
     let (sender, mut receiver) = mpsc::channel(8);
-    let (header, blob_count) = (encode_header(blobs), blobs.len());
+    let header = encode_message(header);
     let task = tokio::task::spawn_blocking(move || {
         let mut output = BufWriter::with_capacity(CHUNK_SIZE, BodyWriter(sender.clone()));
-        let mut write_pack = || {
+        let write_body = || {
             output.write_all(&(header.len() as u32).to_le_bytes())?;
             output.write_all(&header)?;
-            (0..blob_count).try_for_each(|index| write_content(index, &mut output))?;
+            write_content(&mut output)?;
             Ok(output.flush()?)
         };
-        write_pack().or_else(|error| {
+        write_body().or_else(|error| {
             if sender.is_closed() {
                 Ok(())
             } else {
@@ -97,6 +113,16 @@ pub fn decode_pack(
     body: Body,
     mut read_content: impl FnMut(BlobRef, &mut dyn BufRead) -> io::Result<()>,
 ) -> io::Result<()> {
+    let (blobs, mut input) = decode_body::<Vec<BlobRef>>(body)?;
+    blobs
+        .into_iter()
+        .try_for_each(|blob| read_content(blob, &mut input.by_ref().take(blob.size)))
+}
+
+/// Returns the header of `body` and a reader of the rest. Both block.
+pub(super) fn decode_body<Header: DeserializeOwned>(
+    body: Body,
+) -> io::Result<(Header, impl BufRead)> {
     let chunks = futures::stream::try_unfold(body.into_data_stream(), |mut chunks| async {
         let chunk = tokio::time::timeout(STALL_TIMEOUT, chunks.try_next()).await?;
         io::Result::Ok(
@@ -112,11 +138,9 @@ pub fn decode_pack(
         .by_ref()
         .take(u32::from_le_bytes(header_size).into())
         .read_to_end(&mut header)?;
-    let blobs: Vec<BlobRef> = postcard::from_bytes_exact(&header)
+    let header = postcard::from_bytes_exact(&header)
         .map_err(|error| io::Error::other(format!("malformed pack header: {error}")))?;
-    blobs
-        .into_iter()
-        .try_for_each(|blob| read_content(blob, &mut input.by_ref().take(blob.size)))
+    Ok((header, input))
 }
 
 /// Passes exactly `size` bytes of `input` to `consume`, without copying them.

@@ -1,23 +1,48 @@
 //! Messages between a publisher and an origin. Any origin answers any request, and every request
 //! may be repeated. Status 503 means that another attempt may succeed.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_catalog::state::{
     CatalogPath, Change, Content, Entry, GenerationSummary, PublicationId,
 };
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, Segment};
 
+use super::CONNECTIONS_PER_PEER;
 use crate::fill::PrefetchReport;
 
 /// Takes a [pack](super::pack), and answers once a majority of the voters has stored it.
 pub const UPLOAD_PATH: &str = "/admin/publishing/upload";
+/// Takes a [`Stripe`] as its header, then the verified stream of each of its segments. It answers
+/// once the origin has every stripe, and for stripe 0 once a majority of the voters has the blob.
+pub const UPLOAD_STRIPE_PATH: &str = "/admin/publishing/upload-stripe";
 /// Takes a list of blobs and returns their pack.
 pub const DOWNLOAD_PATH: &str = "/admin/publishing/download";
 /// Paths or blobs in one request, reply or log entry.
 pub const BATCH_LENGTH: usize = 4096;
 const MAX_BATCH_SIZE: usize = 1 << 20;
+
+/// Every `count`-th segment of `blob`, from segment `index`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stripe {
+    pub blob: BlobRef,
+    pub index: usize,
+    count: NonZeroUsize,
+}
+
+impl Stripe {
+    pub fn list(blob: BlobRef) -> impl Iterator<Item = Self> {
+        let count = const { NonZeroUsize::new(CONNECTIONS_PER_PEER).unwrap() };
+        (0..count.get()).map(move |index| Self { blob, index, count })
+    }
+
+    pub fn list_segments(self) -> impl Iterator<Item = Segment> {
+        Segment::list(self.blob)
+            .skip(self.index)
+            .step_by(self.count.get())
+    }
+}
 
 /// The response body is a `Result<Reply, Rejection>`.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

@@ -27,7 +27,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    PublishingConfig, expiry,
+    PublishingConfig,
+    exchange::{Exchange, is_segmented},
+    expiry,
     inventory::Inventory,
     pack,
     protocol::{FindMissing, Request},
@@ -39,10 +41,8 @@ const PACK_PATH: &str = "/origin/publishing/pack";
 /// Packs that an origin pulls at once for publishes and background repair.
 const MAX_BULK_TRANSFERS: usize = 8;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Randomizes the order of the peers' replies, so that origins pull a large blob from different ones.
-const MAX_SOURCE_JITTER: Duration = Duration::from_millis(100);
 
-static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
+pub(super) static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
         "splitkey_origin_replication_bytes_total",
         "Blob bytes sent to other origins"
@@ -59,6 +59,7 @@ pub(super) struct Shared {
     pub store: BlobStore,
     pub catalog: Catalog,
     pub inventory: Inventory,
+    pub exchange: Arc<Exchange>,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
     /// Signals that `inventory` has new missing blobs.
@@ -84,6 +85,7 @@ impl Replicator {
     ) -> Self {
         LazyLock::force(&SENT_BYTES);
         let replicator = Self(Arc::new(Shared {
+            exchange: Exchange::new(&name, credentials, store.clone()),
             name,
             config,
             inventory: Inventory::new(store.clone()),
@@ -121,7 +123,7 @@ impl Replicator {
             {
                 return Ok(());
             }
-            self.fetch_once(vec![blob]).await;
+            self.fetch_once(vec![blob], true).await;
         }
         let is_stored = self
             .run_blocking(move |shared| shared.store.contains(blob))
@@ -152,6 +154,12 @@ impl Replicator {
         self.0.catalog.subscribe_cluster().borrow().clone()
     }
 
+    pub(super) fn list_peers(&self) -> Vec<Endpoint> {
+        let members = self.get_cluster_view().members.into_iter();
+        let endpoints = members.map(|member| member.endpoint);
+        endpoints.filter(|peer| peer.name != self.0.name).collect()
+    }
+
     pub(super) async fn find_missing(&self, blobs: Vec<BlobRef>) -> Vec<BlobRef> {
         self.run_blocking(|shared| shared.inventory.find_missing(blobs))
             .await
@@ -167,7 +175,7 @@ impl Replicator {
         );
         let results = futures::stream::iter(packs).map(|blobs| async move {
             let _permit = self.0.bulk_permits.acquire().await;
-            self.fetch_once(blobs.clone()).await;
+            self.fetch_once(blobs.clone(), false).await;
             self.find_missing(blobs).await
         });
         // Half of the permits, so that a publish never waits for the whole of a catch-up.
@@ -187,29 +195,28 @@ impl Replicator {
         if blobs.is_empty() {
             return Ok(());
         }
-        let start_requests = |is_voter| {
-            let members = view
-                .members
-                .iter()
-                .filter(|member| member.is_voter == is_voter);
-            FuturesUnordered::from_iter(members.map(|member| {
-                let request = self
-                    .clone()
-                    .store_on_member(member.endpoint.clone(), blobs.clone());
-                let name = member.endpoint.name.clone();
-                tokio::spawn(request.map(|result| (name, result)))
-            }))
+        let list_members = |is_voter| {
+            let members = view.members.iter();
+            members
+                .filter(move |member| member.is_voter == is_voter)
+                .map(|member| member.endpoint.clone())
         };
-        let (mut requests, mut holders, mut failures) =
-            (start_requests(true), Vec::new(), Vec::new());
+        let mut requests = FuturesUnordered::from_iter(list_members(true).map(|voter| {
+            let name = voter.name.clone();
+            let request = self.clone().store_on_member(voter, blobs.clone());
+            tokio::spawn(request.map(|result| (name, result)))
+        }));
+        let (segmented, packed): (Vec<_>, Vec<_>) = blobs.iter().copied().partition(is_segmented);
+        self.start_storing_on(list_members(false), segmented.into());
+        let (mut holders, mut failures) = (Vec::new(), Vec::new());
         while let Some(reply) = requests.next().await {
             match reply? {
                 (name, Ok(())) => holders.push(name),
                 (name, Err(error)) => failures.push(format!("{name}: {error:#}")),
             }
             if view.is_quorum(|name| holders.iter().any(|holder| holder == name)) {
-                // Learners start only now, and so spread their transfers over several sources.
-                drop(start_requests(false));
+                // Learners pull packs only now, and so spread them over several sources.
+                self.start_storing_on(list_members(false), packed.into());
                 return Ok(());
             }
         }
@@ -217,6 +224,18 @@ impl Replicator {
             "cannot store the blobs on a majority of the voters ({})",
             failures.join("; ")
         )
+    }
+
+    /// Has `members` pull `blobs` in the background.
+    pub(super) fn start_storing_on(
+        &self,
+        members: impl IntoIterator<Item = Endpoint>,
+        blobs: Arc<[BlobRef]>,
+    ) {
+        for member in members.into_iter().filter(|_| !blobs.is_empty()) {
+            let request = self.clone().store_on_member(member, blobs.clone());
+            self.0.runtime.spawn(request);
+        }
     }
 
     /// Returns once every origin has stored `blobs`, has failed to, or has stopped responding.
@@ -282,7 +301,7 @@ impl Replicator {
     }
 
     /// Waits for one attempt to pull each of `blobs`, sharing attempts in progress.
-    async fn fetch_once(&self, mut blobs: Vec<BlobRef>) {
+    async fn fetch_once(&self, mut blobs: Vec<BlobRef>, is_urgent: bool) {
         let own_token = CancellationToken::new();
         let mut tokens = vec![own_token.clone()];
         {
@@ -300,7 +319,7 @@ impl Replicator {
         }
         let replicator = self.clone();
         self.0.runtime.spawn(async move {
-            replicator.pull_from_peers(blobs.clone()).await;
+            replicator.pull_from_peers(blobs.clone(), is_urgent).await;
             let mut transfers = replicator.0.transfers.lock();
             for blob in &blobs {
                 transfers.remove(blob);
@@ -312,29 +331,34 @@ impl Replicator {
         }
     }
 
+    async fn pull_from_peers(&self, blobs: Vec<BlobRef>, is_urgent: bool) {
+        let missing = self.find_missing(blobs).await;
+        let (segmented, packed): (Vec<_>, _) = missing.into_iter().partition(is_segmented);
+        let pull_segments = async {
+            if segmented.is_empty() {
+                return;
+            }
+            let (exchange, peers) = (&self.0.exchange, self.list_peers());
+            if let Err(error) = exchange.download_blobs(&segmented, &peers, is_urgent).await {
+                return tracing::warn!("cannot store blobs: {error}");
+            }
+            // Origins of release 0.1.0 serve only packs.
+            self.pull_packs(self.find_missing(segmented).await).await;
+        };
+        tokio::join!(pull_segments, self.pull_packs(packed));
+    }
+
     /// Asks all peers at once and pulls in the order of their replies, so that a dead or distant
     /// peer costs no time while another one holds the blobs.
-    async fn pull_from_peers(&self, blobs: Vec<BlobRef>) {
-        let mut missing = self.find_missing(blobs).await;
-        let has_large_blob = missing.iter().any(|blob| blob.size > pack::MAX_PACK_SIZE);
+    async fn pull_packs(&self, mut missing: Vec<BlobRef>) {
         let request = &FindMissing {
             blobs: missing.clone(),
         };
-        let peers = self
-            .get_cluster_view()
-            .members
-            .into_iter()
-            .map(|member| member.endpoint);
         let mut replies =
-            FuturesUnordered::from_iter(peers.filter(|peer| peer.name != self.0.name).map(
-                |peer| async move {
-                    if has_large_blob {
-                        sleep(MAX_SOURCE_JITTER.mul_f64(rand::random())).await;
-                    }
-                    let missing_at_peer = self.find_missing_at_peer(&peer, request).await?;
-                    Some((peer, FxHashSet::from_iter(missing_at_peer)))
-                },
-            ));
+            FuturesUnordered::from_iter(self.list_peers().into_iter().map(|peer| async move {
+                let missing_at_peer = self.find_missing_at_peer(&peer, request).await?;
+                Some((peer, FxHashSet::from_iter(missing_at_peer)))
+            }));
         while !missing.is_empty()
             && let Some(reply) = replies.next().await
         {
@@ -352,7 +376,7 @@ impl Replicator {
             }
             let transfer = async {
                 let body =
-                    pack::request_pack(&self.0.pack_client, &peer, PACK_PATH, &available).await?;
+                    pack::request_body(&self.0.pack_client, &peer, PACK_PATH, &available).await?;
                 anyhow::Ok(self.receive_pack(body).await?)
             };
             if let Err(error) = transfer.await {

@@ -81,7 +81,7 @@ pub async fn run(
     let progress = create_progress_bar("downloading", blobs.iter().map(|blob| blob.size).sum());
     let paths_by_blob = Arc::new(paths_by_blob);
     let download_pack = async |origin, blobs: &[BlobRef]| {
-        let body = pack::request_pack(&session.client, origin, DOWNLOAD_PATH, blobs).await?;
+        let body = pack::request_body(&session.client, origin, DOWNLOAD_PATH, blobs).await?;
         let paths_by_blob = paths_by_blob.clone();
         let write_pack = move || {
             pack::decode_pack(body, |blob, content| {

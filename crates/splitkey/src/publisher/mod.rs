@@ -7,6 +7,7 @@ mod plan;
 mod publication;
 mod session;
 mod source;
+mod upload;
 
 use std::{
     os::unix::ffi::OsStrExt,

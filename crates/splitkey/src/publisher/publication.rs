@@ -3,29 +3,24 @@
 use std::{
     collections::HashSet,
     io::{BufWriter, Write},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt};
-use indicatif::ProgressBar;
 use splitkey_catalog::state::{Change, PublicationId, Rejection};
-use splitkey_link::{Endpoint, Role};
 use splitkey_origin::publishing::{
     get_unix_time, pack,
     protocol::{
-        Abort, Begin, Commit, FindMissing, GetGeneration, Prefetch, Replicate, Stage, UPLOAD_PATH,
-        split_changes,
+        Abort, Begin, Commit, FindMissing, GetGeneration, Prefetch, Replicate, Stage, split_changes,
     },
 };
 use splitkey_store::BlobRef;
 
-use super::{Plan, Planner, Session, create_progress_bar, source::SourceFile};
+use super::{
+    Plan, Planner, Session, create_progress_bar, source::SourceFile, upload::upload_blobs,
+};
 use crate::exit_code::attach_exit_code;
 
 const CONFLICT_EXIT_CODE: u8 = 3;
@@ -264,7 +259,7 @@ impl Publication<'_> {
             .map(Ok)
             .try_for_each_concurrent(UPLOAD_CONCURRENCY, |sources| {
                 session.run_with_failover(move |origin| {
-                    upload_pack(session, origin, sources, progress)
+                    upload_blobs(session, origin, sources, progress)
                 })
             })
             .await?;
@@ -308,35 +303,4 @@ impl Publication<'_> {
             }
         }
     }
-}
-
-async fn upload_pack(
-    session: &Session,
-    origin: &Endpoint,
-    sources: &[&(BlobRef, SourceFile)],
-    progress: &ProgressBar,
-) -> Result<()> {
-    let (blobs, files): (Vec<_>, Vec<_>) = sources.iter().copied().cloned().unzip();
-    let sent_size = Arc::new(AtomicU64::new(0));
-    let (body, reader) = pack::encode_pack(&blobs, {
-        let (sent_size, progress) = (sent_size.clone(), progress.clone());
-        move |index, output| {
-            files[index].copy_content(output, |size| {
-                sent_size.fetch_add(size, Ordering::Relaxed);
-                progress.inc(size);
-            })
-        }
-    });
-    let response = session
-        .client
-        .send(
-            origin,
-            Role::Origin,
-            http::Request::post(UPLOAD_PATH).body(body)?,
-        )
-        .await;
-    // A local failure is the cause of the origin's, and another attempt would not help.
-    reader.await??;
-    response.inspect_err(|_| progress.dec(sent_size.load(Ordering::Relaxed)))?;
-    Ok(())
 }

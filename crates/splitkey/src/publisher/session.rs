@@ -10,8 +10,9 @@ use futures::{StreamExt, TryStreamExt, future::select_ok};
 use http::StatusCode;
 use splitkey_catalog::state::{CatalogPath, Entry, Outcome, Rejection};
 use splitkey_link::{Endpoint, Role, rpc};
-use splitkey_origin::publishing::protocol::{
-    BATCH_LENGTH, GetEntries, GetGeneration, List, Request, Scope,
+use splitkey_origin::publishing::{
+    CONNECTIONS_PER_PEER,
+    protocol::{BATCH_LENGTH, GetEntries, GetGeneration, List, Request, Scope},
 };
 use tokio::time::sleep;
 
@@ -39,8 +40,10 @@ impl ConnectionOptions {
 
 pub struct Session {
     pub client: rpc::Client,
-    /// Has connections of its own, on which no upload is queued.
+    /// Has connections of its own, on which no download is queued.
     probe_client: rpc::Client,
+    upload_clients: [rpc::Client; CONNECTIONS_PER_PEER],
+    upload_count: AtomicUsize,
     pub(super) timeout: Duration,
     origins: Vec<Endpoint>,
     origin_index: AtomicUsize,
@@ -62,6 +65,8 @@ impl Session {
     pub async fn connect(admin: Admin, timeout: Duration) -> Self {
         let session = Self {
             client: admin.rpc,
+            upload_clients: std::array::from_fn(|_| rpc::Client::new(admin.credentials.clone())),
+            upload_count: AtomicUsize::new(0),
             probe_client: rpc::Client::new(admin.credentials),
             timeout,
             origins: admin.origins,
@@ -75,6 +80,12 @@ impl Session {
             session.origin_index.store(index, Ordering::Relaxed);
         }
         session
+    }
+
+    /// Returns each of several clients in turn, so that uploads use several connections.
+    pub(super) fn get_upload_client(&self) -> &rpc::Client {
+        let upload_index = self.upload_count.fetch_add(1, Ordering::Relaxed);
+        &self.upload_clients[upload_index % CONNECTIONS_PER_PEER]
     }
 
     /// Returns once `origin` leaves a probe unanswered for much longer than another origin does.
