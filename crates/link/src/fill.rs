@@ -5,12 +5,22 @@ use splitkey_store::{BlobHash, BlobRef, Segment};
 
 /// `GET` with [`SegmentPath`] and [`SegmentQuery`] returns the segment's verified stream.
 pub const SEGMENT_ROUTE: &str = "/edge/segments/{hash}/{size}/{index}";
+/// Index in the segment of the block that is sent first. A node that complies repeats the header.
+pub const FIRST_BLOCK_HEADER: &str = "splitkey-first-block";
 /// `Vec<Segment>` to `u64`, the number of them that the edge has cached on return.
 pub const PREFETCH_PATH: &str = "/origin/prefetch";
 
 /// Whether `segment` uses the connections and queues for bulk transfers, which small ones bypass.
 pub fn is_bulk(segment: &Segment) -> bool {
     segment.size() > 256 << 10
+}
+
+/// Returns the value of [`FIRST_BLOCK_HEADER`], or 0.
+pub fn parse_first_block(headers: &http::HeaderMap) -> u8 {
+    headers
+        .get(FIRST_BLOCK_HEADER)
+        .and_then(|value| value.to_str().ok()?.parse().ok())
+        .unwrap_or(0)
 }
 
 #[derive(Deserialize)]

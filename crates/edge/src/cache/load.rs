@@ -57,7 +57,7 @@ pub trait Source: Send + Sync + 'static {
 impl Source for BlobStore {
     fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, anyhow::Result<()>> {
         let stream = self.stream_range(load.segment.blob, load.segment.range());
-        async move { Ok(load.receive_stream(stream).await?) }.boxed()
+        async move { Ok(load.receive_stream(stream, 0).await?) }.boxed()
     }
 }
 
@@ -87,6 +87,8 @@ impl Progress {
 /// A segment on its way into memory. Each block reaches its waiters as soon as it is verified.
 pub struct Load {
     segment: Segment,
+    /// Index in the segment of the block whose request started the load.
+    first_block_index: u8,
     pub(super) file_key: FileKey,
     memory: Arc<MemoryTier>,
     verification_permits: Arc<Semaphore>,
@@ -105,14 +107,24 @@ impl Load {
         self.file_key.segment_id
     }
 
+    pub fn first_block_index(&self) -> u8 {
+        self.first_block_index
+    }
+
+    pub fn has_waiter(&self) -> bool {
+        self.progress.receiver_count() > 0
+    }
+
     pub fn count_blocks(&self) -> u32 {
         self.progress.borrow().blocks.iter().flatten().count() as u32
     }
 
-    /// Verifies and publishes the verified stream of the whole segment. Calls may overlap.
+    /// Verifies and publishes the verified stream of the whole segment, whose blocks are rotated
+    /// so that `first_block_index` comes first. Calls may overlap.
     pub async fn receive_stream(
         &self,
         stream: impl Stream<Item = Result<Bytes, impl Display>>,
+        first_block_index: u8,
     ) -> Result<(), ReceiveError> {
         let (blob, range) = (self.segment.blob, self.segment.range());
         let (mut stream, mut chunk) = (pin!(stream), Bytes::new());
@@ -123,7 +135,12 @@ impl Load {
         )
         .await?;
         let proof = Arc::new(Proof::decode(blob, &range, &encoded.concat())?);
-        for (index, block_range) in self.list_block_ranges().enumerate() {
+        let list_blocks = || self.list_block_ranges().enumerate();
+        let first_index = usize::from(first_block_index);
+        for (index, block_range) in list_blocks()
+            .skip(first_index)
+            .chain(list_blocks().take(first_index))
+        {
             let pieces = read_exact(
                 &mut stream,
                 &mut chunk,
@@ -249,11 +266,13 @@ impl Cache {
         if let Some(block) = self.0.memory.peek_block(&key) {
             return Ok(block);
         }
+        let index = (key.1 % BLOCKS_PER_SEGMENT) as u8;
         let load = match loads.entry(segment) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let load = entry.insert(Arc::new(Load {
                     segment,
+                    first_block_index: index,
                     file_key: FileKey::from_segment(&segment),
                     memory: self.0.memory.clone(),
                     verification_permits: self.0.verification_permits.clone(),
@@ -264,7 +283,6 @@ impl Cache {
                 load
             }
         };
-        let index = (key.1 % BLOCKS_PER_SEGMENT) as usize;
         load.requested_mask.fetch_or(1 << index, Relaxed);
         Err(join(load))
     }
@@ -293,8 +311,7 @@ impl Cache {
             }
             loaded_mask = requested_mask;
         }
-        let remove_if_unused =
-            || self.remove_load_if(&load, || load.progress.receiver_count() == 0);
+        let remove_if_unused = || self.remove_load_if(&load, || !load.has_waiter());
         let is_busy = self.0.loads.lock().len() > BUSY_LOAD_COUNT;
         if is_busy && remove_if_unused() {
             return;

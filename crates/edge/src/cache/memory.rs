@@ -1,8 +1,11 @@
 //! The memory tier: verified blocks under a scan-resistant policy.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -31,6 +34,19 @@ impl Block {
     /// Returns the bytes from the blob offset `offset` to the end of the block.
     pub fn slice_from(&self, offset: u64) -> Bytes {
         self.data.slice((offset % BLOCK_SIZE) as usize..)
+    }
+
+    /// Returns the chunks of a verified stream: the proof of `unproved_range`, if any, and `data`.
+    pub fn encode(
+        &self,
+        unproved_range: Option<Range<u64>>,
+        data: Bytes,
+    ) -> impl Iterator<Item = Bytes> + use<> {
+        let proof = unproved_range.map(|range| self.proof.encode(&range));
+        proof
+            .filter(|proof| !proof.is_empty())
+            .into_iter()
+            .chain([data])
     }
 }
 

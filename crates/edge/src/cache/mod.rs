@@ -22,7 +22,11 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobRef, Segment, align_to_groups};
 use tokio::{runtime::Handle, sync::Semaphore};
 
-use self::{disk::DiskTier, memory::MemoryTier, reader::Requester};
+use self::{
+    disk::DiskTier,
+    memory::{Block, MemoryTier},
+    reader::Requester,
+};
 pub use self::{
     load::{Load, ReceiveError, Source},
     reader::Reader,
@@ -143,7 +147,22 @@ impl Cache {
         blob: BlobRef,
         range: Range<u64>,
     ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send + use<> {
-        self.encode_range(blob, range, Requester::Client)
+        let is_empty = range.start >= range.end.min(blob.size);
+        let Range { start, end } = if is_empty {
+            0..0
+        } else {
+            align_to_groups(blob, &range)
+        };
+        self.read_blocks(blob, start..end, Requester::Client)
+            .map_ok(move |(range, block)| {
+                let segment_range = Segment::from_offset(blob, range.start).range();
+                let part = segment_range.start.max(start)..segment_range.end.min(end);
+                let mut data = block.slice_from(range.start);
+                data.truncate((range.end - range.start) as usize);
+                let unproved_range = (range.start == part.start).then_some(part);
+                stream::iter(block.encode(unproved_range, data).map(Ok))
+            })
+            .try_flatten()
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {
@@ -157,36 +176,21 @@ impl Cache {
         }
     }
 
-    fn encode_range(
+    /// Returns the blocks that hold `range`, each with its part of `range`.
+    fn read_blocks(
         &self,
         blob: BlobRef,
-        range: Range<u64>,
+        Range { start, end }: Range<u64>,
         requester: Requester,
-    ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send + use<> {
-        let is_empty = range.start >= range.end.min(blob.size);
-        let Range { start, end } = if is_empty {
-            0..0
-        } else {
-            align_to_groups(blob, &range)
-        };
+    ) -> impl Stream<Item = Result<(Range<u64>, Arc<Block>), CacheError>> + Send + use<> {
         let reader = Reader::new(self.clone(), blob, end, requester);
         stream::try_unfold((reader, start), move |(mut reader, offset)| async move {
             if offset == end {
                 return Ok(None);
             }
             let block = poll_fn(|context| reader.poll_block(context, offset)).await?;
-            let segment_range = Segment::from_offset(blob, offset).range();
-            let part = segment_range.start.max(start)..segment_range.end.min(end);
-            let proof = (offset == part.start).then(|| block.proof.encode(&part));
-            let mut data = block.slice_from(offset);
-            data.truncate((end - offset) as usize);
-            let next_offset = offset + data.len() as u64;
-            let chunks = proof
-                .filter(|proof| !proof.is_empty())
-                .into_iter()
-                .chain([data]);
-            Ok(Some((stream::iter(chunks.map(Ok)), (reader, next_offset))))
+            let next_offset = offset + (BLOCK_SIZE - offset % BLOCK_SIZE).min(end - offset);
+            Ok(Some(((offset..next_offset, block), (reader, next_offset))))
         })
-        .try_flatten()
     }
 }

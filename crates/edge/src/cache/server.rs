@@ -1,6 +1,6 @@
 //! The cache's handlers on the link port: segments for peers, and prefetch for origins.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use axum::{
     Extension, Router,
@@ -9,18 +9,21 @@ use axum::{
     response::IntoResponse,
     routing::{get, post},
 };
-use futures::{StreamExt, TryStreamExt, stream};
-use http::{StatusCode, header::CONTENT_LENGTH};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
+use http::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
 use parking_lot::Mutex;
 use splitkey_link::{
     PeerIdentity,
-    fill::{PREFETCH_PATH, SEGMENT_ROUTE, SegmentPath, is_bulk},
+    fill::{
+        FIRST_BLOCK_HEADER, PREFETCH_PATH, SEGMENT_ROUTE, SegmentPath, is_bulk, parse_first_block,
+    },
     rpc::Postcard,
 };
 use splitkey_store::{Segment, stream::get_encoded_size};
 use tokio::sync::Semaphore;
 
-use super::{BLOCK_SIZE, Cache, reader::Requester};
+use super::{BLOCK_SIZE, Cache, CacheError, reader::Requester};
 
 /// Concurrent prefetches use a fraction of the fill permits, so that clients keep theirs.
 const BULK_PREFETCH_CONCURRENCY: usize = 8;
@@ -46,6 +49,7 @@ async fn serve_segment(
     Extension(peer): Extension<PeerIdentity>,
     Extension(peer_permits): Extension<PeerPermits>,
     Path(path): Path<SegmentPath>,
+    headers: HeaderMap,
 ) -> Result<impl IntoResponse, (StatusCode, String)> {
     let segment = path
         .to_segment()
@@ -57,9 +61,8 @@ async fn serve_segment(
         .or_insert_with(create_permits)
         .clone();
     let _permit = permits[usize::from(is_bulk(&segment))].acquire().await;
-    let mut chunks = cache
-        .encode_range(segment.blob, segment.range(), Requester::Peer)
-        .boxed();
+    let first_block_index = parse_first_block(&headers);
+    let mut chunks = encode_segment(cache, segment, first_block_index).boxed();
     let first_chunk = chunks
         .try_next()
         .await
@@ -70,8 +73,30 @@ async fn serve_segment(
             CONTENT_LENGTH,
             get_encoded_size(segment.blob, segment.range()),
         )],
+        [(FIRST_BLOCK_HEADER, u16::from(first_block_index))],
         body,
     ))
+}
+
+/// Returns the segment's proof, its blocks from `first_block_index` on, and then the earlier ones.
+fn encode_segment(
+    cache: Cache,
+    segment: Segment,
+    first_block_index: u8,
+) -> impl Stream<Item = Result<Bytes, CacheError>> + Send {
+    let Range { start, end } = segment.range();
+    let first_offset = start + (u64::from(first_block_index) * BLOCK_SIZE).min(segment.size());
+    let mut unproved_range = Some(start..end);
+    stream::iter([first_offset..end, start..first_offset])
+        .flat_map(move |range| cache.read_blocks(segment.blob, range, Requester::Peer))
+        .map_ok(move |(_, block)| {
+            stream::iter(
+                block
+                    .encode(unproved_range.take(), block.data.clone())
+                    .map(Ok),
+            )
+        })
+        .try_flatten()
 }
 
 async fn prefetch_segments(
@@ -80,10 +105,12 @@ async fn prefetch_segments(
 ) -> Postcard<u64> {
     let count_loaded = |segments: Vec<Segment>, concurrency| {
         stream::iter(segments)
-            .map(|segment| cache.load_block((segment.blob, (segment.range().end - 1) / BLOCK_SIZE)))
+            .map(|segment| {
+                encode_segment(cache.clone(), segment, 0).try_for_each(|_| future::ok(()))
+            })
             .buffer_unordered(concurrency)
             .fold(0, |count, result| {
-                std::future::ready(count + u64::from(result.is_ok()))
+                future::ready(count + u64::from(result.is_ok()))
             })
     };
     let (bulk, small) = segments

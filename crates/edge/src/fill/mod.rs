@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint,
-    fill::{Hedge, format_segment_uri, is_bulk},
+    fill::{FIRST_BLOCK_HEADER, Hedge, format_segment_uri, is_bulk, parse_first_block},
     fleet::Member,
     rpc,
 };
@@ -35,6 +35,7 @@ use crate::cache::{Load, ReceiveError, Source};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long an overtaken request stays open, to learn whether its node has recovered.
 const LATE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A small segment is at most an eighth of a full one.
 const SMALL_PERMIT_FACTOR: usize = 8;
 
@@ -193,8 +194,12 @@ impl Upstream {
                 .is_some_and(|node| node.distance == Distance::Origin);
             let doubling_count = unfinished.len().clamp(1, 3) - 1 + usize::from(is_origin_next);
             let received_count = load.count_blocks() - initial_block_count;
-            let hedge_at = asked_at
+            let mut hedge_at = asked_at
                 + hedge_delay.max(lag_delay) * ((2 + received_count) << doubling_count) / 2;
+            // A transfer that is ahead of all its readers is fast enough.
+            if received_count > 0 && !load.has_waiter() {
+                hedge_at = hedge_at.max(Instant::now() + WAITER_POLL_INTERVAL);
+            }
             match next_node {
                 Some(node) if unfinished.is_empty() || Instant::now() >= hedge_at => {
                     let hedge = unfinished
@@ -276,7 +281,9 @@ impl Upstream {
         hedge: Option<Hedge>,
     ) -> (Arc<Node>, Result<(), RequestError>) {
         let is_bulk = is_bulk(&load.segment());
-        let request = Request::get(format_segment_uri(&load.segment(), hedge)).body(Body::empty());
+        let request = Request::get(format_segment_uri(&load.segment(), hedge))
+            .header(FIRST_BLOCK_HEADER, u16::from(load.first_block_index()))
+            .body(Body::empty());
         let transfer = async {
             let started_at = Instant::now();
             let client = &self.0.classes[usize::from(is_bulk)].client;
@@ -292,10 +299,12 @@ impl Upstream {
                 .lock()
                 .record_latency(is_bulk, started_at.elapsed());
             let received_bytes = &METRICS.received_bytes[node.distance as usize];
+            let first_block_index = parse_first_block(response.headers());
             let chunks = response.into_body().into_data_stream();
             Ok(load
                 .receive_stream(
                     chunks.inspect_ok(|chunk| received_bytes.inc_by(chunk.len() as u64)),
+                    first_block_index,
                 )
                 .await?)
         };

@@ -20,12 +20,15 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use http::StatusCode;
 use splitkey_edge::{
-    cache::{Cache, CacheConfig},
+    cache::{BLOCK_SIZE, Cache, CacheConfig},
     fill::{FillConfig, Topology, Upstream},
 };
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, Role,
-    fill::{SEGMENT_ROUTE, SegmentPath, format_segment_uri, is_bulk},
+    fill::{
+        FIRST_BLOCK_HEADER, SEGMENT_ROUTE, SegmentPath, format_segment_uri, is_bulk,
+        parse_first_block,
+    },
     fleet::Member,
     rpc,
 };
@@ -44,6 +47,7 @@ enum Behavior {
     Unresponsive,
     UnresponsiveToBulk,
     Trickling,
+    StallingAfterFirstBlock,
     SlowToRefuseUnknownBlobs,
 }
 
@@ -125,9 +129,14 @@ impl Fleet {
         let (_, listener, endpoint) = self.bind_node(role, name);
         let request_count = Arc::new(AtomicU64::new(0));
         let (store, counter) = (self.store.clone(), request_count.clone());
-        let handler = move |Path(path): Path<SegmentPath>| {
+        let handler = move |Path(path): Path<SegmentPath>, headers: http::HeaderMap| {
             counter.fetch_add(1, SeqCst);
-            create_response(store, path.to_segment().unwrap(), behavior)
+            create_response(
+                store,
+                path.to_segment().unwrap(),
+                parse_first_block(&headers),
+                behavior,
+            )
         };
         tokio::spawn(listener.serve(
             Router::new().route(SEGMENT_ROUTE, get(handler)),
@@ -159,7 +168,12 @@ impl Fleet {
     }
 }
 
-async fn create_response(store: BlobStore, segment: Segment, behavior: Behavior) -> Response {
+async fn create_response(
+    store: BlobStore,
+    segment: Segment,
+    first_block_index: u8,
+    behavior: Behavior,
+) -> Response {
     if behavior == Behavior::Unresponsive
         || behavior == Behavior::UnresponsiveToBulk && is_bulk(&segment)
     {
@@ -184,6 +198,18 @@ async fn create_response(store: BlobStore, segment: Segment, behavior: Behavior)
                 io::Result::Ok(Bytes::from(vec![byte]))
             };
             return Body::from_stream(stream::iter(encoded).then(send_slowly)).into_response();
+        }
+        Behavior::StallingAfterFirstBlock => {
+            let (proof, data) = encoded.split_at(encoded.len() - segment.size() as usize);
+            let block = data
+                .chunks(BLOCK_SIZE as usize)
+                .nth(first_block_index.into());
+            let chunks = stream::iter([io::Result::Ok([proof, block.unwrap()].concat())]);
+            return (
+                [(FIRST_BLOCK_HEADER, u16::from(first_block_index))],
+                Body::from_stream(chunks.chain(stream::pending())),
+            )
+                .into_response();
         }
         _ => {}
     }
@@ -369,4 +395,58 @@ async fn flooding_peer_does_not_queue_ahead_of_clients() {
     fleet.store.insert(&content).unwrap();
     assert_serves(&edge, &content).await;
     assert!(origin_requests.load(SeqCst) < 500);
+}
+
+#[tokio::test]
+async fn fill_that_starts_at_any_block_caches_the_whole_segment() {
+    let (fleet, config) = (Fleet::new(), create_config_without_hedging());
+    let request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+    let edges: Vec<_> = (0..4)
+        .map(|index| {
+            fleet.start_edge(
+                &format!("edge-{index}"),
+                &format!("region-{}", index / 2),
+                &config,
+            )
+        })
+        .collect();
+    let size = SEGMENT_SIZE + 2 * BLOCK_SIZE + 100;
+    for (index, offset) in (50..size).step_by(BLOCK_SIZE as usize).enumerate() {
+        let content = generate_content(offset, size);
+        let blob = fleet.store.insert(&content).unwrap();
+        for edge in &edges {
+            let suffix = read_range(edge, blob, offset..size).await.unwrap();
+            assert!(suffix == content[offset as usize..]);
+            assert_serves(edge, &content).await;
+        }
+        assert_eq!(request_count.load(SeqCst), 2 * (index as u64 + 1));
+    }
+}
+
+#[tokio::test]
+async fn reader_gets_its_block_first_and_a_hedge_only_when_it_waits() {
+    let fleet = Fleet::new();
+    let origin_request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+    fleet.start_mock(Role::Edge, "peer", Behavior::StallingAfterFirstBlock);
+    let config = FillConfig {
+        hedge_delay: Duration::from_secs(1),
+        ..Default::default()
+    };
+    let edge = fleet.start_edge("edge", "region", &config);
+    let content = fleet
+        .generate_owned_contents("peer", "edge")
+        .next()
+        .unwrap();
+    let block = read_range(
+        &edge,
+        BlobRef::from_content(&content),
+        BLOCK_SIZE..2 * BLOCK_SIZE,
+    )
+    .await;
+    assert!(block.unwrap() == content.chunks(BLOCK_SIZE as usize).nth(1).unwrap());
+    // With a waiter, the hedge to the origin would be due after three delays.
+    tokio::time::sleep(4 * config.hedge_delay).await;
+    assert_eq!(origin_request_count.load(SeqCst), 0);
+    assert_serves(&edge, &content).await;
+    assert_eq!(origin_request_count.load(SeqCst), 1);
 }

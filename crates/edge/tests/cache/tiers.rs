@@ -47,7 +47,7 @@ impl Source for CountingSource {
             self.0.chunk_permits.acquire().await.unwrap().forget();
             chunk
         });
-        async move { Ok(load.receive_stream(chunks).await?) }.boxed()
+        async move { Ok(load.receive_stream(chunks, 0).await?) }.boxed()
     }
 
     fn get_fill_permits(&self, _: &Load) -> &Semaphore {
