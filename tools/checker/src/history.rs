@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::BufReader;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::Path;
 
@@ -23,6 +24,20 @@ pub enum Event {
     /// Another publisher, which changes none of the planned paths, committed this generation.
     /// A plan with this number is void.
     ForeignGeneration(u64),
+    /// The leader is to commit this planned generation once the `period` of `--delete-after` is over.
+    Expiry {
+        generation: u64,
+        period: Range<u64>,
+    },
+    /// The first publish made this directory immutable. It ends with a slash.
+    ImmutablePrefix(String),
+    /// A publish that would give an immutable path other content.
+    ForbiddenWrite(Write),
+    /// `splitkey revoke` has confirmed the revocation of the edge with this address.
+    Revocation {
+        time: u64,
+        edge: SocketAddr,
+    },
     /// A result of `splitkey status`.
     Status {
         time: Range<u64>,
@@ -119,6 +134,8 @@ pub enum ConnectionState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     pub client: ClientKind,
+    /// `None` in digest mode, where the client chooses.
+    pub edge: Option<SocketAddr>,
     pub connection: ConnectionState,
     /// Before the request's first byte was written.
     pub request_time: u64,
@@ -141,8 +158,9 @@ pub struct Request {
     /// Without the leading slash. That of a listing ends with a slash.
     pub path: String,
     pub is_head: bool,
-    /// Satisfiable in every version, and less than the whole file.
-    pub range: Option<Range<u64>>,
+    /// Less than the whole file in sum. Each lies within every version, or is the only one and
+    /// starts beyond every version.
+    pub ranges: Vec<Range<u64>>,
     pub condition: Option<Condition>,
 }
 
@@ -167,6 +185,11 @@ pub struct Response {
     pub cache_control: Option<String>,
     pub content_length: Option<u64>,
     pub content_range: Option<String>,
+    /// The `Content-Range` of each part of a multipart body, as far as it arrived.
+    pub part_ranges: Vec<String>,
+    pub retry_after: Option<u64>,
+    /// The server has sent a session ID or a ticket on this connection.
+    pub is_session_resumable: bool,
     pub received_bytes: u64,
     pub body: Body,
 }

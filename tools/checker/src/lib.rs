@@ -8,11 +8,14 @@ mod report;
 
 use std::collections::{HashMap, HashSet};
 
-use history::{Body, ClientKind, Event, Exchange, Failure, OriginSample, Session};
+use history::{
+    Body, ClientKind, Event, Exchange, Failure, OriginSample, Session, Write, WriteOutcome,
+};
 use model::Model;
 pub use report::{Guarantee, Report};
 
 const MAX_ORIGIN_SHARE_PERCENT: u64 = 5;
+const IMMUTABLE_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 
 pub fn check_history(history: &[Event]) -> Report {
     let mut report = Report::default();
@@ -24,9 +27,18 @@ pub fn check_history(history: &[Event]) -> Report {
     let mut previous_samples = HashMap::new();
     for event in history {
         match event {
-            Event::Plan { .. } | Event::Write(_) | Event::Status { .. } => {}
+            Event::Plan { .. }
+            | Event::Write(_)
+            | Event::Status { .. }
+            | Event::Expiry { .. }
+            | Event::ImmutablePrefix(_)
+            | Event::Revocation { .. } => {}
+            Event::ForbiddenWrite(write) => check_forbidden_write(write, &mut report),
             Event::ForeignGeneration(_) => report.add_count("generations of other publishers", 1),
-            Event::Exchange(exchange) => check_exchange(exchange, &mut report),
+            Event::Exchange(exchange) => {
+                check_exchange(exchange, &model, &mut report);
+                check_revocation(exchange, &model, &mut report);
+            }
             Event::Session(session) => check_session(session, &mut session_values, &mut report),
             Event::Export { generation, hashes } => {
                 report.add_count("exported files", hashes.len() as u64);
@@ -84,7 +96,7 @@ pub fn check_history(history: &[Event]) -> Report {
 }
 
 /// Applies the rules that hold in every generation.
-fn check_exchange(exchange: &Exchange, report: &mut Report) {
+fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     let mut add_violation =
         |guarantee, rule| report.add_violation(guarantee, format!("{rule}: {exchange:?}"));
     match exchange.failure {
@@ -119,14 +131,35 @@ fn check_exchange(exchange: &Exchange, report: &mut Report) {
             Some(_) => {}
         }
     }
+    if response.is_session_resumable {
+        add_violation(
+            Guarantee::FreshSessions,
+            "the server issued a session ID or a ticket",
+        );
+    }
+    if response.status == 503
+        && exchange.edge.is_some()
+        && !(matches!(response.retry_after, Some(1..=5)) && response.content_length > Some(0))
+    {
+        add_violation(
+            Guarantee::Refusals,
+            "expected a body and a Retry-After of 1 to 5",
+        );
+    }
+    let is_immutable = model.is_immutable(&exchange.request.path);
+    let cache_control = if is_immutable {
+        IMMUTABLE_CACHE_CONTROL
+    } else {
+        "no-cache"
+    };
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
         && (response.last_modified.is_none()
-            || response.cache_control.as_deref() != Some("no-cache"))
+            || response.cache_control.as_deref() != Some(cache_control))
     {
         add_violation(
             Guarantee::Validators,
-            "expected Last-Modified and Cache-Control: no-cache",
+            "expected Last-Modified and the path's Cache-Control",
         );
     }
 
@@ -136,6 +169,8 @@ fn check_exchange(exchange: &Exchange, report: &mut Report) {
     let kind = match response.status {
         200 if exchange.request.is_head => "HEAD".into(),
         200 if exchange.request.path.ends_with('/') => "listing".into(),
+        200 if is_immutable => "immutable".into(),
+        206 if exchange.request.ranges.len() > 1 => "multipart".into(),
         status => status.to_string(),
     };
     report.add_count("responses", 1);
@@ -146,6 +181,29 @@ fn check_exchange(exchange: &Exchange, report: &mut Report) {
         1,
     );
     report.add_count("body bytes", response.received_bytes);
+}
+
+fn check_forbidden_write(write: &Write, report: &mut Report) {
+    // If one with another outcome commits, the plans no longer explain the responses.
+    if matches!(write.outcome, WriteOutcome::Confirmed(_)) {
+        let description = format!("a publish replaced an immutable file: {write:?}");
+        report.add_violation(Guarantee::Immutability, description);
+    } else if write.stderr.contains("immutable prefix") {
+        report.add_count("writes rejected for an immutable prefix", 1);
+    }
+}
+
+fn check_revocation(exchange: &Exchange, model: &Model, report: &mut Report) {
+    let revocation_time = exchange
+        .edge
+        .and_then(|edge| model.revocation_times.get(&edge));
+    if revocation_time.is_some_and(|time| *time < exchange.request_time) {
+        report.add_count("requests to a revoked edge", 1);
+        if exchange.response.is_some() && !exchange.is_refused() {
+            let description = format!("an edge revoked at {revocation_time:?} served {exchange:?}");
+            report.add_violation(Guarantee::Revocation, description);
+        }
+    }
 }
 
 fn check_session<'a>(

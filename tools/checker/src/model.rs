@@ -1,6 +1,7 @@
 //! The planned tree of each generation, and the responses that docs/http.md allows from it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::SocketAddr;
 
 use crate::history::{
     Body, ClientKind, Condition, Event, Exchange, FileVersion, Listing, Request, Response,
@@ -11,6 +12,9 @@ pub struct Model<'a> {
     /// The generation before the first plan.
     pub initial_generation: u64,
     pub foreign_generations: BTreeSet<u64>,
+    /// The time of each edge's first confirmed revocation.
+    pub revocation_times: HashMap<SocketAddr, u64>,
+    immutable_prefix: Option<&'a str>,
     /// For each request path, the generations that changed it.
     changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
     /// The first listing received with each path and entity tag, which is opaque.
@@ -26,6 +30,8 @@ impl<'a> Model<'a> {
                 Event::ForeignGeneration(generation) => {
                     model.foreign_generations.extend([generation])
                 }
+                Event::ImmutablePrefix(ref prefix) => model.immutable_prefix = Some(prefix),
+                Event::Revocation { time, edge } => model.revocation_times.extend([(edge, time)]),
                 _ => {}
             }
         }
@@ -61,6 +67,11 @@ impl<'a> Model<'a> {
 
     pub fn get_file(&self, path: &str, generation: u64) -> Option<&'a FileVersion> {
         *self.changes.get(path)?.range(..=generation).next_back()?.1
+    }
+
+    pub fn is_immutable(&self, path: &str) -> bool {
+        self.immutable_prefix
+            .is_some_and(|prefix| path.starts_with(prefix))
     }
 
     fn list_paths(&self, prefix: &'a str) -> impl Iterator<Item = &'a str> {
@@ -109,28 +120,38 @@ impl<'a> Model<'a> {
                 expected_status = 412;
             }
         }
-        let (content_length, content_range) = match &request.range {
-            Some(range) if expected_status == 206 => (
-                range.end - range.start,
-                Some(format!(
-                    "bytes {}-{}/{}",
-                    range.start,
-                    range.end - 1,
-                    file.size
-                )),
-            ),
-            _ => (file.size, None),
+        if expected_status == 206 && request.ranges[0].start >= file.size {
+            expected_status = 416;
+        }
+        let content_ranges = Vec::from_iter(
+            request
+                .ranges
+                .iter()
+                .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, file.size)),
+        );
+        let has_expected_extent = match (expected_status, &request.ranges[..]) {
+            (416, _) => response.content_range == Some(format!("bytes */{}", file.size)),
+            (206, [range]) => {
+                response.content_length == Some(range.end - range.start)
+                    && response.content_range.as_ref() == content_ranges.first()
+            }
+            (206, _) => {
+                response.content_range.is_none()
+                    && content_ranges.starts_with(&response.part_ranges)
+                    && (exchange.failure.is_some() || content_ranges == response.part_ranges)
+            }
+            _ => response.content_length == Some(file.size) && response.content_range.is_none(),
         };
         let has_etag =
             exchange.client == ClientKind::DigestGet || response.etag.as_ref() == Some(&file.hash);
         response.status == expected_status
             && match expected_status {
                 412 => true,
+                416 => has_expected_extent,
                 304 => has_etag,
                 _ => {
                     has_etag
-                        && response.content_length == Some(content_length)
-                        && response.content_range == content_range
+                        && has_expected_extent
                         && !matches!(response.body, Body::Version(version) if version != file.version)
                 }
             }
@@ -158,7 +179,8 @@ pub fn get_last_modified(request: &Request, response: &Response) -> Option<u64> 
     response
         .last_modified
         .or(match (&request.condition, response.status) {
-            (Some(Condition::IfModifiedSince(date)), 304) => Some(*date),
+            (Some(Condition::IfModifiedSince(date)), 304)
+            | (Some(Condition::IfRangeDate(date)), 416) => Some(*date),
             _ => None,
         })
 }
@@ -172,7 +194,7 @@ fn evaluate_condition(request: &Request, etag: &str, response: &Response) -> u16
         Some(Condition::IfModifiedSince(date)) if last_modified == Some(*date) => 304,
         Some(Condition::IfRangeTag(tag)) if tag != etag => 200,
         Some(Condition::IfRangeDate(date)) if last_modified != Some(*date) => 200,
-        _ if request.range.is_some() => 206,
+        _ if !request.ranges.is_empty() => 206,
         _ => 200,
     }
 }

@@ -10,6 +10,9 @@ use crate::history::{Event, Exchange, Response, WriteOutcome};
 use crate::model::{Model, get_last_modified};
 use crate::{Guarantee, Report};
 
+/// Microseconds for which libfaketime may keep an offset after its fault has ended.
+const CLOCK_RESET_DELAY: u64 = 2_000_000;
+
 /// The highest generation recorded up to each time.
 #[derive(Clone, Default)]
 struct Timeline(BTreeMap<u64, u64>);
@@ -75,6 +78,23 @@ pub fn check_writes(history: &[Event], model: &Model, report: &mut Report) -> Wr
             order
                 .possible
                 .record_generation(write.time.start, skip_foreign_generations(write.generation));
+        }
+    }
+    for event in history {
+        if let Event::Expiry { generation, period } = event {
+            let generation = skip_foreign_generations(*generation);
+            // The period is measured by the leader's wall clock.
+            let is_clock_skewed = history.iter().any(|event| {
+                matches!(event, Event::Fault { time, kind, .. } if kind == "SkewOriginClock"
+                    && time.start < period.end && period.start < time.end + CLOCK_RESET_DELAY)
+            });
+            let time = if is_clock_skewed {
+                period.start
+            } else {
+                period.end
+            };
+            order.possible.record_generation(time, generation);
+            report.add_count("expiries of --delete-after", 1);
         }
     }
     for event in history {

@@ -15,10 +15,13 @@ pub enum Guarantee {
     Atomicity,
     Durability,
     Validators,
+    Immutability,
     Completion,
     FreshSessions,
     SequenceNumbers,
     Offload,
+    Refusals,
+    Revocation,
     Recovery,
 }
 

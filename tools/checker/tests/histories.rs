@@ -5,6 +5,7 @@ use splitkey_checker::check_history;
 use splitkey_checker::history::*;
 
 const SIZE: u64 = 100;
+const EDGE: &str = "192.0.2.1:443";
 
 /// Plans `version` of the files `a` and `b`, or their removal.
 fn create_plan(generation: u64, version: Option<u32>) -> Event {
@@ -44,12 +45,13 @@ fn create_edited_read(
         last_modified: Some(version.into()),
         cache_control: Some("no-cache".into()),
         content_length: Some(SIZE),
-        content_range: None,
         received_bytes: SIZE,
         body: Body::Version(version),
+        ..Response::default()
     };
     let mut exchange = Exchange {
         client: ClientKind::SplitSha256,
+        edge: EDGE.parse().ok(),
         connection: ConnectionState::New,
         request_time: time,
         request: Request {
@@ -111,8 +113,8 @@ fn every_kind_of_response_is_stale_without_a_read_barrier() {
             (response.status, response.body) = (304, Body::Unidentified);
         },
         |exchange, response| {
-            (exchange.request.range, response.content_range) =
-                (Some(10..30), Some("bytes 10-29/100".into()));
+            exchange.request.ranges.push(10..30);
+            response.content_range = Some("bytes 10-29/100".into());
             (
                 response.status,
                 response.content_length,
@@ -292,4 +294,128 @@ fn origin_overload_and_missing_recovery_are_detected() {
         &[Offload],
     );
     assert!(check_history(&[]).violations.contains_key(&Recovery));
+}
+
+#[test]
+fn multipart_and_unsatisfiable_ranges_are_checked() {
+    let create_multipart = |part_ranges: &[&str], is_cut: bool| {
+        [create_edited_read(50, 1, |exchange, response| {
+            exchange.request.ranges = vec![50..60, 0..10];
+            exchange.failure = is_cut.then(|| Failure::Network("reset".into()));
+            response.status = 206;
+            response.part_ranges = part_ranges
+                .iter()
+                .map(|range| format!("bytes {range}/100"))
+                .collect();
+        })]
+    };
+    assert_violations(create_multipart(&["50-59", "0-9"], false), &[]);
+    assert_violations(create_multipart(&["50-59"], true), &[]);
+    assert_violations(create_multipart(&["50-59"], false), &[Integrity]);
+    assert_violations(create_multipart(&["0-9", "50-59"], false), &[Integrity]);
+
+    let create_unsatisfiable = |time, size| {
+        [create_edited_read(time, 1, |exchange, response| {
+            exchange.request.ranges.push(200..210);
+            (response.status, response.body) = (416, Body::Unidentified);
+            response.content_range = Some(format!("bytes */{size}"));
+        })]
+    };
+    assert_violations(create_unsatisfiable(50, SIZE), &[]);
+    assert_violations(create_unsatisfiable(50, SIZE + 1), &[Integrity]);
+    // From version 2 on, the resume guard answers 412.
+    assert_violations(create_unsatisfiable(250, SIZE), &[Freshness]);
+}
+
+#[test]
+fn immutable_path_is_cacheable_and_never_replaced() {
+    let prefix = Event::ImmutablePrefix("pool/".into());
+    let cacheable = create_edited_read(50, 1, |_, response| {
+        response.cache_control = Some("public, max-age=31536000, immutable".into())
+    });
+    assert_violations([prefix.clone(), cacheable.clone()], &[]);
+    assert_violations([cacheable], &[Validators]);
+    assert_violations([prefix, create_read(50, 1)], &[Validators]);
+    for (outcome, expected) in [
+        (WriteOutcome::Rejected, &[][..]),
+        (WriteOutcome::Confirmed(3), &[Immutability]),
+    ] {
+        let Event::Write(write) = create_write(300..310, 3, outcome) else {
+            unreachable!()
+        };
+        assert_violations([Event::ForbiddenWrite(write)], expected);
+    }
+}
+
+#[test]
+fn omitted_path_stays_for_its_period() {
+    let create_history = |time| {
+        vec![
+            create_plan(3, None),
+            Event::Expiry {
+                generation: 3,
+                period: 100..400,
+            },
+            create_edited_read(time, 2, |_, response| response.status = 404),
+        ]
+    };
+    assert_violations(create_history(410), &[]);
+    assert_violations(create_history(390), &[Freshness]);
+    for (time, expected) in [(300..350, &[][..]), (400..450, &[Freshness])] {
+        let mut history = create_history(390);
+        history.push(Event::Fault {
+            time,
+            kind: "SkewOriginClock".into(),
+            nodes: Vec::new(),
+        });
+        assert_violations(history, expected);
+    }
+}
+
+#[test]
+fn foreign_generation_changes_no_planned_path() {
+    let create_history = |event| {
+        [
+            create_plan(3, Some(3)),
+            create_write(300..310, 3, WriteOutcome::Unknown),
+            Event::ForeignGeneration(3),
+            Event::ForeignGeneration(4),
+            Event::Status {
+                time: 320..321,
+                generation: 4,
+            },
+            event,
+        ]
+    };
+    assert_violations(create_history(create_read(330, 2)), &[]);
+    assert_violations(create_history(create_read(330, 1)), &[Freshness]);
+    assert_violations(create_history(create_read(330, 3)), &[Integrity]);
+    let confirmation = create_write(300..310, 3, WriteOutcome::Confirmed(3));
+    assert_violations(create_history(confirmation), &[Durability]);
+}
+
+#[test]
+fn revoked_edge_resumable_session_and_malformed_refusal_are_detected() {
+    let revocation = Event::Revocation {
+        time: 60,
+        edge: EDGE.parse().unwrap(),
+    };
+    let create_refusal = |retry_after| {
+        create_edited_read(70, 1, |_, response| {
+            (response.status, response.retry_after) = (503, retry_after)
+        })
+    };
+    assert_violations(
+        [
+            revocation.clone(),
+            create_read(50, 1),
+            create_refusal(Some(5)),
+        ],
+        &[],
+    );
+    assert_violations([revocation, create_read(70, 1)], &[Revocation]);
+    assert_violations([create_refusal(None)], &[Refusals]);
+    assert_violations([create_refusal(Some(6))], &[Refusals]);
+    let resumable = create_edited_read(50, 1, |_, response| response.is_session_resumable = true);
+    assert_violations([resumable], &[FreshSessions]);
 }

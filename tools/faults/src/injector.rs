@@ -4,11 +4,11 @@
 //! not wait for recovery, except that an origin loses data only when all origins were ready before
 //! the round, and never together with a majority.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::prelude::*;
 use splitkey_checker::history::Event;
@@ -26,9 +26,12 @@ pub struct InjectorOptions {
     /// Number of origin processes, at least 3
     #[arg(long, default_value_t = 3, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(3..))]
     pub origins: usize,
-    /// Number of edge processes
+    /// Number of edge processes, apart from one that is revoked
     #[arg(long, default_value_t = 4)]
     pub edges: usize,
+    /// Start the nodes with this earlier build. A restart upgrades a node, but not origin-0 or edge-0
+    #[arg(long)]
+    pub previous_binary: Option<PathBuf>,
     /// Number of faults. Every kind occurs once before any repeats
     #[arg(long, default_value_t = 200)]
     faults: usize,
@@ -54,6 +57,8 @@ enum FaultKind {
     OldOriginDisk,
     EmptyOriginDisk,
     CorruptOriginDisk,
+    /// With `origins remove`. It runs until the round ends, and is then added with an empty disk
+    RemoveOrigin,
     KillOriginMajority,
     KillAllNodes,
     KillEdge,
@@ -68,13 +73,23 @@ enum FaultKind {
     EmptyEdgeDisks,
     CorruptEdgeDisk,
     CorruptRunningEdgeDisk,
+    /// With `revoke`, always of the same edge. Clients keep trying it
+    RevokeEdge,
 }
 
 use FaultKind::*;
 
 impl FaultKind {
     fn loses_origin_data(self) -> bool {
-        matches!(self, OldOriginDisk | EmptyOriginDisk | CorruptOriginDisk)
+        matches!(
+            self,
+            OldOriginDisk | EmptyOriginDisk | CorruptOriginDisk | RemoveOrigin
+        )
+    }
+
+    /// Such a fault starts a round, so that its command can succeed.
+    fn needs_quorum(self) -> bool {
+        matches!(self, RemoveOrigin | RevokeEdge)
     }
 
     fn is_partition(self) -> bool {
@@ -105,7 +120,8 @@ impl FaultKind {
     }
 
     fn can_overlap(self, other: Self) -> bool {
-        !(self.loses_origin_data() && other.loses_origin_data()
+        !(self.needs_quorum()
+            || self.loses_origin_data() && other.loses_origin_data()
             || self.is_partition() && other.is_partition())
     }
 }
@@ -118,6 +134,9 @@ pub struct Injector<'a> {
     /// Indexes of the nodes that this injector has stopped and not started again.
     stopped_indexes: Vec<usize>,
     has_corrupted_blobs: bool,
+    revoked_index: Option<usize>,
+    /// Indexes of the origins that this round has removed from the cluster.
+    removed_indexes: Vec<usize>,
 }
 
 impl<'a> Injector<'a> {
@@ -128,6 +147,8 @@ impl<'a> Injector<'a> {
             random: StdRng::seed_from_u64(seed),
             stopped_indexes: Vec::new(),
             has_corrupted_blobs: false,
+            revoked_index: None,
+            removed_indexes: Vec::new(),
         }
     }
 
@@ -201,7 +222,23 @@ impl<'a> Injector<'a> {
             });
             self.sleep_randomly(Duration::from_millis(400));
         }
-        Ok(())
+        let removed_indexes = std::mem::take(&mut self.removed_indexes);
+        removed_indexes
+            .into_iter()
+            .try_for_each(|index| self.add_origin(index))
+    }
+
+    fn add_origin(&self, index: usize) -> Result<()> {
+        let node = self.machines.get_node(index);
+        node.kill()?;
+        clear_directory(&node.data_directory)?;
+        self.machines.start_node(node)?;
+        let config = node.read_config()?;
+        let address = config["link_address"]
+            .as_str()
+            .context("link_address is not a string")?;
+        self.machines
+            .run_admin_command(&["origins", "add", &node.name, address], None)
     }
 
     fn sleep_randomly(&mut self, max_duration: Duration) {
@@ -218,7 +255,11 @@ impl<'a> Injector<'a> {
     }
 
     fn wait_until_all_ready(&self) -> Result<()> {
-        for node in self.machines.list_nodes() {
+        for node in self
+            .machines
+            .list_nodes()
+            .take(self.revoked_index.unwrap_or(usize::MAX))
+        {
             let mut result = Ok(());
             wait_until(&format!("{} is ready", node.name), || {
                 result = self.ensure_nodes_running();
@@ -242,6 +283,7 @@ impl<'a> Injector<'a> {
             self.machines.cluster.origins.len(),
             self.machines.list_nodes().count(),
         );
+        let revocable_index = node_count - 1;
         let minority = (origin_count.min(MAX_VOTER_COUNT) - 1) / 2;
         let (candidates, count) = match kind {
             KillAllNodes | PartitionRandomly => (0..node_count, node_count),
@@ -249,9 +291,10 @@ impl<'a> Injector<'a> {
                 0..origin_count,
                 random.random_range(origin_count / 2 + 1..=origin_count),
             ),
+            RevokeEdge => (revocable_index..node_count, 1),
             EmptyEdgeDisks => (
-                origin_count..node_count,
-                (node_count - origin_count - 1).max(1),
+                origin_count..revocable_index,
+                (revocable_index - origin_count - 1).max(1),
             ),
             KillEdge
             | TerminateEdge
@@ -262,7 +305,7 @@ impl<'a> Injector<'a> {
             | FullEdgeDisk
             | OldEdgeDisk
             | CorruptEdgeDisk
-            | CorruptRunningEdgeDisk => (origin_count..node_count, 1),
+            | CorruptRunningEdgeDisk => (origin_count..revocable_index, 1),
             _ => (0..origin_count, random.random_range(1..=minority)),
         };
         candidates.sample(random, count)
@@ -311,6 +354,19 @@ impl<'a> Injector<'a> {
                 }
                 EmptyOriginDisk | EmptyEdgeDisks => clear_directory(&node.data_directory)?,
                 CorruptEdgeDisk | CorruptRunningEdgeDisk => corrupt_files(node, random, |_| true)?,
+                RemoveOrigin => {
+                    let arguments = ["origins", "remove", &node.name];
+                    machines.run_admin_command(&arguments, Some("is not a member"))?;
+                    self.removed_indexes.push(index);
+                }
+                RevokeEdge => {
+                    machines.run_admin_command(&["revoke", "--force", &node.name], None)?;
+                    self.revoked_index = Some(index);
+                    self.recorder.record_event(Event::Revocation {
+                        time: self.recorder.get_time(),
+                        edge: machines.cluster.addresses[index - machines.cluster.origins.len()],
+                    });
+                }
                 CorruptOriginDisk => {
                     self.has_corrupted_blobs = true;
                     corrupt_files(node, random, |path| self.may_corrupt_file(index, path))?;

@@ -46,14 +46,20 @@ struct NetworkPath {
     proxy: Proxy,
 }
 
-/// Node indexes count the origins first, and then the edges.
+/// Node indexes count the origins first, and then the edges. The last edge is the one to revoke.
 pub struct Machines {
     pub cluster: DevCluster,
     paths: Vec<NetworkPath>,
+    previous_binary: Option<PathBuf>,
 }
 
 impl Machines {
-    pub fn start(origin_count: usize, edge_count: usize, log_directory: &Path) -> Result<Self> {
+    pub fn start(
+        origin_count: usize,
+        edge_count: usize,
+        previous_binary: Option<&Path>,
+        log_directory: &Path,
+    ) -> Result<Self> {
         // The dynamic loader ignores a missing library.
         let year = create_faketime_command(Path::new("date"))
             .env("FAKETIME", "2001-06-01 00:00:00")
@@ -73,14 +79,12 @@ impl Machines {
         ));
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let empty_tree = tempfile::tempdir_in(&group.directory)?;
+        let binary = find_binary("splitkey")?;
+        let first_binary = previous_binary.unwrap_or(&binary);
         let mut machines = Self {
-            cluster: DevCluster::start(
-                &find_binary("splitkey")?,
-                &options,
-                empty_tree.path(),
-                group,
-            )?,
+            cluster: DevCluster::start(first_binary, &options, empty_tree.path(), group)?,
             paths: Vec::new(),
+            previous_binary: previous_binary.map(Into::into),
         };
         machines.list_nodes().try_for_each(Node::kill)?;
         for index in 0..origin_count + edge_count {
@@ -102,6 +106,7 @@ impl Machines {
             .list_nodes()
             .try_for_each(|node| machines.start_node(node))?;
         machines.list_nodes().try_for_each(Node::wait_until_ready)?;
+        machines.cluster.binary = binary;
         Ok(machines)
     }
 
@@ -141,8 +146,10 @@ impl Machines {
     }
 
     pub fn describe_site(&self) -> Site {
+        let mut target = self.cluster.get_target();
         Site {
-            target: self.cluster.get_target(),
+            revocable_edge: target.addresses.pop(),
+            target,
             admin_config: self.cluster.admin_config.clone(),
             origin_metrics: self
                 .cluster
@@ -172,10 +179,35 @@ impl Machines {
             .join(format!("{}-{suffix}", node.name))
     }
 
+    /// Repeats `splitkey ARGUMENTS` until it succeeds, or fails with `accepted_error`.
+    pub fn run_admin_command(
+        &self,
+        arguments: &[&str],
+        accepted_error: Option<&str>,
+    ) -> Result<()> {
+        let mut command = Command::new(&self.cluster.binary);
+        command
+            .args(arguments)
+            .arg("--config")
+            .arg(&self.cluster.admin_config);
+        splitkey_tests::wait_until(&format!("{arguments:?} succeeds"), || {
+            let Err(error) = command.run_checked() else {
+                return true;
+            };
+            eprintln!("{error}");
+            accepted_error.is_some_and(|text| error.to_string().contains(text))
+        })
+    }
+
+    /// With a previous binary, the first origin and the first edge are never upgraded.
     pub fn start_node(&self, node: &Node) -> Result<()> {
+        let previous_binary = self
+            .previous_binary
+            .as_ref()
+            .filter(|_| node.name.ends_with("-0"));
         remove_faketime_files(node.get_process().pid);
         node.start_command(
-            create_faketime_command(&self.cluster.binary)
+            create_faketime_command(previous_binary.unwrap_or(&self.cluster.binary))
                 .args([
                     if node.region.is_some() {
                         "edge"

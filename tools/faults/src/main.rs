@@ -52,8 +52,12 @@ fn main() -> Result<()> {
     let recorder = Recorder::create(&history_path)?;
     recorder.record_outage(match &arguments {
         Arguments::Run { faults, .. } => {
-            let machines =
-                Machines::start(faults.origins, faults.edges, &options.output_directory)?;
+            let machines = Machines::start(
+                faults.origins,
+                faults.edges + 1,
+                faults.previous_binary.as_deref(),
+                &options.output_directory,
+            )?;
             Workload::new(&machines.describe_site(), &recorder, TIMEOUT)?.record_history(
                 options,
                 |is_stopped| {

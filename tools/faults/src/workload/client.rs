@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,6 +15,7 @@ use splitkey_tests::{Mode, RunCommand, identify_version};
 
 use super::Workload;
 use super::connection::{Connection, classify_error};
+use super::multipart::MIN_RANGE_LENGTH;
 use super::tree::{IMAGE_PATH, LISTING_PATH, get_content_name, get_minimum_size, list_small_paths};
 
 /// Makes an image take a few seconds, so that publishes and faults happen during it.
@@ -65,8 +67,11 @@ impl<'a> Client<'a> {
             1
         };
         let requests = (0..request_count).map(|_| self.draw_request()).collect();
-        let addresses = &self.workload.site.target.addresses;
-        let address = addresses[self.random.random_range(..addresses.len())];
+        let site = self.workload.site;
+        let addresses = site.target.addresses.iter().chain(&site.revocable_edge);
+        let address = *addresses
+            .choose(&mut self.random)
+            .expect("a site has an edge");
         let closes_connection = self.random.random_bool(0.1);
         self.exchange_requests(address, requests, max_delay, closes_connection);
         Ok(())
@@ -90,6 +95,22 @@ impl<'a> Client<'a> {
         }
     }
 
+    fn draw_ranges(&mut self, minimum_size: u64) -> Vec<Range<u64>> {
+        let (range_count, offset) = match self.random.random_range(0..10) {
+            0 => (1, 2 * minimum_size),
+            1..3 => (self.random.random_range(2..=8), 0),
+            _ => (1, 0),
+        };
+        let mut draw_range = || {
+            let length = self
+                .random
+                .random_range(MIN_RANGE_LENGTH..minimum_size / range_count);
+            let start = offset + self.random.random_range(0..minimum_size - length);
+            start..start + length
+        };
+        (0..range_count).map(|_| draw_range()).collect()
+    }
+
     fn draw_request(&mut self) -> Request {
         let path = self.draw_path(if self.kind == ClientKind::Passthrough {
             0.005
@@ -97,13 +118,10 @@ impl<'a> Client<'a> {
             0.02
         });
         let is_head = self.random.random_bool(0.15);
-        let range = (!is_head && path != LISTING_PATH && self.random.random_bool(0.3)).then(|| {
-            // The version can be identified from eight bytes.
-            let start = self.random.random_range(0..get_minimum_size(path) - 8);
-            start..self.random.random_range(start + 8..get_minimum_size(path))
-        });
+        let has_range = !is_head && path != LISTING_PATH && self.random.random_bool(0.3);
+        let ranges = has_range.then(|| self.draw_ranges(get_minimum_size(path)));
         let condition = self.validators.get(path).cloned().and_then(|(etag, date)| {
-            match (self.random.random_range(0..6), range.is_some()) {
+            match (self.random.random_range(0..6), has_range) {
                 (0, false) => Some(Condition::IfNoneMatch(etag)),
                 (1, false) => Some(Condition::IfModifiedSince(date)),
                 (0, true) => Some(Condition::IfRangeTag(etag)),
@@ -116,7 +134,7 @@ impl<'a> Client<'a> {
         Request {
             path: path.into(),
             is_head,
-            range,
+            ranges: ranges.unwrap_or_default(),
             condition,
         }
     }
@@ -139,6 +157,7 @@ impl<'a> Client<'a> {
         let request_time = self.workload.recorder.get_time();
         Box::new(Exchange {
             client: self.kind,
+            edge: None,
             connection,
             request_time,
             request,
@@ -165,6 +184,7 @@ impl<'a> Client<'a> {
             Ok(connection) => connection,
             Err(error) => {
                 let mut exchange = self.start_exchange(requests[0].clone(), ConnectionState::New);
+                exchange.edge = self.context.is_some().then_some(address);
                 exchange.failure = Some(classify_error(error));
                 recorder.record_event(Event::Exchange(exchange));
                 std::thread::sleep(max_delay);
@@ -181,7 +201,8 @@ impl<'a> Client<'a> {
                 (0, _) => ConnectionState::Open,
                 _ => ConnectionState::Pipelined,
             };
-            let exchange = self.start_exchange(request, state);
+            let mut exchange = self.start_exchange(request, state);
+            exchange.edge = connection.edge;
             // After a failed write the read fails too, and that failure is recorded.
             let _ = connection.send_request(
                 self.workload.site,

@@ -15,6 +15,7 @@ use splitkey_load::tls::create_session;
 use splitkey_tests::read_head;
 
 use super::Site;
+use super::multipart::parse_multipart;
 use super::tree::get_content_name;
 use crate::recorder::Recorder;
 
@@ -46,6 +47,10 @@ impl Read for Stream {
 pub struct Connection {
     stream: BufReader<Stream>,
     host: String,
+    /// The multipart boundary of the last response head.
+    boundary: Option<String>,
+    /// `None` for a connection to `splitkey proxy`.
+    pub edge: Option<SocketAddr>,
     pub request_count: u64,
 }
 
@@ -54,6 +59,7 @@ impl Connection {
         Ok(Self::new(
             Stream::Plain(open_socket(address)?),
             address.to_string(),
+            None,
         ))
     }
 
@@ -76,13 +82,18 @@ impl Connection {
             server_random: hex::encode(server_random),
             server_key_share: blake3::hash(&ssl.peer_tmp_key()?.public_key_to_der()?).to_string(),
         };
-        Ok((Self::new(Stream::Tls(stream), hostname.into()), session))
+        Ok((
+            Self::new(Stream::Tls(stream), hostname.into(), Some(address)),
+            session,
+        ))
     }
 
-    fn new(stream: Stream, host: String) -> Self {
+    fn new(stream: Stream, host: String, edge: Option<SocketAddr>) -> Self {
         Self {
             stream: BufReader::with_capacity(64 << 10, stream),
             host,
+            boundary: None,
+            edge,
             request_count: 0,
         }
     }
@@ -105,8 +116,15 @@ impl Connection {
             Some(Condition::IfRangeDate(date)) => headers.push(("If-Range", format_date(date))),
             None => {}
         }
-        if let Some(range) = &request.range {
-            headers.push(("Range", format!("bytes={}-{}", range.start, range.end - 1)));
+        if !request.ranges.is_empty() {
+            let ranges = request
+                .ranges
+                .iter()
+                .map(|range| format!("{}-{}", range.start, range.end - 1));
+            headers.push((
+                "Range",
+                format!("bytes={}", Vec::from_iter(ranges).join(",")),
+            ));
         }
         headers.extend(is_last.then(|| ("Connection", "close".into())));
         let headers: Vec<_> = headers
@@ -137,6 +155,19 @@ impl Connection {
                     .as_secs(),
             )
         };
+        let parse_number = |name| head.get_header(name)?.parse().ok();
+        self.boundary = head.get_header("content-type").and_then(|value| {
+            Some(
+                value
+                    .strip_prefix("multipart/byteranges; boundary=")?
+                    .into(),
+            )
+        });
+        // OpenSSL derives an ID from a ticket, and has read TLS 1.3 tickets before the head.
+        let session = match self.stream.get_ref() {
+            Stream::Plain(_) => None,
+            Stream::Tls(stream) => stream.ssl().session(),
+        };
         Ok(Response {
             head_time: recorder.get_time(),
             status: head.status,
@@ -145,9 +176,9 @@ impl Connection {
                 .map(|tag| tag.trim_matches('"').into()),
             last_modified: head.get_header("last-modified").and_then(parse_date),
             cache_control: head.get_header("cache-control").map(Into::into),
-            content_length: head
-                .get_header("content-length")
-                .and_then(|text| text.parse().ok()),
+            content_length: parse_number("content-length"),
+            retry_after: parse_number("retry-after"),
+            is_session_resumable: session.is_some_and(|session| !session.id().is_empty()),
             content_range: head.get_header("content-range").map(Into::into),
             ..Response::default()
         })
@@ -163,8 +194,11 @@ impl Connection {
         if request.is_head || response.status == 304 {
             return Ok(());
         }
+        if let Some(boundary) = self.boundary.take() {
+            return self.read_multipart_body(request, response, &boundary);
+        }
         let is_listing = request.path.ends_with('/');
-        let range = request.range.as_ref().filter(|_| response.status == 206);
+        let range = request.ranges.first().filter(|_| response.status == 206);
         let mut verifier = Verifier::new(
             get_content_name(&request.path),
             range.map_or(0, |range| range.start),
@@ -193,6 +227,28 @@ impl Connection {
             response.body = Body::Listing(parse_listing(&String::from_utf8_lossy(&text)));
         }
         Ok(())
+    }
+
+    fn read_multipart_body(
+        &mut self,
+        request: &Request,
+        response: &mut Response,
+        boundary: &str,
+    ) -> Result<(), Failure> {
+        let mut body = (&mut self.stream).take(response.content_length.unwrap_or(0));
+        let mut bytes = Vec::new();
+        let result = body.read_to_end(&mut bytes);
+        let is_complete = body.limit() == 0;
+        response.received_bytes = bytes.len() as u64;
+        response.body = parse_multipart(
+            get_content_name(&request.path),
+            boundary,
+            &bytes,
+            is_complete,
+            &mut response.part_ranges,
+        );
+        result.map_err(classify_error)?;
+        is_complete.then_some(()).ok_or(Failure::CloseNotify)
     }
 
     /// Verifies the `close_notify` that follows the last response.

@@ -1,7 +1,9 @@
 //! Clients and a publisher that use a running site, and the checks that follow the last fault.
 
 mod client;
+mod committer;
 mod connection;
+mod multipart;
 mod publisher;
 mod tree;
 
@@ -59,6 +61,9 @@ pub struct Site {
     /// have existed. Their downloads must end first, because the origin share is measured last
     #[arg(long)]
     pub prefix: Option<String>,
+    /// One more edge, which need not serve after the faults.
+    #[arg(skip)]
+    pub revocable_edge: Option<SocketAddr>,
 }
 
 impl Site {
@@ -135,6 +140,8 @@ impl<'a> Workload<'a> {
         };
         std::thread::scope(|scope| {
             let mut threads = vec![scope.spawn(|| {
+                // Expiry is drawn rarely, and even a short run must have one.
+                publisher.expire_path(tree::IMMUTABLE_PATH)?;
                 repeat_step(&mut || publisher.commit_random_change(options.max_write_delay))
             })];
             let kinds = HTTP_CLIENT_KINDS.into_iter().cycle().take(options.clients);
@@ -162,8 +169,8 @@ impl<'a> Workload<'a> {
                 .try_for_each(|thread| thread.join().expect("a workload thread panicked"))
         })?;
         self.wait_for_recovery(&mut publisher)?;
-        publisher.export_recent_generations()?;
-        self.measure_offload(&mut publisher)
+        self.measure_offload(&mut publisher)?;
+        publisher.committer.export_recent_generations()
     }
 
     fn sample_origin(&self, origin_index: usize) {

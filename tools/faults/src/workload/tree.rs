@@ -11,6 +11,9 @@ pub const PACKAGE_PATHS: [&str; 4] = ["pool/a", "pool/b", "pool/c", "pool/d"];
 pub const RELEASE_PATHS: [&str; 2] = ["stable/release", "testing/release"];
 /// A symlink to one of [`RELEASE_PATHS`].
 pub const SYMLINK_PATH: &str = "release";
+/// Below an immutable prefix. It is removed and restored at random.
+pub const IMMUTABLE_PATH: &str = "by-hash/index";
+pub const IMMUTABLE_PREFIX: &str = "by-hash/";
 /// Its files are uploaded once, so no later publish can hide the loss of one.
 pub const ARCHIVE_DIRECTORY: &str = "archive";
 
@@ -19,7 +22,7 @@ pub fn list_small_paths() -> Vec<&'static str> {
     [
         &INDEX_PATHS[..],
         &PACKAGE_PATHS,
-        &[LISTING_PATH, CONSTANT_PATH, SYMLINK_PATH],
+        &[LISTING_PATH, CONSTANT_PATH, SYMLINK_PATH, IMMUTABLE_PATH],
     ]
     .concat()
 }
