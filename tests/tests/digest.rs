@@ -13,7 +13,8 @@ use anyhow::Result;
 use openssl::ssl::{SslConnector, SslMethod, SslVerifyMode};
 use splitkey_link::digest::{BLOB_ALPN, MANIFEST_ALPN, Manifest};
 use splitkey_tests::{
-    Cluster, CommandOutput, Content, Direction, Mode, Proxy, RunCommand, identify_version,
+    Cluster, ClusterOptions, CommandOutput, Content, Direction, Mode, Proxy, RunCommand,
+    identify_version,
     programs::{Apt, Dnf, write_apt_repository, write_dnf_repository},
     wait_until,
 };
@@ -494,5 +495,37 @@ fn python_client_downloads_files_and_ranges() -> Result<()> {
     assert!(
         run_client("/missing", "").is_err_and(|error| error.to_string().contains("answered 404"))
     );
+    Ok(())
+}
+
+#[test]
+fn download_outlives_the_collection_of_its_generation() -> Result<()> {
+    // More than the edge reads ahead.
+    const SIZE: u64 = 200 << 20;
+    let cluster = Cluster::start_with(
+        ClusterOptions::new(1, 1)
+            .with_origin_setting("publishing.max_generations=1")
+            .with_origin_setting("publishing.audit_interval=100ms"),
+    )?;
+    cluster.publish_seeded_file(IMAGE, 1, SIZE)?;
+    let mut download = create_get_command(&cluster, IMAGE, &[], &cluster.group.directory)
+        .args(["--output=-", "--stall-timeout=2m"])
+        .stdout(std::process::Stdio::piped())
+        .spawn()?;
+    let (mut output, mut content) = (download.stdout.take().unwrap(), vec![0]);
+    output.read_exact(&mut content)?;
+
+    cluster.publish_files(&[(IMAGE, "expired")])?;
+    cluster.publish_files(&[(IMAGE, "current")])?;
+    wait_until("the origin collects garbage", || {
+        (cluster.group.read_logs(100)).contains("deleted unreferenced blobs")
+    })?;
+    wait_until("the edge renews the lease", || {
+        (cluster.read_metrics())
+            .is_ok_and(|metrics| metrics.sum("splitkey_origin_lease_renewals_total") > 0.0)
+    })?;
+    output.read_to_end(&mut content)?;
+    assert!(download.wait()?.success());
+    assert!(content == Content::new(IMAGE, 1).generate_bytes(0, SIZE as usize));
     Ok(())
 }

@@ -15,7 +15,7 @@ use splitkey_store::{BlobRef, stream::get_encoded_size};
 use tokio::{io::AsyncReadExt, net::TcpStream, runtime, sync::mpsc, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{cache::Cache, control::Control, metrics, relay::DigestClient};
+use crate::{cache::Cache, control::Control, lease::LeaseRenewer, metrics, relay::DigestClient};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Applies to an idle connection and to a client that stops reading.
@@ -27,6 +27,7 @@ pub struct DigestServer {
     pub credentials: Credentials,
     pub control: Control,
     pub cache: Cache,
+    pub lease_renewer: LeaseRenewer,
     /// Closes each connection after its current response.
     pub drain_signal: CancellationToken,
 }
@@ -120,10 +121,14 @@ impl DigestServer {
             return Err(forbidden);
         }
         let length = get_encoded_size(blob, range.clone());
+        let lease = self.lease_renewer.begin_read(blob);
         let stream = self
             .cache
             .serve_stream(blob, range)
-            .inspect_ok(|chunk| metrics::SENT_BYTES.inc_by(chunk.len() as u64));
+            .inspect_ok(move |chunk| {
+                let _held_by_stream = &lease;
+                metrics::SENT_BYTES.inc_by(chunk.len() as u64);
+            });
         Ok((
             [(header::CONTENT_LENGTH, length)],
             Body::from_stream(stream),

@@ -5,6 +5,7 @@ pub mod config;
 pub mod control;
 pub mod digest;
 pub mod fill;
+pub mod lease;
 pub mod metrics;
 pub mod node;
 pub mod relay;

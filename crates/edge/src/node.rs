@@ -13,6 +13,7 @@ use crate::{
     control::{Control, Registration},
     digest::DigestServer,
     fill::Upstream,
+    lease::LeaseRenewer,
     relay::{self, Relay, RelayInputs},
 };
 
@@ -31,13 +32,8 @@ pub struct EdgeNode {
 impl EdgeNode {
     /// Must be called on the control runtime.
     pub fn start(config: &EdgeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
-        let listener =
-            NodeListener::bind(config.link_address, credentials.clone()).with_context(|| {
-                format!(
-                    "key `link_address`: cannot listen on {}",
-                    config.link_address
-                )
-            })?;
+        let listener = NodeListener::bind(config.link_address, credentials.clone())
+            .context("key `link_address`")?;
         let control = Control::new(config.origins.clone());
         let upstream = Upstream::new(
             &config.fill,
@@ -56,6 +52,7 @@ impl EdgeNode {
             credentials: credentials.clone(),
             control: control.clone(),
             cache: cache.clone(),
+            lease_renewer: LeaseRenewer::start(credentials, control.subscribe_origins()),
             drain_signal: digest_drain_signal.clone(),
         };
         digest_server.start(digest_receiver, config.relay.workers)?;

@@ -27,16 +27,19 @@ pub struct NodeListener {
 
 impl NodeListener {
     /// Must be called on a tokio runtime.
-    pub fn bind(address: SocketAddr, credentials: Credentials) -> io::Result<Self> {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()?
-        } else {
-            TcpSocket::new_v6()?
+    pub fn bind(address: SocketAddr, credentials: Credentials) -> anyhow::Result<Self> {
+        let listen = || {
+            let socket = if address.is_ipv4() {
+                TcpSocket::new_v4()?
+            } else {
+                TcpSocket::new_v6()?
+            };
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(4096)
         };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
         Ok(Self {
-            listener: socket.listen(4096)?,
+            listener: listen().with_context(|| format!("cannot listen on {address}"))?,
             credentials,
         })
     }

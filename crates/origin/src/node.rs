@@ -44,13 +44,8 @@ impl OriginNode {
             })?;
         let certificates = SiteCertificates::load(&config.tls).context("key `tls.certificates`")?;
         let access_log = AccessLog::open(&config.access_log).context("key `access_log.path`")?;
-        let listener =
-            NodeListener::bind(config.link_address, credentials.clone()).with_context(|| {
-                format!(
-                    "key `link_address`: cannot listen on {}",
-                    config.link_address
-                )
-            })?;
+        let listener = NodeListener::bind(config.link_address, credentials.clone())
+            .context("key `link_address`")?;
 
         let store =
             BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;

@@ -7,6 +7,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -178,6 +179,22 @@ impl BlobStore {
     /// Protects `blob` from removal, whether or not it is present. Makes no system call.
     pub fn pin(&self, blob: BlobRef) -> BlobPin {
         self.0.pins.pin(blob)
+    }
+
+    /// Pins `blob` for a few minutes. Does not block.
+    pub fn grant_lease(&self, blob: BlobRef) {
+        self.0
+            .pins
+            .lock_leases(blob)
+            .grant_lease(blob, Instant::now());
+    }
+
+    /// Extends a current lease, up to a limit, and returns whether it did. Does not block.
+    pub fn renew_lease(&self, blob: BlobRef) -> bool {
+        self.0
+            .pins
+            .lock_leases(blob)
+            .renew_lease(blob, Instant::now())
     }
 
     pub fn is_pinned(&self, blob: BlobRef) -> bool {

@@ -4,6 +4,7 @@ mod blob;
 mod blob_file;
 mod blob_store;
 mod format_version;
+mod lease;
 mod partial_blob;
 mod pin;
 mod proof;

@@ -1,18 +1,21 @@
 //! Reference counts that protect blobs from removal.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
-use crate::BlobRef;
+use crate::{BlobRef, lease::LeaseTable};
 
 /// Aligned so that two shards never share a cache line.
 #[derive(Default)]
 #[repr(align(64))]
-struct Shard(Mutex<FxHashMap<BlobRef, usize>>);
+struct Shard {
+    counts: Mutex<FxHashMap<BlobRef, usize>>,
+    leases: Mutex<LeaseTable>,
+}
 
-/// Pin counts, sharded by the first byte of the hash.
+/// Pin counts and leases, sharded by the first byte of the hash.
 pub(crate) struct PinTable([Arc<Shard>; 256]);
 
 impl PinTable {
@@ -25,7 +28,12 @@ impl PinTable {
     }
 
     pub fn is_pinned(&self, blob: BlobRef) -> bool {
-        self.get_shard(blob).0.lock().contains_key(&blob)
+        self.get_shard(blob).counts.lock().contains_key(&blob)
+            || self.lock_leases(blob).is_leased(blob, Instant::now())
+    }
+
+    pub fn lock_leases(&self, blob: BlobRef) -> MutexGuard<'_, LeaseTable> {
+        self.get_shard(blob).leases.lock()
     }
 
     fn get_shard(&self, blob: BlobRef) -> &Arc<Shard> {
@@ -41,7 +49,7 @@ pub struct BlobPin {
 
 impl BlobPin {
     fn new(shard: &Arc<Shard>, blob: BlobRef) -> Self {
-        *shard.0.lock().entry(blob).or_default() += 1;
+        *shard.counts.lock().entry(blob).or_default() += 1;
         Self {
             shard: shard.clone(),
             blob,
@@ -61,7 +69,7 @@ impl Clone for BlobPin {
 
 impl Drop for BlobPin {
     fn drop(&mut self) {
-        let mut counts = self.shard.0.lock();
+        let mut counts = self.shard.counts.lock();
         match counts.get_mut(&self.blob) {
             Some(count) if *count > 1 => *count -= 1,
             _ => drop(counts.remove(&self.blob)),

@@ -133,6 +133,7 @@ impl Connection {
             && self.transport.get_mode() == Mode::Digest
             && request.method != "HEAD"
         {
+            context.environment.store.grant_lease(*blob);
             let signer = &context.environment.token_signer;
             let manifest = signer.create_manifest(&context.peer.identity, *blob, mem::take(parts));
             response.body =

@@ -16,7 +16,7 @@ use splitkey_catalog::{
 use splitkey_link::rpc::Postcard;
 use splitkey_store::{BlobRef, stream::get_encoded_size};
 
-use super::{Replicator, get_unix_time, is_segmented, pack, protocol::*};
+use super::{Replicator, get_unix_time, is_segmented, lease, pack, protocol::*};
 use crate::{fill, fleet::Fleet};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
@@ -46,10 +46,11 @@ where
     Router::new().route(R::PATH, post(handle))
 }
 
-/// Serves `/admin/publishing/*` and `/origin/publishing/*`.
+/// Serves `/admin/publishing/*`, `/origin/publishing/*` and `/edge/leases`.
 pub fn router(replicator: Replicator, fleet: Fleet) -> Router {
     Replicator::build_peer_router()
         .merge(replicator.0.exchange.build_router())
+        .merge(lease::build_router(replicator.0.store.clone()))
         .route(UPLOAD_PATH, post(upload_pack))
         .route(UPLOAD_STRIPE_PATH, post(upload_stripe))
         .route(DOWNLOAD_PATH, post(download_pack))

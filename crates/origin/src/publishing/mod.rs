@@ -4,6 +4,7 @@ mod admin;
 mod exchange;
 mod expiry;
 mod inventory;
+mod lease;
 pub mod pack;
 pub mod protocol;
 mod repair;
@@ -23,8 +24,7 @@ pub struct PublishingConfig {
     /// Newest generations that are kept for `rollback`, whatever their age. Generations that
     /// changed nothing do not count.
     pub retained_generations: usize,
-    /// Time for which every generation is kept after it was superseded. Digest-mode downloads
-    /// hold no pin at an origin, so this must exceed the longest download.
+    /// Time for which every generation is kept after it was superseded.
     #[serde(with = "humantime_serde")]
     pub minimum_retention: Duration,
     /// Generations beyond this count expire despite the two settings above, which bounds memory.
