@@ -4,22 +4,9 @@ use anyhow::Result;
 use serde_json::Value;
 use splitkey_edge::config::EdgeConfig;
 use splitkey_origin::config::OriginConfig;
-use splitkey_tests::{Cluster, RunCommand};
-use tempfile::TempDir;
+use splitkey_tests::Cluster;
 
-use crate::{assert_failure, create_command};
-
-/// Returns a directory with the subdirectories `origin` and `edge`, as `init` and `enroll` write them.
-fn create_site() -> Result<TempDir> {
-    let site = tempfile::tempdir()?;
-    create_command(site.path(), "init . --origin origin=127.0.0.1")?.run_checked()?;
-    create_command(
-        site.path(),
-        "enroll --config admin.toml edge --address 127.0.0.1",
-    )?
-    .run_checked()?;
-    Ok(site)
-}
+use crate::{assert_failure, create_command, create_site};
 
 /// Returns the configuration in `text` with every default filled in.
 fn expand_config(role: &str, text: &str) -> Result<Value> {

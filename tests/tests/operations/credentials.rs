@@ -14,7 +14,7 @@ use splitkey_link::{
 use splitkey_store::BlobRef;
 use splitkey_tests::{Cluster, Mode, Node, RunCommand, wait_until};
 
-use crate::{assert_contains, assert_failure, create_command};
+use crate::{assert_contains, assert_failure, create_command, create_site};
 
 fn read_identity(certificate: &Path) -> Result<PeerIdentity> {
     PeerIdentity::from_certificate(&X509::from_pem(&fs::read(certificate)?)?.to_der()?)
@@ -52,13 +52,7 @@ fn replace_credential(
 
 #[test]
 fn an_enrolled_edge_gets_no_secret_but_its_own_key() -> Result<()> {
-    let site = tempfile::tempdir()?;
-    create_command(site.path(), "init . --origin origin=127.0.0.1")?.run_checked()?;
-    create_command(
-        site.path(),
-        "enroll --config admin.toml edge --address 127.0.0.1",
-    )?
-    .run_checked()?;
+    let site = create_site()?;
     let mut private_keys = Vec::new();
     for entry in fs::read_dir(site.path().join("edge"))? {
         private_keys.extend(

@@ -6,11 +6,13 @@ mod dev;
 mod doctor;
 mod monitoring;
 mod restarts;
+mod upgrade;
 
 use std::{path::Path, process::Command};
 
 use anyhow::Result;
 use splitkey_tests::{RunCommand, find_binary, programs::create_isolated_command};
+use tempfile::TempDir;
 
 /// Returns `splitkey ARGUMENTS`, to run in `directory`.
 fn create_command(directory: &Path, arguments: &str) -> Result<Command> {
@@ -18,6 +20,18 @@ fn create_command(directory: &Path, arguments: &str) -> Result<Command> {
         create_isolated_command(&find_binary("splitkey")?.to_string_lossy(), directory);
     command.args(arguments.split_whitespace());
     Ok(command)
+}
+
+/// Returns a directory with the subdirectories `origin` and `edge`, as `init` and `enroll` write them.
+fn create_site() -> Result<TempDir> {
+    let site = tempfile::tempdir()?;
+    create_command(site.path(), "init . --origin origin=127.0.0.1")?.run_checked()?;
+    create_command(
+        site.path(),
+        "enroll --config admin.toml edge --address 127.0.0.1",
+    )?
+    .run_checked()?;
+    Ok(site)
 }
 
 /// Asserts that `command` fails cleanly and prints each of `expected_texts`.

@@ -1,0 +1,61 @@
+use std::{fs, process::Command};
+
+use anyhow::Result;
+use splitkey_tests::{Cluster, Mode, RunCommand};
+
+use crate::assert_contains;
+
+/// Written by `create-data-fixture`, in the same directory.
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.1.0.tar.gz");
+
+#[test]
+fn data_directories_of_the_first_release_open_whole() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let nodes = [&cluster.origins[0], &cluster.edges[0]];
+    for node in nodes {
+        node.kill()?;
+        fs::remove_dir_all(&node.data_directory)?;
+    }
+    Command::new("tar")
+        .args(["-xzf", FIXTURE_PATH, "-C"])
+        .arg(&cluster.state_directory)
+        .run_checked()?;
+    nodes.iter().try_for_each(|node| node.restart())?;
+
+    let image = "splitkey\n".repeat(250_000);
+    for (path, expected) in [
+        ("/index", "third"),
+        ("/omitted", "omitted"),
+        ("/link", &image),
+    ] {
+        assert!(cluster.get(0, path)?.get_text() == expected, "{path}");
+    }
+    let read_filled_bytes = || {
+        anyhow::Ok(
+            cluster
+                .read_metrics()?
+                .sum("splitkey_edge_fill_received_bytes_total"),
+        )
+    };
+    assert_eq!(read_filled_bytes()?, 0.0);
+    assert_eq!(cluster.get(0, "/empty/")?.status, 200);
+    let resumed = cluster
+        .connect(0, Mode::Sha1)?
+        .get("/index", &[("Range", "bytes=1-")])?;
+    assert_eq!(resumed.status, 412);
+
+    let run_admin = |arguments| cluster.create_admin_command(arguments).run_checked();
+    assert_eq!(cluster.get_generation()?, 5);
+    assert_contains(&run_admin("history")?, &["/pool"]);
+    assert_contains(&run_admin("status --json")?, &["retired-edge"]);
+    assert_eq!(
+        run_admin("ls padding --generation 3 --json")?
+            .lines()
+            .count(),
+        300
+    );
+    run_admin("rollback 1")?;
+    assert_eq!(cluster.get(0, "/index")?.get_text(), "first");
+    assert!(read_filled_bytes()? > 0.0);
+    Ok(())
+}
