@@ -68,6 +68,21 @@ pub struct Cluster {
     _port_reservations: Vec<TcpSocket>,
 }
 
+impl Drop for Cluster {
+    /// A write in progress would keep the directory from being deleted.
+    fn drop(&mut self) {
+        self.replicas.clear();
+        let deadline = Instant::now() + TIMEOUT;
+        for lock in
+            (0..self.endpoints.len()).flat_map(|index| fs::File::open(self.get_directory(index)))
+        {
+            while lock.try_lock().is_err() && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
+}
+
 impl Cluster {
     /// Starts no origin. Without `round_trip_time`, origins connect to each other directly.
     pub async fn create(count: usize, round_trip_time: Option<Duration>) -> Self {

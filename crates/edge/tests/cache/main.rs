@@ -3,11 +3,22 @@
 mod peer_fill;
 mod tiers;
 
-use std::{future::poll_fn, ops::Range};
+use std::{cell::RefCell, future::poll_fn, ops::Range, path::PathBuf};
 
 use rand::prelude::*;
 use splitkey_edge::cache::{Cache, CacheError};
 use splitkey_store::BlobRef;
+use tempfile::TempDir;
+
+/// The directory is deleted when the test's thread ends. Until the test's runtime has stopped, a
+/// cache may write a segment, which would create the directory again.
+fn create_directory() -> PathBuf {
+    thread_local!(static DIRECTORIES: RefCell<Vec<TempDir>> = RefCell::default());
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().to_owned();
+    DIRECTORIES.with_borrow_mut(|directories| directories.push(directory));
+    path
+}
 
 fn generate_content(seed: u64, size: u64) -> Vec<u8> {
     let mut content = vec![0; size as usize];

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -33,10 +34,9 @@ use splitkey_link::{
     rpc,
 };
 use splitkey_store::{BlobRef, BlobStore, RendezvousSeed, SEGMENT_SIZE, Segment};
-use tempfile::TempDir;
 use tokio::sync::watch;
 
-use crate::{assert_serves, generate_content, read_range};
+use crate::{assert_serves, create_directory, generate_content, read_range};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Behavior {
@@ -52,7 +52,7 @@ enum Behavior {
 }
 
 struct Fleet {
-    directory: TempDir,
+    directory: PathBuf,
     store: BlobStore,
     authority: Authority,
     members: watch::Sender<Arc<Vec<Member>>>,
@@ -61,9 +61,9 @@ struct Fleet {
 
 impl Fleet {
     fn new() -> Self {
-        let directory = TempDir::new().unwrap();
+        let directory = create_directory();
         Self {
-            store: BlobStore::open(directory.path().join("store")).unwrap(),
+            store: BlobStore::open(directory.join("store")).unwrap(),
             directory,
             authority: Authority::generate().unwrap(),
             members: Default::default(),
@@ -113,12 +113,8 @@ impl Fleet {
             self.members.subscribe(),
             self.origins.subscribe(),
         );
-        let cache = Cache::open(
-            self.directory.path().join(name),
-            &CacheConfig::default(),
-            upstream,
-        )
-        .unwrap();
+        let cache =
+            Cache::open(self.directory.join(name), &CacheConfig::default(), upstream).unwrap();
         tokio::spawn(listener.serve(cache.router(), |_| false, |_, _, _| ()));
         self.add_member(endpoint, region);
         cache

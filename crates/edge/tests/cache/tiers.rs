@@ -18,15 +18,14 @@ use futures::{
 };
 use splitkey_edge::cache::{BLOCK_SIZE, Cache, CacheConfig, CacheError, Load, Source};
 use splitkey_store::{BlobRef, BlobStore, SEGMENT_SIZE};
-use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
-use crate::{assert_serves, generate_content, read_range};
+use crate::{assert_serves, create_directory, generate_content, read_range};
 
 const FILL_PERMIT_COUNT: u32 = 3;
 
 struct Fixture {
-    directory: TempDir,
+    directory: PathBuf,
     store: BlobStore,
     fetch_count: AtomicU64,
     /// Each chunk of a fill consumes one permit.
@@ -57,9 +56,9 @@ impl Source for CountingSource {
 
 impl Fixture {
     fn new() -> Arc<Self> {
-        let directory = TempDir::new().unwrap();
+        let directory = create_directory();
         Arc::new(Self {
-            store: BlobStore::open(directory.path().join("store")).unwrap(),
+            store: BlobStore::open(directory.join("store")).unwrap(),
             directory,
             fetch_count: 0.into(),
             chunk_permits: Semaphore::new(1 << 20),
@@ -87,7 +86,7 @@ impl Fixture {
     }
 
     fn get_cache_directory(&self) -> PathBuf {
-        self.directory.path().join("cache")
+        self.directory.join("cache")
     }
 
     /// Waits until no fill is running, and lists the segment files.

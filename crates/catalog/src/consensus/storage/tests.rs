@@ -27,6 +27,8 @@ fn load_files(files: &[(&str, &[u8])]) -> (Storage, TempDir) {
     }
     let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
     storage.load();
+    // A write in progress would keep `directory` from being deleted.
+    futures::executor::block_on(tokio::task::unconstrained(storage.log.flush()));
     (storage, directory)
 }
 
