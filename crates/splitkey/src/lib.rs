@@ -22,7 +22,6 @@ mod renewal;
 mod table;
 
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Threads of the control runtime (RPC, consensus, fill). Data-path workers have their own threads.
 const MAX_CONTROL_THREADS: usize = 4;
@@ -49,7 +48,8 @@ impl Cli {
     /// Sets up the process (log, descriptor limit, runtime) and runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<()> {
         logging::initialize_logging(self.log_format)?;
-        raise_descriptor_limit()?;
+        commands::dev::exit_with_parent()?;
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise RLIMIT_NOFILE")?;
         let core_count = std::thread::available_parallelism()?.get();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(core_count.clamp(2, MAX_CONTROL_THREADS))
@@ -60,17 +60,4 @@ impl Cli {
         runtime.shutdown_background();
         result
     }
-}
-
-/// Raises the soft `RLIMIT_NOFILE` to the hard limit.
-fn raise_descriptor_limit() -> anyhow::Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )
-    .context("cannot raise RLIMIT_NOFILE")
 }

@@ -22,6 +22,7 @@ use crate::{RunCommand, TIMEOUT};
 
 /// Returns a command that runs in `directory`, which is also its home, with a clean environment
 /// and a timeout.
+/// `timeout` makes a process group of its own, so a `ProcessGroup` could not end this command.
 pub fn create_isolated_command(program: &str, directory: &Path) -> Command {
     let mut command = Command::new("timeout");
     command

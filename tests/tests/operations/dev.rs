@@ -135,11 +135,48 @@ fn default_cluster_serves_stops_and_restarts() -> Result<()> {
 
     run_shell("rm -r 'the state'/origin-[01]/data")?;
     let arguments = format!("dev --state-dir . --base-port {}", group.reserve_ports(20)?);
-    group.spawn(&mut create_command(&state_directory, &arguments)?, "lost")?;
+    let mut command = Command::new(find_binary("splitkey")?);
+    group.spawn(
+        command
+            .current_dir(&state_directory)
+            .args(arguments.split(' ')),
+        "lost",
+    )?;
     wait_until("dev explains the loss of most disks", || {
         fs::read_to_string(group.directory.join("lost.log"))
             .is_ok_and(|log| log.contains("splitkey recover"))
     })
+}
+
+/// Runs `dev` through `env ENV_OPTION`, and returns the process and its cluster.json.
+fn start_small_dev(group: &ProcessGroup, env_option: &str) -> Result<(Process, Value)> {
+    let mut command = Command::new("env");
+    command
+        .current_dir(&group.directory)
+        .arg(env_option)
+        .arg(find_binary("splitkey")?)
+        .args("dev --origins 1 --edges 1 --state-dir state".split(' '))
+        .arg(format!("--base-port={}", group.reserve_ports(5)?));
+    let process = group.spawn(&mut command, "dev")?;
+    let description_file = group.directory.join("state/cluster.json");
+    wait_until("dev has started", || description_file.exists())?;
+    Ok((
+        process,
+        serde_json::from_slice(&fs::read(&description_file)?)?,
+    ))
+}
+
+#[test]
+fn nodes_end_when_dev_is_killed() -> Result<()> {
+    let group = ProcessGroup::create(&std::env::temp_dir())?;
+    let (process, description) = start_small_dev(&group, "--")?;
+    let nodes = (list_nodes(&description).into_iter())
+        .map(|node| Process::open(node["pid"].as_u64().unwrap() as u32))
+        .collect::<Result<Vec<_>>>()?;
+    process.send_signal(Signal::KILL);
+    nodes
+        .iter()
+        .try_for_each(|node| node.wait_for_exit(TIMEOUT))
 }
 
 #[test]
@@ -149,19 +186,8 @@ fn hangup_stops_the_nodes_unless_it_is_ignored() -> Result<()> {
         ("--ignore-signal=HUP", true),
     ] {
         let group = ProcessGroup::create(&std::env::temp_dir())?;
-        let mut command = create_isolated_command("env", &group.directory);
-        let arguments = format!(
-            "dev --origins 1 --edges 1 --state-dir state --base-port {}",
-            group.reserve_ports(5)?
-        );
-        command
-            .arg(option)
-            .arg(find_binary("splitkey")?)
-            .args(arguments.split(' '));
-        let process = group.spawn(&mut command, "dev")?;
+        let (process, description) = start_small_dev(&group, option)?;
         let description_file = group.directory.join("state/cluster.json");
-        wait_until("dev has started", || description_file.exists())?;
-        let description = serde_json::from_slice(&fs::read(&description_file)?)?;
         process.send_signal(Signal::HUP);
         if is_ignored {
             create_command(&group.directory, "status --config state/admin.toml")?.run_checked()?;

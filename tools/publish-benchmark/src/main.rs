@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
 use rayon::prelude::*;
-use splitkey_tests::{Cluster, Mode, RunCommand, identify_version, write_file};
+use splitkey_tests::{Cluster, Mode, RunCommand, identify_version, wait_until, write_file};
 
 const RUN_COUNT: u32 = 5;
 const FILES_PER_PREFIX: usize = 100_000;
@@ -23,6 +23,9 @@ enum Scenario {
     Incremental {
         #[arg(long, default_value_t = 5_000_000)]
         paths: usize,
+        /// How many of the paths have a content of their own; each takes 12 KiB under TMPDIR
+        #[arg(long, default_value_t = 1_000_000)]
+        blobs: usize,
     },
     /// Republish an unchanged tree, alternating with `rsync -an`
     Unchanged {
@@ -118,7 +121,7 @@ fn report_with_requests(
     })
 }
 
-fn run_incremental(path_count: usize) -> Result<()> {
+fn run_incremental(path_count: usize, blob_count: usize) -> Result<()> {
     let cluster = &Cluster::start(3, 1)?;
     cluster.publish_files(&[("probe", "probe")])?;
     let root = create_sparse_tree(cluster, FILES_PER_PREFIX)?;
@@ -132,7 +135,19 @@ fn run_incremental(path_count: usize) -> Result<()> {
     let initial_memory = read_memory()?;
     report_with_requests(cluster, &format!("import of {path_count} paths"), || {
         (0..prefix_count)
-            .map(|index| time_publish(cluster, &root, &["--prefix", &format!("mirror{index}")]))
+            .map(|index| {
+                if index * FILES_PER_PREFIX < blob_count {
+                    (0..FILES_PER_PREFIX)
+                        .into_par_iter()
+                        .try_for_each(|file_index| {
+                            fs::write(
+                                root.join(get_pool_path(file_index)),
+                                format!("{index} {file_index}"),
+                            )
+                        })?;
+                }
+                time_publish(cluster, &root, &["--prefix", &format!("mirror{index}")])
+            })
             .sum()
     })?;
     for version in 1..=RUN_COUNT {
@@ -148,6 +163,11 @@ fn run_incremental(path_count: usize) -> Result<()> {
         report_with_requests(cluster, "100 changed files", || {
             time_publish(cluster, &changes, &[])
         })?;
+        let first_request = measure_seconds(|| cluster.get(0, &paths[0]))?;
+        println!(
+            "  first request for a changed file: {:.1} ms",
+            first_request * 1e3
+        );
         for path in &paths {
             ensure!(
                 identify_version(path, 0, &cluster.get(0, path)?.body)? == version,
@@ -167,9 +187,52 @@ fn run_incremental(path_count: usize) -> Result<()> {
             || measure_seconds(|| cluster.create_admin_command(&command_line).run_checked()),
         )?;
     }
+    report_recovery(cluster)
+}
+
+/// Times an origin's restart, its audit, and its catch-up from an empty disk.
+fn report_recovery(cluster: &Cluster) -> Result<()> {
+    let origin = &cluster.origins[1];
+    let garbage = origin
+        .data_directory
+        .join(format!("blobs/ff/{}-0", "f".repeat(64)));
+    let config = fs::read(&origin.config)?;
     println!(
         "origin restart: {:.1} s",
-        measure_seconds(|| cluster.origins[1].restart())?
+        measure_seconds(|| origin.restart())?
+    );
+    origin.set_config("publishing.audit_interval", "100ms")?;
+    origin.restart()?;
+    let wait_for_collection = || {
+        File::create(&garbage)?;
+        wait_until("garbage is collected", || !garbage.exists())
+    };
+    wait_for_collection()?;
+    println!("audit: {:.1} s", measure_seconds(wait_for_collection)?);
+
+    origin.kill()?;
+    fs::write(&origin.config, config)?;
+    fs::remove_dir_all(&origin.data_directory)?;
+    let start = Instant::now();
+    origin.restart()?;
+    println!(
+        "restart with an empty disk: {:.1} s",
+        start.elapsed().as_secs_f64()
+    );
+    let count_missing = || anyhow::Ok(origin.read_metrics()?.sum("splitkey_origin_missing_blobs"));
+    let paths = Vec::from_iter((0..100).map(get_pool_path));
+    let changes = create_seeded_tree(cluster, &paths, 1, 59_000)?;
+    println!(
+        "100 new files while it lacks {} blobs: {:.2} s",
+        count_missing()?,
+        time_publish(cluster, &changes, &[])?
+    );
+    while count_missing()? > 0.0 {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    println!(
+        "every blob is back after {:.1} s",
+        start.elapsed().as_secs_f64()
     );
     Ok(())
 }
@@ -252,7 +315,7 @@ fn run_upload(file_count: usize, size: u64, version: u32) -> Result<()> {
 
 fn main() -> Result<()> {
     match Scenario::parse() {
-        Scenario::Incremental { paths } => run_incremental(paths),
+        Scenario::Incremental { paths, blobs } => run_incremental(paths, blobs),
         Scenario::Unchanged { files } => run_unchanged(files),
         Scenario::Upload { files, size } => {
             (1..=3).try_for_each(|version| run_upload(files, size.0, version))

@@ -2,7 +2,7 @@
 
 mod bootstrap;
 mod completions;
-mod dev;
+pub(crate) mod dev;
 mod dns;
 mod doctor;
 mod edge;

@@ -116,14 +116,7 @@ pub fn print_traffic(cluster: &Cluster, before: &Metrics, report: &Report) -> Re
     };
     print!("{report}");
     print_bytes("origin share", "splitkey_origin_sent_bytes_total");
-    for kind in [
-        "fill",
-        "handshake",
-        "literal",
-        "tag",
-        "passthrough",
-        "control",
-    ] {
+    for kind in after.list_label_values("splitkey_origin_sent_bytes_total", "kind") {
         print_bytes(
             &format!("  {kind}"),
             &format!(r#"splitkey_origin_sent_bytes_total{{kind="{kind}"}}"#),

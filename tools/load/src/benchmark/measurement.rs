@@ -13,15 +13,6 @@ use crate::history::Outcome;
 use crate::report::Report;
 
 const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
-const SENT_KINDS: [&str; 7] = [
-    "handshake",
-    "literal",
-    "tag",
-    "passthrough",
-    "digest",
-    "fill",
-    "control",
-];
 
 /// Named values, in the order in which they are printed.
 pub type Figures = Vec<(String, f64)>;
@@ -240,7 +231,7 @@ impl Server {
                 (end.metrics.sum(selector) - start.metrics.sum(selector)) / sampled_seconds
             };
             add_figure("origin share %", 100.0 * get_rate(SENT_BYTES) / byte_rate);
-            for kind in SENT_KINDS {
+            for kind in end.metrics.list_label_values(SENT_BYTES, "kind") {
                 add_figure(
                     &format!("  {kind} %"),
                     100.0 * get_rate(&format!("{SENT_BYTES}{{kind=\"{kind}\"}}")) / byte_rate,

@@ -1,5 +1,6 @@
 //! Reads a node's operations port.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
@@ -41,6 +42,14 @@ impl Metrics {
             }
         }
         Ok(Self(samples))
+    }
+
+    /// Lists the values of `label`, which must be the only label of metric `name`.
+    pub fn list_label_values(&self, name: &str, label: &str) -> BTreeSet<&str> {
+        let prefix = format!("{name}{{{label}=\"");
+        (self.0.iter())
+            .filter_map(|(series, _)| series.strip_prefix(&prefix)?.strip_suffix("\"}"))
+            .collect()
     }
 
     /// Sums the series that match `selector`: `name` or `name{label="value"}`. No match gives 0.

@@ -150,14 +150,5 @@ impl Drop for Load {
 
 /// Raises the soft limit on open descriptors to the hard limit, and returns it.
 pub fn raise_descriptor_limit() -> Result<u64> {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )?;
-    Ok(maximum.unwrap_or(u64::MAX))
+    Ok(rlimit::increase_nofile_limit(u64::MAX)?)
 }

@@ -16,6 +16,7 @@ use anyhow::{Context, ensure};
 use splitkey_origin::operations::status::collect_status;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use self::processes::exit_with_parent;
 use self::{layout::Cluster, processes::Processes, setting::Setting};
 use super::publish::publish_directory;
 use crate::{

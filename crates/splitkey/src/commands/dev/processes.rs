@@ -2,7 +2,8 @@
 
 use std::{fs, process::Stdio, sync::Arc, time::Duration};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -12,6 +13,19 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::layout::Node;
+
+/// Gives a node the process ID of the `dev` that started it.
+const PARENT_VARIABLE: &str = "SPLITKEY_DEV_PID";
+
+/// In a node of `dev`, has the kernel end the node when `dev`'s main thread dies, as by SIGKILL.
+pub fn exit_with_parent() -> anyhow::Result<()> {
+    if let Ok(expected_parent) = std::env::var(PARENT_VARIABLE) {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        let parent = std::os::unix::process::parent_id().to_string();
+        ensure!(parent == expected_parent, "`splitkey dev` has exited");
+    }
+    Ok(())
+}
 
 #[derive(Default)]
 pub struct Processes {
@@ -36,6 +50,7 @@ impl Processes {
             .args([subcommand, "--config"])
             .arg(&node.config)
             .envs(environment.iter().copied())
+            .env(PARENT_VARIABLE, std::process::id().to_string())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log)
