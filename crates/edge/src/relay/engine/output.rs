@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use splitkey_record::encrypt_records;
+use splitkey_record::{MAX_PLAINTEXT_LENGTH, encrypt_records};
 
 use super::Engine;
 use crate::{
@@ -20,8 +20,11 @@ use crate::{
     },
 };
 
-/// Plaintext per socket write and per batch: 16 full records, one for each lane of the CBC kernel.
-const WRITE_LENGTH: usize = 256 << 10;
+/// With segmentation offload, TCP builds packets of nearly this length, which hold 3.98 full records.
+const PACKET_LENGTH: usize = 64 << 10;
+const MAX_WRITE_LENGTH: usize = 4 * PACKET_LENGTH;
+/// A batch is encrypted once it nearly fills the CBC kernel's 16 lanes.
+const MIN_BATCH_LENGTH: usize = 14 * MAX_PLAINTEXT_LENGTH;
 /// Up to this length, encrypting too much costs less than asking the socket for its capacity.
 const UNPOLLED_LENGTH: u64 = 80 << 10;
 /// Bytes that each priority may write before the worker polls for events again.
@@ -70,7 +73,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 && let Some(index) = self.output.ready[priority].pop_front()
             {
                 turn_length += self.plan_write(index, now);
-                if self.output.batch.wire_length >= WRITE_LENGTH {
+                if self.output.batch.wire_length >= MIN_BATCH_LENGTH {
                     self.write_batch(now);
                 }
             }
@@ -98,13 +101,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             return length;
         }
         let max_length = if queue.get_queued_length() <= UNPOLLED_LENGTH {
-            WRITE_LENGTH
+            MAX_WRITE_LENGTH
         } else {
-            connection
-                .socket
-                .poll_capacity()
-                .unwrap_or(usize::MAX)
-                .min(WRITE_LENGTH)
+            let capacity = connection.socket.poll_capacity().unwrap_or(usize::MAX);
+            compute_write_length(queue.get_queued_length(), capacity)
         };
         let batch = &mut self.output.batch;
         let (first_record, wire_start) = (batch.records.len(), batch.wire_length);
@@ -187,4 +187,15 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             Err(_) => self.close_connection(index, Outcome::ClientAborted),
         }
     }
+}
+
+/// Omits the record that would start another packet: a packet costs the kernel about the same
+/// whatever its length (journal/edge-socket-writes.md).
+fn compute_write_length(queued_length: u64, capacity: usize) -> usize {
+    let capacity = capacity.min(MAX_WRITE_LENGTH);
+    if queued_length <= capacity as u64 {
+        return capacity;
+    }
+    let packet_count = (capacity / PACKET_LENGTH).max(1);
+    capacity.min(packet_count * PACKET_LENGTH - MAX_PLAINTEXT_LENGTH)
 }
