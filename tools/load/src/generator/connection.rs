@@ -12,9 +12,10 @@ use tokio::io::{AsyncRead, BufReader, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_openssl::SslStream;
 
+use super::batch_reader::BatchReader;
 use crate::history::Session;
 
-const RECORD_HEADER_SIZE: usize = 5;
+pub const RECORD_HEADER_SIZE: usize = 5;
 const MAX_RECORD_SIZE: usize = 1 << 14;
 /// OpenSSL reads each record with two system calls; a buffer makes that one per eight records.
 const UNPACED_READ_SIZE: usize = 128 << 10;
@@ -22,6 +23,8 @@ const UNPACED_READ_SIZE: usize = 128 << 10;
 pub struct Connection {
     pub stream: SslStream<BufReader<TcpStream>>,
     pub request_count: u64,
+    /// Replaces OpenSSL in the server-to-client direction.
+    pub batch_reader: Option<Box<BatchReader>>,
 }
 
 impl Connection {
@@ -56,6 +59,7 @@ impl Connection {
         Ok(Self {
             stream,
             request_count: 0,
+            batch_reader: None,
         })
     }
 
@@ -64,6 +68,9 @@ impl Connection {
         &mut self,
         mut consume: impl FnMut(&mut [u8]) -> T,
     ) -> io::Result<T> {
+        if let Some(reader) = &mut self.batch_reader {
+            return reader.read_record(self.stream.get_mut()).await.map(consume);
+        }
         std::future::poll_fn(|context| {
             let mut storage = [MaybeUninit::uninit(); MAX_RECORD_SIZE];
             let mut buffer = ReadBuf::uninit(&mut storage);

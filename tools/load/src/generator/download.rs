@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::batch_reader::BatchReader;
 use super::connection::Connection;
 use super::exchange::Exchange;
 use super::traffic::{DownloadPlan, create_rng};
@@ -216,9 +217,13 @@ impl Download<'_> {
         let source_address = run.options.source_addresses.choose(&mut self.rng).copied();
         let connection =
             Connection::open(self.address, source_address, session, self.client.read_rate);
-        let connection = timeout(run.options.timeout, connection)
+        let mut connection = timeout(run.options.timeout, connection)
             .await
             .context("connect")??;
+        if run.options.batch_records {
+            connection.batch_reader =
+                BatchReader::from_session(connection.stream.ssl()).map(Box::new);
+        }
         self.worker
             .recorder
             .borrow_mut()

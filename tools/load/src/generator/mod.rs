@@ -1,5 +1,6 @@
 //! The load generator.
 
+mod batch_reader;
 mod connection;
 mod download;
 mod exchange;
