@@ -1,26 +1,27 @@
-//! The disk tier: one file per segment, holding its content, a checksum of each block, and its proof.
+//! The disk tier: one file per segment.
 //!
 //! Files are never synced. A read verifies what it returns, so a file that is torn by a power
 //! loss, truncated or rotted is deleted and counts as a miss. Reads do not need the index.
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind},
     path::PathBuf,
     sync::{Arc, Weak},
 };
 
-use parking_lot::Mutex;
-use rustix::buffer::spare_capacity;
-use splitkey_store::{BlobRef, Proof, SEGMENT_SIZE, Segment, check_format_version};
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use splitkey_store::{SEGMENT_SIZE, Segment, check_format_version};
 use tokio::sync::Semaphore;
-use twox_hash::XxHash3_64;
 
 use super::{
     BLOCK_SIZE, CacheConfig, Load, Source,
     disk_index::{DiskIndex, FileKey},
-    memory::Block,
+    load::BLOCKS_PER_SEGMENT,
+    memory::{Block, BlockKey},
     metrics::{METRICS, Tier},
+    segment_file::{SegmentFile, Trailer, write_blocks},
 };
 
 const MAX_CONCURRENT_READS: usize = 32;
@@ -34,6 +35,9 @@ pub(super) struct DiskTier {
     source: Arc<dyn Source>,
     read_permits: Semaphore,
     write_permits: Semaphore,
+    /// One per subdirectory. Closing a deleted file waits for the disk, so no file is deleted while
+    /// a network thread has it open.
+    deletion_locks: [RwLock<()>; 256],
 }
 
 impl DiskTier {
@@ -49,12 +53,50 @@ impl DiskTier {
             source,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
+            deletion_locks: [const { RwLock::new(()) }; _],
         });
         let (shards, weak_disk) = (fs::read_dir(&disk.directory)?, Arc::downgrade(&disk));
         std::thread::Builder::new()
             .name("cache-scan".into())
             .spawn(move || index_existing_files(shards, &weak_disk))?;
         Ok(disk)
+    }
+
+    /// Reads a block from the page cache, and never waits for the disk. `trailer` carries the
+    /// segment's trailer to the next call. After `None`, [`Self::read_blocks`] determines whether
+    /// the file is absent, damaged or merely not in the page cache.
+    pub fn read_resident_block(
+        &self,
+        (blob, block_index): BlockKey,
+        trailer: &mut Option<Box<Trailer>>,
+    ) -> Option<Block> {
+        let segment = Segment::from_offset(blob, block_index * BLOCK_SIZE);
+        trailer.take_if(|trailer| trailer.segment != segment);
+        let file_key = trailer.as_ref().map_or_else(
+            || FileKey::from_segment(&segment),
+            |trailer| trailer.file_key,
+        );
+        let _guard = self.deletion_locks[file_key.get_shard_index()].try_read()?;
+        // An update of the access time would wait for the file system's journal.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
+        let path = self.get_path(&file_key);
+        let descriptor = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        let file = SegmentFile {
+            file: descriptor.into(),
+            read_flags: libc::RWF_NOWAIT,
+        };
+        let trailer = match trailer {
+            Some(trailer) => trailer,
+            None => trailer.insert(file.read_trailer(segment, file_key).ok()?.into()),
+        };
+        let index = (block_index % BLOCKS_PER_SEGMENT) as usize;
+        Some(Block {
+            data: file.read_block(trailer, index).ok()?.into(),
+            proof: trailer.proof.clone(),
+            file_key,
+            loaded_from: Tier::Disk,
+            reader_count: 0.into(),
+        })
     }
 
     /// Publishes the blocks of `load` whose bits are set in `block_mask`. Returns false on a miss.
@@ -120,33 +162,16 @@ impl DiskTier {
     }
 
     fn read_file(&self, load: &Load, block_mask: u8) -> io::Result<()> {
-        let (segment, range) = (load.segment(), load.segment().range());
-        // Failing to open, as for lack of descriptors, says nothing about the content.
-        let file = File::open(self.get_path(&load.file_key)).map_err(|_| ErrorKind::NotFound)?;
-        let trailer = read_range(
-            &file,
-            segment.size(),
-            u64::from(load.file_key.file_size) - segment.size(),
-        )?;
-        let (checksums, encoded) = trailer.split_at(get_checksums_size(&segment));
-        let proof =
-            Arc::new(Proof::decode(segment.blob, &range, encoded).map_err(io::Error::other)?);
-        for (index, block_range) in load.list_block_ranges().enumerate() {
-            if block_mask & (1 << index) != 0 {
-                let data = read_range(
-                    &file,
-                    block_range.start - range.start,
-                    block_range.end - block_range.start,
-                )?;
-                if compute_checksum(segment.blob, block_range.start, &data)
-                    != checksums.as_chunks().0[index]
-                {
-                    return Err(io::Error::other(format!(
-                        "block {index} does not match its checksum"
-                    )));
-                }
-                load.publish_block(index, data, &proof, Tier::Disk);
-            }
+        let file = SegmentFile {
+            // Failing to open, as for lack of descriptors, says nothing about the content.
+            file: File::open(self.get_path(&load.file_key)).map_err(|_| ErrorKind::NotFound)?,
+            read_flags: 0,
+        };
+        let trailer = file.read_trailer(load.segment(), load.file_key)?;
+        for index in (0..BLOCKS_PER_SEGMENT as usize).filter(|index| block_mask & (1 << index) != 0)
+        {
+            let data = file.read_block(&trailer, index)?;
+            load.publish_block(index, data, &trailer.proof, Tier::Disk);
         }
         Ok(())
     }
@@ -158,20 +183,11 @@ impl DiskTier {
         blocks: &[Arc<Block>],
     ) -> io::Result<()> {
         let path = self.get_path(key);
-        let mut file = File::create(&path).or_else(|_| {
+        let file = File::create(&path).or_else(|_| {
             fs::create_dir_all(path.with_file_name(""))?;
             File::create(&path)
         })?;
-        let mut trailer = Vec::new();
-        for (block, offset) in blocks
-            .iter()
-            .zip(segment.range().step_by(BLOCK_SIZE as usize))
-        {
-            trailer.extend(compute_checksum(segment.blob, offset, &block.data));
-            file.write_all(&block.data)?;
-        }
-        trailer.extend_from_slice(&blocks[0].proof.encode(&segment.range()));
-        file.write_all(&trailer)
+        write_blocks(file, segment, blocks)
     }
 
     fn discard_file(&self, key: FileKey) {
@@ -181,34 +197,20 @@ impl DiskTier {
 
     fn delete_files(&self, keys: &[FileKey]) {
         for key in keys {
+            let _guard = self.deletion_locks[key.get_shard_index()].write();
             let _ = fs::remove_file(self.get_path(key));
         }
         METRICS.disk_used_bytes.set(self.get_used_bytes() as i64);
     }
 
-    fn get_path(
-        &self,
-        FileKey {
-            segment_id,
-            file_size,
-        }: &FileKey,
-    ) -> PathBuf {
+    fn get_path(&self, key: &FileKey) -> PathBuf {
         self.directory.join(format!(
-            "{:02x}/{segment_id:016x}-{file_size}",
-            segment_id >> 56
+            "{:02x}/{:016x}-{}",
+            key.get_shard_index(),
+            key.segment_id,
+            key.file_size
         ))
     }
-}
-
-pub(super) fn get_checksums_size(segment: &Segment) -> usize {
-    segment.size().div_ceil(BLOCK_SIZE) as usize * size_of::<u64>()
-}
-
-/// Detects damage to a block that BLAKE3 verified before it was written, at a fraction of the cost.
-/// The seed binds the block to its blob and offset, so a misplaced block fails too.
-fn compute_checksum(blob: BlobRef, offset: u64, data: &[u8]) -> [u8; 8] {
-    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot_with_seed(offset, &blob.hash.0), data)
-        .to_le_bytes()
 }
 
 /// File names hold sizes, so the scan reads directories only and no inodes.
@@ -233,13 +235,4 @@ fn index_existing_files(shards: fs::ReadDir, disk: &Weak<DiskTier>) {
             .insert(key, &|segment_id| disk.source.is_regional_owner(segment_id));
         disk.delete_files(&evicted);
     }
-}
-
-/// Reads into uninitialized memory. A regular file gives a short read only at its end or at an error.
-fn read_range(file: &File, offset: u64, length: u64) -> io::Result<Vec<u8>> {
-    let mut data = Vec::with_capacity(length as usize);
-    if length > 0 && rustix::io::pread(file, spare_capacity(&mut data), offset)? as u64 != length {
-        return Err(ErrorKind::UnexpectedEof.into());
-    }
-    Ok(data)
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, unsync::Cache};
 use splitkey_store::{Proof, Segment};
 
-use super::{GHOST_FRACTION, disk::get_checksums_size};
+use super::{GHOST_FRACTION, segment_file::get_checksums_size};
 
 const FILE_SYSTEM_BLOCK_SIZE: u64 = 4096;
 /// ext4 provides one inode per 16 KiB by default. This minimum also bounds the size of the index.
@@ -33,6 +33,11 @@ impl FileKey {
             segment_id: segment.compute_id(),
             file_size: (segment.size() as usize + proof_size + get_checksums_size(segment)) as u32,
         }
+    }
+
+    /// Returns the index of the file's subdirectory.
+    pub fn get_shard_index(&self) -> usize {
+        (self.segment_id >> 56) as usize
     }
 }
 

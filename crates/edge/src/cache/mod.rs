@@ -1,7 +1,8 @@
 //! The edge's content cache: verified blocks in memory, segments on disk, and a [`Source`] for misses.
 //!
-//! Network threads read only the memory tier. A block enters it from a source after BLAKE3
-//! verification, or from disk after a checksum, so damage on disk is a miss and fails no client.
+//! Network threads read only the memory tier and the page cache. A block enters the memory tier from
+//! a source after BLAKE3 verification, or from a file after a checksum, so damage on disk is a miss
+//! and fails no client.
 
 mod disk;
 mod disk_index;
@@ -10,6 +11,7 @@ mod memory;
 mod metrics;
 mod read_ahead;
 mod reader;
+mod segment_file;
 mod server;
 
 use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};

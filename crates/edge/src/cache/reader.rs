@@ -18,6 +18,7 @@ use super::{
     memory::{Block, BlockKey},
     metrics::{METRICS, Tier},
     read_ahead::{Access, Window},
+    segment_file::Trailer,
 };
 
 use crate::relay::ContentSource;
@@ -44,6 +45,8 @@ pub struct Reader {
     current_index: Option<u64>,
     /// Absent until the first miss, so that hits do not read the clock.
     window: Option<Window>,
+    /// The trailer of the segment that was last read from the page cache.
+    trailer: Option<Box<Trailer>>,
 }
 
 struct PendingBlock {
@@ -61,6 +64,7 @@ impl Reader {
             pending: None,
             current_index: None,
             window: None,
+            trailer: None,
         }
     }
 
@@ -93,7 +97,7 @@ impl Reader {
             .as_ref()
             .is_none_or(|pending| pending.index != index)
         {
-            if let Some(block) = self.cache.0.memory.peek_block(&(blob, index)) {
+            if let Some(block) = self.find_block(index) {
                 if self.is_new_block(index) {
                     self.pending = None;
                     self.extend_read_ahead(index, Access::Hit);
@@ -127,6 +131,16 @@ impl Reader {
         );
         self.pending = None;
         Poll::Ready(result.inspect(|block| self.record_block(offset, block)))
+    }
+
+    /// Returns a block from the memory tier or the page cache.
+    fn find_block(&mut self, index: u64) -> Option<Arc<Block>> {
+        let (cache, key) = (&self.cache.0, (self.blob, index));
+        cache.memory.peek_block(&key).or_else(|| {
+            let block = Arc::new(cache.disk.read_resident_block(key, &mut self.trailer)?);
+            cache.memory.insert_block(key, block.clone());
+            Some(block)
+        })
     }
 
     /// A consumer returns to the previous block after a short write.
@@ -177,7 +191,7 @@ impl Reader {
             window.received_at = Instant::now();
         }
         if index + 1 >= self.end.div_ceil(BLOCK_SIZE) {
-            self.window = None;
+            (self.window, self.trailer) = (None, None);
         }
         let earlier_reader_count = self
             .cache

@@ -3,6 +3,8 @@
 use std::{
     fs,
     future::poll_fn,
+    io::IoSliceMut,
+    num::NonZeroU64,
     path::PathBuf,
     sync::{
         Arc,
@@ -15,6 +17,10 @@ use bytesize::ByteSize;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::{BoxFuture, join_all},
+};
+use rustix::{
+    fs::{Advice, fadvise},
+    io::{ReadWriteFlags, preadv2},
 };
 use splitkey_edge::cache::{BLOCK_SIZE, Cache, CacheConfig, CacheError, Load, Source};
 use splitkey_store::{BlobRef, BlobStore, SEGMENT_SIZE};
@@ -173,6 +179,45 @@ async fn blob_larger_than_both_tiers_is_served_within_their_limits() {
         assert!(file_bytes <= disk_mebibytes << 20, "{file_bytes}");
         assert!(cache.get_statistics().memory_used_bytes <= 4 << 20);
     }
+}
+
+#[tokio::test]
+async fn segment_is_read_at_once_from_the_page_cache_and_without_a_fill_from_disk() {
+    let fixture = Fixture::new();
+    let (_, content) = fixture.insert_content(SEGMENT_SIZE);
+    assert_serves(&fixture.open_cache(64, 64), &content).await;
+    let file = fs::File::open(&fixture.list_files().await[0]).unwrap();
+    // tmpfs, for example, rejects the flag.
+    let supports_nowait = preadv2(
+        &file,
+        &mut [IoSliceMut::new(&mut [0])],
+        0,
+        ReadWriteFlags::NOWAIT,
+    )
+    .is_ok();
+    let first_poll = assert_serves(&fixture.open_cache(64, 64), &content).now_or_never();
+    assert_eq!(first_poll.is_some(), supports_nowait);
+
+    file.sync_all().unwrap();
+    for length in [NonZeroU64::new(SEGMENT_SIZE / 2), None] {
+        fadvise(&file, 0, length, Advice::DontNeed).unwrap();
+        assert_serves(&fixture.open_cache(64, 64), &content).await;
+    }
+    assert_eq!(fixture.fetch_count.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn segment_file_of_format_version_1_is_served() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(64, 64);
+    let content: Vec<u8> = (0..251).cycle().take(300_000).collect();
+    let trailer = include_bytes!("data/version-1-trailer.bin");
+    let path = fixture
+        .get_cache_directory()
+        .join("61/6174bc16235f9e6b-300176");
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    fs::write(path, [&content[..], trailer].concat()).unwrap();
+    assert_serves(&cache, &content).await;
 }
 
 #[tokio::test]

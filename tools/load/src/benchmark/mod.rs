@@ -43,14 +43,23 @@ pub struct BenchmarkOptions {
     /// Do not download the corpus through each edge before the first round
     #[arg(long)]
     cold: bool,
-    /// Parent of the temporary directories of the corpus and the nodes
-    #[arg(long, default_value = "/dev/shm")]
-    directory: PathBuf,
+    /// Parent of the temporary directories of the corpus and the nodes [default: /dev/shm; /var/tmp for
+    /// edge-disk]
+    #[arg(long)]
+    directory: Option<PathBuf>,
     /// Options of `splitkey-load run` that replace the workload's: --modes sha256 --duration 10s
     #[arg(last = true)]
     load_options: Vec<String>,
     #[command(flatten)]
     cluster: ClusterOptions,
+}
+
+impl BenchmarkOptions {
+    fn get_directory(&self, workload: Workload) -> &Path {
+        self.directory
+            .as_deref()
+            .unwrap_or(workload.get_directory())
+    }
 }
 
 pub fn run_benchmark(options: &BenchmarkOptions) -> Result<()> {
@@ -73,7 +82,7 @@ fn run_workload(options: &BenchmarkOptions, workload: Workload) -> Result<()> {
     let mut load: LoadOptions = arguments.parse()?;
     eprintln!("{workload_name}: {arguments}");
 
-    let corpus_group = ProcessGroup::create(&options.directory)?;
+    let corpus_group = ProcessGroup::create(options.get_directory(workload))?;
     load.corpus
         .write_files(&corpus_group.directory, rand::random())?;
     let (mut servers, mut all_series) = (Vec::new(), Vec::new());
@@ -135,6 +144,9 @@ fn start_backends(
     cluster
         .origin_set
         .splice(0..0, workload.get_origin_setting().map(String::from));
+    cluster
+        .edge_set
+        .splice(0..0, workload.get_edge_setting().map(String::from));
     cluster.edge_set.insert(0, format!("relay.{workers}"));
     cluster.origin_set.insert(0, workers);
 
@@ -149,7 +161,7 @@ fn start_backends(
             &options.nginx,
             &settings,
             tree,
-            ProcessGroup::create(&options.directory)?,
+            ProcessGroup::create(options.get_directory(workload))?,
         )?;
         backends.push(("nginx".into(), Backend::Nginx(nginx)));
     }
@@ -169,7 +181,7 @@ fn start_backends(
                 binary,
                 &cluster,
                 tree,
-                ProcessGroup::create(&options.directory)?,
+                ProcessGroup::create(options.get_directory(workload))?,
             )?;
             backends.push((name, Backend::Splitkey(cluster)));
         }

@@ -1,5 +1,7 @@
 //! The named workloads, as options of `splitkey-load run`.
 
+use std::path::Path;
+
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Workload {
     /// One image, 10,000 paced clients at random offsets and different rates, on at least two edges
@@ -8,6 +10,8 @@ pub enum Workload {
     LargeFiles,
     /// Distinct large files that the origin must load and verify
     UncachedFiles,
+    /// Distinct large files that total eight times the edge's memory tier, in the page cache
+    EdgeDisk,
     /// Mirror traffic with both MACs, closed loop
     Mixed,
     /// Mirror traffic at a fixed arrival rate, for latency
@@ -42,7 +46,9 @@ impl Workload {
                 "--images 1 --image-size 1GiB --clients 10000 --slow-rate 300kB",
                 "--threads 12 --ramp 12s --hold 15s --warmup 35s --duration 20s",
             ],
-            Self::LargeFiles => &["--images 32 --image-size 32MiB --clients 32 --sequential"],
+            Self::LargeFiles | Self::EdgeDisk => {
+                &["--images 32 --image-size 32MiB --clients 32 --sequential"]
+            }
             Self::UncachedFiles => &["--images 64 --image-size 32MiB --clients 16 --sequential"],
             Self::Mixed => &[MIRROR, "--clients 160"],
             Self::MixedLatency => &[MIRROR, "--rate 200 --duration 5s"],
@@ -87,6 +93,19 @@ impl Workload {
             Self::SlowClients => 4,
             _ => 1,
         }
+    }
+
+    /// tmpfs does not support the non-blocking reads that an edge uses for the page cache.
+    pub fn get_directory(self) -> &'static Path {
+        Path::new(if self == Self::EdgeDisk {
+            "/var/tmp"
+        } else {
+            "/dev/shm"
+        })
+    }
+
+    pub fn get_edge_setting(self) -> Option<&'static str> {
+        (self == Self::EdgeDisk).then_some("cache.memory_size=128MiB")
     }
 
     pub fn get_origin_setting(self) -> Option<&'static str> {
