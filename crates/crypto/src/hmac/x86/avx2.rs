@@ -3,7 +3,7 @@
 use std::arch::{asm, x86_64::*};
 
 use super::{
-    kernel::BlockCursor,
+    Block,
     vector::{Vector, VectorLanes},
 };
 
@@ -70,14 +70,14 @@ impl VectorLanes<8> for __m256i {
     }
 
     #[inline(always)]
-    unsafe fn load_transposed(cursor: BlockCursor<'_, 8>) -> [Self; 16] {
+    unsafe fn load_transposed(blocks: &[Block; 8]) -> [Self; 16] {
         let byte_order =
             _mm256_broadcastsi128_si256(_mm_set_epi64x(0x0c0d0e0f08090a0b, 0x0405060700010203));
         let mut words = [_mm256_setzero_si256(); 16];
         for (quarter, rows) in words.as_chunks_mut::<4>().0.iter_mut().enumerate() {
             for lane in 0..4 {
-                let low = cursor.get_pointer(lane).cast::<__m128i>();
-                let high = cursor.get_pointer(lane + 4).cast::<__m128i>();
+                let low = blocks[lane].as_ptr().cast::<__m128i>();
+                let high = blocks[lane + 4].as_ptr().cast::<__m128i>();
                 // SAFETY: each pointer is to a whole block, which has four quarters.
                 let row = unsafe { _mm256_loadu2_m128i(high.add(quarter), low.add(quarter)) };
                 rows[lane] = _mm256_shuffle_epi8(row, byte_order);

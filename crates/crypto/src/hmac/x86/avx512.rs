@@ -3,7 +3,7 @@
 use std::arch::{asm, x86_64::*};
 
 use super::{
-    kernel::BlockCursor,
+    Block,
     vector::{Vector, VectorLanes},
 };
 use crate::transpose::transpose_blocks;
@@ -70,12 +70,12 @@ impl VectorLanes<16> for __m512i {
     }
 
     #[inline(always)]
-    unsafe fn load_transposed(cursor: BlockCursor<'_, 16>) -> [Self; 16] {
+    unsafe fn load_transposed(blocks: &[Block; 16]) -> [Self; 16] {
         let byte_order = _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203);
         let mut rows = [_mm512_setzero_si512(); 16];
         seq_macro::seq!(LANE in 0..16 {
             // SAFETY: the pointer is to a whole block.
-            let block = unsafe { _mm512_loadu_si512(cursor.get_pointer(LANE).cast()) };
+            let block = unsafe { _mm512_loadu_si512(blocks[LANE].as_ptr().cast()) };
             rows[LANE] = _mm512_shuffle_epi8(block, byte_order);
         });
         for rows in rows.as_chunks_mut::<4>().0 {

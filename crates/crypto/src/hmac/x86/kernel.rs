@@ -3,11 +3,12 @@
 use std::{
     arch::x86_64::{_MM_HINT_T0, _mm_prefetch},
     array,
+    hint::black_box,
 };
 
 use seq_macro::seq;
 
-use super::{Block, HashFunction, State};
+use super::{BLOCK_LENGTH, Block, HashFunction, State};
 
 /// A SIMD register type that hashes `LANES` messages at once. A block is compressed in *steps*,
 /// each of which consumes one register of the message schedule.
@@ -27,7 +28,7 @@ pub trait Kernel<const LANES: usize>: Copy {
     unsafe fn run_with_features<T>(operation: impl FnOnce() -> T) -> T;
     unsafe fn pack_states<H: HashFunction>(states: &[State; LANES]) -> Self::State;
     unsafe fn unpack_states<H: HashFunction>(state: &Self::State) -> [State; LANES];
-    unsafe fn load_words<H: HashFunction>(cursor: BlockCursor<'_, LANES>) -> Self::Words;
+    unsafe fn load_words<H: HashFunction>(blocks: &[Block; LANES]) -> Self::Words;
     /// Returns the message schedule's input to `step`.
     unsafe fn expand_step<H: HashFunction>(step: usize, words: &mut Self::Words) -> Self;
     unsafe fn run_step<H: HashFunction>(step: usize, working: &mut Self::State, input: Self);
@@ -35,6 +36,7 @@ pub trait Kernel<const LANES: usize>: Copy {
 }
 
 const MAX_STEP_COUNT: usize = 80;
+const PREFETCH_DISTANCE: usize = 3 * BLOCK_LENGTH;
 
 /// An unrolled `for $step in 0..$count`, so that `$step` is a constant in `$body`.
 macro_rules! unroll_steps {
@@ -46,39 +48,61 @@ macro_rules! unroll_steps {
     };
 }
 
-/// One block of each input.
+/// A contiguous copy of the next block of each lane, made during the current block's steps. Records
+/// are 16 KiB apart and so share one L1 cache set: loading all lanes at once would stall.
+#[repr(align(64))]
 #[derive(Clone, Copy)]
-pub struct BlockCursor<'a, const LANES: usize> {
-    inputs: &'a [&'a [Block]; LANES],
-    /// Below the length of every input.
-    block_index: usize,
-}
+struct BlockBuffer<const LANES: usize>([Block; LANES]);
 
-impl<const LANES: usize> BlockCursor<'_, LANES> {
-    /// Returns a pointer that is valid for reading the lane's block.
+impl<const LANES: usize> BlockBuffer<LANES> {
+    const EMPTY: Self = Self([[0; BLOCK_LENGTH]; LANES]);
+
+    /// Returns each input's block at `index`, given that the previous block's steps copied it.
     #[inline(always)]
-    pub fn get_pointer(self, lane: usize) -> *const Block {
-        self.inputs[lane].as_ptr().wrapping_add(self.block_index)
+    fn get_blocks<'a>(
+        &'a mut self,
+        inputs: &[&'a [Block]; LANES],
+        index: usize,
+    ) -> &'a [Block; LANES] {
+        if LANES == 1 {
+            return inputs[0][index..]
+                .first_chunk()
+                .expect("index is below the block count");
+        }
+        if index == 0 {
+            for lane in 0..LANES {
+                self.0[lane] = inputs[lane][0];
+            }
+        }
+        // Keeps the compiler from holding the copies in registers, which the rounds need.
+        black_box(&mut self.0)
     }
 
-    /// Prefetches for one lane in every fourth step. A burst of 16 would exhaust the miss buffers.
-    #[inline]
-    #[target_feature(enable = "sse")]
-    fn prefetch_for_step(self, step: usize) {
+    /// In every fourth step, copies the block at `index` of one lane and prefetches a later one. A
+    /// burst of 16 prefetches would exhaust the miss buffers.
+    ///
+    /// # Safety
+    /// `index` must be below the length of every input.
+    #[inline(always)]
+    unsafe fn copy_block(&mut self, inputs: &[&[Block]; LANES], index: usize, step: usize) {
         if LANES > 1 && step.is_multiple_of(4) && step / 4 < LANES {
-            _mm_prefetch::<_MM_HINT_T0>(self.get_pointer(step / 4).wrapping_add(3).cast());
+            // SAFETY: the caller guarantees that `index` is in bounds. A check would cost 6%.
+            let block = unsafe { inputs[step / 4].get_unchecked(index) };
+            _mm_prefetch::<_MM_HINT_T0>(block.as_ptr().wrapping_add(PREFETCH_DISTANCE).cast());
+            self.0[step / 4] = *block;
         }
     }
 }
 
+/// Returns the index of each block and that of its successor, or its own if it is the last.
 #[inline(always)]
-fn count_blocks(inputs: &[&[Block]]) -> usize {
+fn list_block_indexes(inputs: &[&[Block]]) -> impl Iterator<Item = (usize, usize)> {
     let block_count = inputs[0].len();
     assert!(
         inputs.iter().all(|input| input.len() == block_count),
         "inputs differ in length"
     );
-    block_count
+    (0..block_count).map(move |index| (index, (index + 1).min(block_count - 1)))
 }
 
 /// Compresses `inputs[i]` into `states[i]`, interleaving the states to hide the steps' latency.
@@ -94,20 +118,19 @@ pub unsafe fn compress_distinct<H, K, const LANES: usize, const COUNT: usize>(
     K: Kernel<LANES>,
 {
     let mut current = *states;
-    for block_index in 0..count_blocks(inputs.as_flattened()) {
-        let cursors = inputs.each_ref().map(|inputs| BlockCursor {
-            inputs,
-            block_index,
-        });
+    let mut buffers = [BlockBuffer::EMPTY; COUNT];
+    for (block_index, next_index) in list_block_indexes(inputs.as_flattened()) {
         // SAFETY: `Words` is an array of integer registers.
         let mut words: [K::Words; COUNT] = unsafe { std::mem::zeroed() };
         for index in 0..COUNT {
-            words[index] = K::load_words::<H>(cursors[index]);
+            words[index] =
+                K::load_words::<H>(buffers[index].get_blocks(&inputs[index], block_index));
         }
         let mut working = current;
         unroll_steps!(step, K::count_steps::<H>(), {
             for index in 0..COUNT {
-                cursors[index].prefetch_for_step(step);
+                // SAFETY: `list_block_indexes` yields only indexes within every input.
+                unsafe { buffers[index].copy_block(&inputs[index], next_index, step) };
                 let input = K::expand_step::<H>(step, &mut words[index]);
                 K::run_step::<H>(step, &mut working[index], input);
             }
@@ -142,14 +165,12 @@ pub unsafe fn compress_shared<H: HashFunction, K: Kernel<LANES>, const LANES: us
         || {
             // SAFETY: `K` is an integer register.
             let mut schedule: [K; MAX_STEP_COUNT] = unsafe { std::mem::zeroed() };
-            for block_index in 0..count_blocks(inputs) {
-                let cursor = BlockCursor {
-                    inputs,
-                    block_index,
-                };
-                let mut words = K::load_words::<H>(cursor);
+            let mut buffer = BlockBuffer::EMPTY;
+            for (block_index, next_index) in list_block_indexes(inputs) {
+                let mut words = K::load_words::<H>(buffer.get_blocks(inputs, block_index));
                 unroll_steps!(step, K::count_steps::<H>(), {
-                    cursor.prefetch_for_step(step);
+                    // SAFETY: `list_block_indexes` yields only indexes within every input.
+                    unsafe { buffer.copy_block(inputs, next_index, step) };
                     schedule[step] = K::expand_step::<H>(step, &mut words);
                 });
                 for states in triples.as_chunks_mut().0 {

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use super::{
     Block, HashFunction, ShaNiState, State,
-    kernel::{BlockCursor, Kernel, compress_distinct},
+    kernel::{Kernel, compress_distinct},
 };
 
 /// Compresses `inputs[i]` into `states[i]`. The inputs have equal lengths.
@@ -63,10 +63,9 @@ impl Kernel<1> for __m128i {
     }
 
     #[inline(always)]
-    unsafe fn load_words<H: HashFunction>(cursor: BlockCursor<'_, 1>) -> Self::Words {
-        // SAFETY: the pointer is to a whole block, which has the size of `Words`.
-        let mut words: Self::Words =
-            unsafe { std::ptr::read_unaligned(cursor.get_pointer(0).cast()) };
+    unsafe fn load_words<H: HashFunction>(blocks: &[Block; 1]) -> Self::Words {
+        // SAFETY: both types are 64 bytes of plain data.
+        let mut words: Self::Words = unsafe { std::mem::transmute(*blocks) };
         let [high, low] = H::SHA_NI_BYTE_ORDER;
         for word in &mut words {
             *word = _mm_shuffle_epi8(*word, _mm_set_epi64x(high, low));

@@ -2,10 +2,7 @@
 
 use std::array;
 
-use super::{
-    HashFunction, State,
-    kernel::{BlockCursor, Kernel},
-};
+use super::{Block, HashFunction, State, kernel::Kernel};
 
 /// Operations on each 32-bit lane of a register.
 ///
@@ -37,7 +34,7 @@ pub trait VectorLanes<const LANES: usize>: Vector {
 
     unsafe fn enable_features<T>(operation: impl FnOnce() -> T) -> T;
     /// Returns each lane's 16 big-endian words.
-    unsafe fn load_transposed(cursor: BlockCursor<'_, LANES>) -> [Self; 16];
+    unsafe fn load_transposed(blocks: &[Block; LANES]) -> [Self; 16];
 }
 
 impl<V: VectorLanes<LANES>, const LANES: usize> Kernel<LANES> for V {
@@ -73,8 +70,8 @@ impl<V: VectorLanes<LANES>, const LANES: usize> Kernel<LANES> for V {
     }
 
     #[inline(always)]
-    unsafe fn load_words<H: HashFunction>(cursor: BlockCursor<'_, LANES>) -> Self::Words {
-        V::load_transposed(cursor)
+    unsafe fn load_words<H: HashFunction>(blocks: &[Block; LANES]) -> Self::Words {
+        V::load_transposed(blocks)
     }
 
     #[inline(always)]
