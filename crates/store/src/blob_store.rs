@@ -18,7 +18,8 @@ use rustix::io::Errno;
 use tokio::sync::broadcast;
 
 use crate::{
-    BlobPin, BlobRef, BlobWriter, GROUP_SIZE, PartialBlob, Proof, StagedBlob, align_to_groups,
+    BlobPin, BlobRef, BlobWriter, GROUP_SIZE, PartialBlob, Proof, Segment, StagedBlob,
+    align_to_groups,
     blob_file::{BlobFile, get_file_size},
     check_format_version,
     pin::PinTable,
@@ -53,6 +54,10 @@ impl ReadError {
         }
     }
 }
+
+/// The verified proof of the segment that was read last.
+#[derive(Default)]
+pub struct ProofCache(Option<(Segment, Proof)>);
 
 /// Blobs in one directory, one file each. Methods block unless they say otherwise.
 #[derive(Clone)]
@@ -221,6 +226,17 @@ impl BlobStore {
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<(), ReadError> {
+        self.read_verified_with(blob, offset, buffer, &mut ProofCache::default())
+    }
+
+    /// Like [`Self::read_verified`], but consecutive reads of one segment share `proof_cache`'s proof.
+    pub fn read_verified_with(
+        &self,
+        blob: BlobRef,
+        offset: u64,
+        buffer: &mut [u8],
+        proof_cache: &mut ProofCache,
+    ) -> Result<(), ReadError> {
         let range = offset..offset.saturating_add(buffer.len() as u64);
         if !range.is_empty() && align_to_groups(blob, &range) != range {
             let message = format!(
@@ -233,7 +249,12 @@ impl BlobStore {
             list_parts(blob, range.clone()).try_for_each(|part| {
                 let target =
                     &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize];
-                file.read_data(&file.read_proof(&part)?, part.start, target)
+                let segment = Segment::from_offset(blob, part.start);
+                let (_, proof) = match &mut proof_cache.0 {
+                    Some(entry) if entry.0 == segment => entry,
+                    entry => entry.insert((segment, file.read_proof(&segment.range())?)),
+                };
+                file.read_data(proof, part.start, target)
             })
         })
     }

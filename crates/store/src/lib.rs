@@ -14,7 +14,7 @@ mod tree;
 
 pub use blob::{BlobHash, BlobRef};
 pub use blob_file::{BlobWriter, StagedBlob};
-pub use blob_store::{BlobStore, ReadError};
+pub use blob_store::{BlobStore, ProofCache, ReadError};
 pub use format_version::check_format_version;
 pub use partial_blob::PartialBlob;
 pub use pin::BlobPin;

@@ -1,11 +1,18 @@
-//! The bounded memory cache of verified content, which is the only source of tagged blob bytes.
+//! The bounded memory cache of verified content. All tagged blob bytes are read through it.
 
-use std::sync::LazyLock;
+use std::{
+    hash::BuildHasher,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use prometheus::{IntCounter, register_int_counter};
 use quick_cache::{Weighter, sync::Cache};
-use splitkey_store::{BlobRef, BlobStore, ReadError};
+use rustc_hash::FxBuildHasher;
+use splitkey_store::{BlobRef, BlobStore, ProofCache, ReadError};
 
 use super::WINDOW_SIZE;
 
@@ -15,7 +22,7 @@ const ENTRY_OVERHEAD: u64 = 256;
 static DISK_READ_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
         "splitkey_origin_disk_read_bytes_total",
-        "Bytes read from the blob store and verified into the memory cache"
+        "Bytes read from the blob store and verified for tagging or passthrough"
     )
     .expect("the metric name is unique")
 });
@@ -32,10 +39,21 @@ impl Weighter<WindowKey, Bytes> for WindowWeighter {
     }
 }
 
+/// Memory for one verified window. Reusing it keeps it in the CPU's cache.
+#[derive(Default)]
+pub(super) struct ScanBuffer {
+    content: Vec<u8>,
+    proof_cache: ProofCache,
+}
+
 /// Holds windows in anonymous memory, because an evicted page of a mapped file would return unverified.
 pub(super) struct WindowCache {
     store: BlobStore,
     windows: Cache<WindowKey, Bytes, WindowWeighter>,
+    /// The bytes that can be inserted before evictions begin.
+    unused_capacity: AtomicU64,
+    /// A direct-mapped table of the key hashes of windows that bypassed the cache.
+    bypassed_hashes: Box<[AtomicU64]>,
 }
 
 impl WindowCache {
@@ -45,6 +63,8 @@ impl WindowCache {
         Self {
             store,
             windows: Cache::with_weighter(window_count, capacity, WindowWeighter),
+            unused_capacity: capacity.into(),
+            bypassed_hashes: (0..=window_count).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 
@@ -59,12 +79,45 @@ impl WindowCache {
     pub fn load_content(&self, blob: BlobRef, offset: u64) -> Result<Bytes, ReadError> {
         let start = offset - offset % WINDOW_SIZE;
         let window = self.windows.get_or_insert_with(&(blob, start), || {
-            let mut buffer = vec![0; (blob.size - start).min(WINDOW_SIZE) as usize];
-            self.store.read_verified(blob, start, &mut buffer)?;
-            DISK_READ_BYTES.inc_by(buffer.len() as u64);
-            Ok::<_, ReadError>(buffer.into())
+            let mut buffer = ScanBuffer::default();
+            let length = self.read_window(blob, start, &mut buffer)?.len() as u64;
+            self.unused_capacity
+                .update(Relaxed, Relaxed, |unused| unused.saturating_sub(length));
+            Ok::<_, ReadError>(buffer.content.into())
         })?;
         Ok(skip_to_offset(window, offset))
+    }
+
+    /// Returns true if inserting the window at `start` would evict another one, and it has not
+    /// bypassed the cache recently. Content that is read only once is then never inserted.
+    pub fn should_bypass(&self, blob: BlobRef, start: u64) -> bool {
+        if self.unused_capacity.load(Relaxed) > 0 || self.contains_window(blob, start) {
+            return false;
+        }
+        let hash = FxBuildHasher.hash_one((blob, start));
+        self.bypassed_hashes[hash as usize % self.bypassed_hashes.len()].swap(hash, Relaxed) != hash
+    }
+
+    pub fn contains_window(&self, blob: BlobRef, start: u64) -> bool {
+        self.windows.contains_key(&(blob, start))
+    }
+
+    /// Blocks to read and verify the window at `start`, without inserting it.
+    pub fn read_window<'a>(
+        &self,
+        blob: BlobRef,
+        start: u64,
+        buffer: &'a mut ScanBuffer,
+    ) -> Result<&'a [u8], ReadError> {
+        let ScanBuffer {
+            content,
+            proof_cache,
+        } = buffer;
+        content.resize((blob.size - start).min(WINDOW_SIZE) as usize, 0);
+        self.store
+            .read_verified_with(blob, start, content, proof_cache)?;
+        DISK_READ_BYTES.inc_by(content.len() as u64);
+        Ok(content)
     }
 }
 

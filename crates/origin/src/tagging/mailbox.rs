@@ -54,16 +54,13 @@ impl Mailbox {
     }
 
     pub fn send_urgent(&self, message: Message) {
-        self.send_message(message, || true);
+        self.messages.lock().push(message);
+        self.wake_worker();
     }
 
-    /// `is_urgent` is evaluated after the push, so a port that raises a threshold and then takes
-    /// its messages either receives this one or is woken for it.
-    fn send_message(&self, message: Message, is_urgent: impl FnOnce() -> bool) {
-        let mut messages = self.messages.lock();
-        messages.push(message);
-        let should_wake = (is_urgent() || messages.len() >= WAKE_MESSAGE_COUNT)
-            && !self.is_notified.swap(true, Ordering::AcqRel);
+    pub fn wake_worker(&self) {
+        let messages = self.messages.lock();
+        let should_wake = !messages.is_empty() && !self.is_notified.swap(true, Ordering::AcqRel);
         drop(messages);
         if should_wake {
             self.waker.wake_by_ref();
@@ -90,12 +87,15 @@ pub(super) struct Recipient {
 }
 
 impl Recipient {
-    pub fn send_tags(&self, tagged: TaggedRange, is_urgent: bool) {
+    /// Returns true if the caller must call [`Mailbox::wake_worker`].
+    #[must_use]
+    pub fn send_tags(&self, tagged: TaggedRange) -> bool {
         let start = tagged.range.start;
-        self.mailbox.send_message(
-            Message::Stream(self.stream_id, StreamEvent::Tagged(tagged)),
-            || is_urgent || start < self.urgent_offset.load(Ordering::Relaxed),
-        );
+        let mut messages = self.mailbox.messages.lock();
+        messages.push(Message::Stream(self.stream_id, StreamEvent::Tagged(tagged)));
+        // The threshold is read after the push, so a port that raises it and then takes its
+        // messages either receives this one or is woken for it.
+        start < self.urgent_offset.load(Ordering::Relaxed) || messages.len() >= WAKE_MESSAGE_COUNT
     }
 
     pub fn send_failure(&self, error: Arc<ContentError>) {

@@ -7,6 +7,7 @@
 
 mod cache;
 mod demand;
+mod executor;
 mod mailbox;
 mod port;
 mod scheduler;
@@ -32,7 +33,12 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobStore;
 
-use self::{cache::WindowCache, scheduler::Scheduler, task::LoadTask};
+use self::{
+    cache::WindowCache,
+    executor::BulkExecutor,
+    scheduler::{PerQueue, Queue, Scheduler},
+    task::{BulkTask, LoadTask},
+};
 pub use port::{LinkId, StreamId, TagPort, TagSink};
 pub use splitkey_store::ReadError as ContentError;
 
@@ -47,6 +53,10 @@ const LOADER_THREAD_COUNT: usize = 16;
 
 /// A bulk thread wakes others once it has been busy for this long. Shorter bursts cost less on one.
 const FAN_OUT_DELAY: Duration = Duration::from_millis(1);
+
+/// Added to the nice value of bulk threads, so that a worker with a small request preempts them.
+/// Beside a saturated worker, a bulk thread still gets a quarter of a core.
+const BULK_NICE_INCREMENT: i32 = 5;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields, default)]
@@ -78,7 +88,7 @@ struct Shared {
     cache: WindowCache,
     max_lookahead: u64,
     scheduler: Mutex<Scheduler>,
-    bulk_task_ready: Condvar,
+    bulk_task_ready: PerQueue<Condvar>,
     load_tasks: Mutex<VecDeque<LoadTask>>,
     load_task_ready: Condvar,
     is_stopped: AtomicBool,
@@ -93,7 +103,7 @@ impl Tagging {
             cache: WindowCache::new(store, config.memory_cache_size.as_u64()),
             max_lookahead: config.max_lookahead.as_u64(),
             scheduler: Mutex::default(),
-            bulk_task_ready: Condvar::new(),
+            bulk_task_ready: PerQueue::default(),
             load_tasks: Mutex::default(),
             load_task_ready: Condvar::new(),
             is_stopped: AtomicBool::new(false),
@@ -104,14 +114,20 @@ impl Tagging {
         }
     }
 
-    /// Creates the service with `thread_count` threads for long ranges.
+    /// Creates the service with `thread_count` threads for long ranges in memory, and as many for
+    /// those on disk.
     pub fn start(
         config: &TaggingConfig,
         store: BlobStore,
         thread_count: usize,
     ) -> io::Result<Self> {
         let tagging = Self::new(config, store);
-        tagging.spawn_threads("tag-bulk", thread_count, Shared::run_bulk_thread)?;
+        tagging.spawn_threads("tag-memory", thread_count, |shared| {
+            shared.run_bulk_thread(Queue::Memory)
+        })?;
+        tagging.spawn_threads("tag-disk", thread_count, |shared| {
+            shared.run_bulk_thread(Queue::Disk)
+        })?;
         tagging.spawn_threads("tag-loader", LOADER_THREAD_COUNT, Shared::run_loader_thread)?;
         Ok(tagging)
     }
@@ -131,27 +147,48 @@ impl Tagging {
         TagPort::new(self.clone(), waker)
     }
 
-    /// Runs at most one load and one bulk task on the calling thread. Returns false if there was none.
+    /// Runs at most one load and one task of each queue on the calling thread. Returns false if there was none.
     pub fn run_background_work(&self, now: Instant) -> bool {
         let cache = &self.shared.cache;
         let load_task = self.shared.load_tasks.lock().pop_front();
-        let bulk_task = self.shared.scheduler.lock().take_task(now);
-        load_task.map(|task| task.execute(cache)).is_some()
-            | bulk_task.map(|task| task.execute(cache)).is_some()
+        let mut had_work = load_task.map(|task| task.execute(cache)).is_some();
+        let mut executor = BulkExecutor::default();
+        for queue in Queue::ALL {
+            let task = self
+                .shared
+                .take_task(&mut self.shared.scheduler.lock(), queue, now);
+            had_work |= task
+                .map(|task| executor.execute_task(task, cache, now))
+                .is_some();
+        }
+        executor.wake_workers();
+        had_work
     }
 }
 
 impl Shared {
-    /// Applies `update` to the scheduler and wakes a thread if that left work to do.
+    /// Applies `update` to the scheduler and wakes a thread for each queue that has work.
     fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler) -> T) -> T {
         let mut scheduler = self.scheduler.lock();
         let result = update(&mut scheduler);
-        let has_work = scheduler.has_work();
+        let has_work = Queue::ALL.map(|queue| scheduler.has_work(queue));
         drop(scheduler);
-        if has_work {
-            self.bulk_task_ready.notify_one();
+        for (task_ready, has_work) in self.bulk_task_ready.iter().zip(has_work) {
+            if has_work {
+                task_ready.notify_one();
+            }
         }
         result
+    }
+
+    fn take_task(&self, scheduler: &mut Scheduler, queue: Queue, now: Instant) -> Option<BulkTask> {
+        let task = scheduler.take_task(queue, now, |blob, offset| {
+            self.cache.contains_window(blob, offset)
+        });
+        if queue == Queue::Memory && scheduler.has_work(Queue::Disk) {
+            self.bulk_task_ready[Queue::Disk as usize].notify_one();
+        }
+        task
     }
 
     fn submit_load(&self, task: LoadTask) {
@@ -159,23 +196,33 @@ impl Shared {
         self.load_task_ready.notify_one();
     }
 
-    fn run_bulk_thread(&self) {
+    fn run_bulk_thread(&self, queue: Queue) {
+        // On Linux, a nice value belongs to the calling thread.
+        if let Err(error) = rustix::process::nice(BULK_NICE_INCREMENT) {
+            tracing::warn!(%error, "cannot lower the priority of a tagging thread");
+        }
+        let task_ready = &self.bulk_task_ready[queue as usize];
+        let mut executor = BulkExecutor::default();
         let mut scheduler = self.scheduler.lock();
         let mut busy_since = None;
         while !self.is_stopped.load(Ordering::Relaxed) {
             let now = Instant::now();
-            let Some(task) = scheduler.take_task(now) else {
-                busy_since = None;
-                self.bulk_task_ready.wait(&mut scheduler);
+            let Some(task) = self.take_task(&mut scheduler, queue, now) else {
+                if executor.has_deferred_wakes() {
+                    MutexGuard::unlocked(&mut scheduler, || executor.wake_workers());
+                } else {
+                    busy_since = None;
+                    task_ready.wait(&mut scheduler);
+                }
                 continue;
             };
             let has_backlog =
-                now > *busy_since.get_or_insert(now) + FAN_OUT_DELAY && scheduler.has_work();
+                now > *busy_since.get_or_insert(now) + FAN_OUT_DELAY && scheduler.has_work(queue);
             MutexGuard::unlocked(&mut scheduler, || {
                 if has_backlog {
-                    self.bulk_task_ready.notify_one();
+                    task_ready.notify_one();
                 }
-                task.execute(&self.cache);
+                executor.execute_task(task, &self.cache, now);
             });
         }
     }
@@ -196,7 +243,9 @@ impl Drop for StopGuard {
         // Holding both locks keeps a thread from missing the flag between its check and its wait.
         let _locks = (self.0.scheduler.lock(), self.0.load_tasks.lock());
         self.0.is_stopped.store(true, Ordering::Relaxed);
-        self.0.bulk_task_ready.notify_all();
+        for task_ready in &self.0.bulk_task_ready {
+            task_ready.notify_all();
+        }
         self.0.load_task_ready.notify_all();
     }
 }

@@ -11,6 +11,9 @@
 //!
 //! The later a sweep is, the less lookahead its tasks add. On a saturated origin, every download
 //! therefore receives a short refill every few seconds, instead of a long one after a long stall.
+//!
+//! A sweep that reaches uncached content moves to a second queue, which has its own threads, so
+//! that a slow disk does not delay cached content.
 
 use std::{
     collections::BTreeSet,
@@ -56,6 +59,19 @@ const OVERLOAD_LATENESS: Duration = Duration::from_secs(2);
 /// [`OVERLOAD_LATENESS`], or a saturated origin would keep admitting downloads.
 const MAX_LOOKAHEAD_LATENESS: Duration = Duration::from_secs(4);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Queue {
+    Memory,
+    Disk,
+}
+
+impl Queue {
+    pub const ALL: PerQueue<Self> = [Self::Memory, Self::Disk];
+}
+
+/// Indexed by `queue as usize`.
+pub(super) type PerQueue<T> = [T; 2];
+
 /// The whole windows of one response's blob range.
 pub(super) struct Download {
     pub blob: BlobRef,
@@ -86,6 +102,7 @@ struct Sweep {
     max_goal: u64,
     /// True if the leader cannot wait for its next credit to collect the results.
     is_urgent: bool,
+    queue: Queue,
 }
 
 impl Sweep {
@@ -109,16 +126,24 @@ struct Scan {
 
 struct Link {
     edge_index: usize,
-    sweeps: BTreeSet<Sweep>,
+    sweeps: PerQueue<BTreeSet<Sweep>>,
     is_paused: bool,
     is_overloaded: Arc<AtomicBool>,
+}
+
+impl Link {
+    fn update_overload(&self, now: Instant) {
+        let mut next_sweeps = self.sweeps.iter().filter_map(BTreeSet::first);
+        let is_overloaded = next_sweeps.any(|sweep| sweep.is_overdue(now));
+        self.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+    }
 }
 
 struct Edge {
     name: String,
     link_count: usize,
-    /// Bytes tagged for this edge, raised to [`Scheduler::virtual_time`] so that idling earns nothing.
-    virtual_time: u64,
+    /// Bytes tagged for this edge, raised to [`Scheduler::virtual_times`] so that idling earns nothing.
+    virtual_times: PerQueue<u64>,
 }
 
 #[derive(Default)]
@@ -127,11 +152,11 @@ pub(super) struct Scheduler {
     scans: FxHashMap<BlobRef, Scan>,
     links: Slab<Link>,
     /// The first sweep of each link that is not paused, by link index.
-    next_sweeps: FxHashMap<usize, Sweep>,
+    next_sweeps: PerQueue<FxHashMap<usize, Sweep>>,
     edges: Slab<Edge>,
     edge_indexes: FxHashMap<String, usize>,
     /// The highest virtual time at which an edge was chosen.
-    virtual_time: u64,
+    virtual_times: PerQueue<u64>,
 }
 
 impl Scheduler {
@@ -144,13 +169,13 @@ impl Scheduler {
                 self.edges.insert(Edge {
                     name: edge_name.into(),
                     link_count: 0,
-                    virtual_time: 0,
+                    virtual_times: PerQueue::default(),
                 })
             });
         self.edges[edge_index].link_count += 1;
         self.links.insert(Link {
             edge_index,
-            sweeps: BTreeSet::new(),
+            sweeps: PerQueue::default(),
             is_paused: false,
             is_overloaded,
         })
@@ -194,20 +219,56 @@ impl Scheduler {
         self.start_sweep_if_due(index, now);
     }
 
-    pub fn has_work(&self) -> bool {
-        !self.next_sweeps.is_empty()
+    pub fn has_work(&self, queue: Queue) -> bool {
+        !self.next_sweeps[queue as usize].is_empty()
     }
 
-    /// Returns the next task. Consecutive tasks of one sweep may run concurrently.
-    pub fn take_task(&mut self, now: Instant) -> Option<BulkTask> {
-        let sweep = self.choose_sweep(now)?;
-        let leader_index = sweep.leader_index;
-        let leader = &self.entries[leader_index].download;
-        let (blob, start) = (leader.blob, leader.remaining.start);
-        let end = (start + 1)
-            .next_multiple_of(TASK_SIZE)
-            .min(leader.remaining.end);
-        self.virtual_time = self.get_virtual_time(&self.links[leader.link_index]);
+    /// Returns the next task of `queue`. Consecutive tasks of one sweep may run concurrently.
+    /// `is_cached` tells whether the window at a blob offset is in memory.
+    pub fn take_task(
+        &mut self,
+        queue: Queue,
+        now: Instant,
+        is_cached: impl Fn(BlobRef, u64) -> bool,
+    ) -> Option<BulkTask> {
+        loop {
+            let sweep = self.choose_sweep(queue, now)?;
+            let Download {
+                blob,
+                ref remaining,
+                ..
+            } = self.entries[sweep.leader_index].download;
+            let range = remaining.start
+                ..(remaining.start + 1)
+                    .next_multiple_of(TASK_SIZE)
+                    .min(remaining.end);
+            let mut offsets = range.clone().step_by(WINDOW_SIZE as usize);
+            if queue == Queue::Disk || offsets.all(|offset| is_cached(blob, offset)) {
+                return Some(self.create_task(sweep, range, now));
+            }
+            self.end_sweep(sweep.leader_index);
+            self.insert_sweep(Sweep {
+                queue: Queue::Disk,
+                ..sweep
+            });
+        }
+    }
+
+    fn create_task(
+        &mut self,
+        sweep: Sweep,
+        Range { start, end }: Range<u64>,
+        now: Instant,
+    ) -> BulkTask {
+        let Sweep {
+            leader_index,
+            queue,
+            ..
+        } = sweep;
+        let Download {
+            blob, link_index, ..
+        } = self.entries[leader_index].download;
+        self.virtual_times[queue as usize] = self.get_virtual_time(link_index, queue);
 
         let cursors = &self.scans[&blob].cursors;
         let useful_lookahead = (blob.size / cursors.len() as u64).saturating_mul(FOLLOWER_REACH);
@@ -226,16 +287,17 @@ impl Scheduler {
             .into_iter()
             .map(|index| self.advance_download(index, end, &sweep, now))
             .collect();
-        Some(BulkTask {
+        BulkTask {
             blob,
             range: start..end,
             members,
-        })
+        }
     }
 
-    fn choose_sweep(&self, now: Instant) -> Option<Sweep> {
+    fn choose_sweep(&self, queue: Queue, now: Instant) -> Option<Sweep> {
+        let next_sweeps = &self.next_sweeps[queue as usize];
         let mut is_any_late = false;
-        for (&link_index, sweep) in &self.next_sweeps {
+        for (&link_index, sweep) in next_sweeps {
             is_any_late |= sweep.deadline < now;
             if sweep.is_overdue(now) {
                 self.links[link_index]
@@ -243,25 +305,19 @@ impl Scheduler {
                     .store(true, Ordering::Relaxed);
             }
         }
-        let (&link_index, &sweep) =
-            self.next_sweeps
-                .iter()
-                .min_by_key(|&(&link_index, sweep)| {
-                    (
-                        is_any_late.then(|| self.get_virtual_time(&self.links[link_index])),
-                        sweep,
-                    )
-                })?;
-        self.links[link_index]
-            .is_overloaded
-            .store(sweep.is_overdue(now), Ordering::Relaxed);
+        let (&link_index, &sweep) = next_sweeps.iter().min_by_key(|&(&link_index, sweep)| {
+            (
+                is_any_late.then(|| self.get_virtual_time(link_index, queue)),
+                sweep,
+            )
+        })?;
+        self.links[link_index].update_overload(now);
         Some(sweep)
     }
 
-    fn get_virtual_time(&self, link: &Link) -> u64 {
-        self.edges[link.edge_index]
-            .virtual_time
-            .max(self.virtual_time)
+    fn get_virtual_time(&self, link_index: usize, queue: Queue) -> u64 {
+        let edge = &self.edges[self.links[link_index].edge_index];
+        edge.virtual_times[queue as usize].max(self.virtual_times[queue as usize])
     }
 
     fn can_follow(
@@ -278,7 +334,8 @@ impl Scheduler {
             .shared_limit
             .min(demand.refill.saturating_add(useful_lookahead));
         let limit = leader.limit_lookahead(demand.due, max_offset, now);
-        let has_excess_share = self.get_virtual_time(link) > self.virtual_time + FAIRNESS_TOLERANCE;
+        let has_excess_share = self.get_virtual_time(download.link_index, leader.queue)
+            > self.virtual_times[leader.queue as usize] + FAIRNESS_TOLERANCE;
         (sweep.is_some() || download.remaining.start < limit)
             && !(link.is_paused || leader.deadline < now && has_excess_share)
     }
@@ -303,9 +360,11 @@ impl Scheduler {
             is_urgent: finished_sweep.is_some_and(|sweep| sweep.is_urgent),
         };
         let edge = &mut self.edges[self.links[download.link_index].edge_index];
+        let edge_time = &mut edge.virtual_times[leader.queue as usize];
+        let queue_time = self.virtual_times[leader.queue as usize];
         // The upper bound keeps work that was received without contention from counting for long.
-        edge.virtual_time = range.end - range.start
-            + (edge.virtual_time).clamp(self.virtual_time, self.virtual_time + FAIRNESS_TOLERANCE);
+        *edge_time = (*edge_time).clamp(queue_time, queue_time + FAIRNESS_TOLERANCE)
+            + (range.end - range.start);
         self.move_cursor(index, range.end);
         if finished_sweep.is_some() {
             self.end_sweep(index);
@@ -329,7 +388,7 @@ impl Scheduler {
     }
 
     fn start_sweep_if_due(&mut self, index: usize, now: Instant) {
-        let Entry { download, sweep } = &mut self.entries[index];
+        let Entry { download, sweep } = &self.entries[index];
         let Range { start: cursor, end } = download.remaining;
         let demand = download.demand;
         if sweep.is_some() || cursor >= demand.due.min(end) {
@@ -345,7 +404,7 @@ impl Scheduler {
             cursor.saturating_sub(demand.drained) as f64 / demand.bytes_per_second;
         let deadline = now + Duration::from_secs_f64(buffered_seconds / 2.0);
         let refill_seconds = (demand.refill.min(end) - cursor) as f64 / GUARANTEED_RATE;
-        let sweep = *sweep.insert(Sweep {
+        self.insert_sweep(Sweep {
             virtual_finish_time: deadline
                 + Duration::from_secs_f64(refill_seconds).min(MAX_REFILL_DURATION),
             deadline,
@@ -353,26 +412,42 @@ impl Scheduler {
             is_urgent: cursor <= demand.drained.midpoint(demand.due),
             min_goal: demand.due.min(end),
             max_goal: demand.refill.max(last_cursor).min(end),
+            queue: Queue::Memory,
         });
-        let link_index = download.link_index;
-        self.update_link(link_index, |link| link.sweeps.insert(sweep));
+    }
+
+    fn insert_sweep(&mut self, sweep: Sweep) {
+        let entry = &mut self.entries[sweep.leader_index];
+        entry.sweep = Some(sweep);
+        let link_index = entry.download.link_index;
+        self.update_link(link_index, |link| {
+            link.sweeps[sweep.queue as usize].insert(sweep)
+        });
     }
 
     fn end_sweep(&mut self, index: usize) {
         if let Some(sweep) = self.entries[index].sweep.take() {
             let link_index = self.entries[index].download.link_index;
-            self.update_link(link_index, |link| link.sweeps.remove(&sweep));
+            self.update_link(link_index, |link| {
+                link.sweeps[sweep.queue as usize].remove(&sweep)
+            });
         }
     }
 
     fn update_link<T>(&mut self, link_index: usize, update: impl FnOnce(&mut Link) -> T) {
         let link = &mut self.links[link_index];
         update(link);
-        if let Some(&sweep) = link.sweeps.first().filter(|_| !link.is_paused) {
-            self.next_sweeps.insert(link_index, sweep);
-        } else {
+        let mut has_work = false;
+        for (sweeps, next_sweeps) in link.sweeps.iter().zip(&mut self.next_sweeps) {
+            if let Some(&sweep) = sweeps.first().filter(|_| !link.is_paused) {
+                has_work = true;
+                next_sweeps.insert(link_index, sweep);
+            } else {
+                next_sweeps.remove(&link_index);
+            }
+        }
+        if !has_work {
             link.is_overloaded.store(false, Ordering::Relaxed);
-            self.next_sweeps.remove(&link_index);
         }
     }
 }

@@ -16,7 +16,10 @@ use splitkey_record::{ContentType, RecordTagger, TagBatch, split_into_records};
 use splitkey_store::{BlobRef, BlobStore};
 
 use super::create_tagger;
-use crate::tagging::{ContentError, LinkId, StreamId, TagPort, TagSink, Tagging, TaggingConfig};
+use crate::tagging::{
+    ContentError, LinkId, StreamId, TagPort, TagSink, Tagging, TaggingConfig, WINDOW_SIZE,
+    cache::WindowCache,
+};
 
 const MIB: u64 = 1 << 20;
 
@@ -252,7 +255,15 @@ struct SingleDownload<'a> {
 
 impl<'a> SingleDownload<'a> {
     fn start(fixture: &'a Fixture) -> Self {
-        let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
+        Self::start_with_cache_size(fixture, 64 * MIB)
+    }
+
+    fn start_with_cache_size(fixture: &'a Fixture, cache_size: u64) -> Self {
+        let config = TaggingConfig {
+            memory_cache_size: ByteSize(cache_size),
+            ..TaggingConfig::default()
+        };
+        let tagging = Tagging::new(&config, fixture.store.clone());
         let mut port = tagging.create_port(Waker::noop().clone());
         let link = port.open_link("edge-0");
         let mut checker = Checker::new(fixture);
@@ -293,10 +304,16 @@ fn corrupt_blob(fixture: &Fixture, offset: u64) {
 #[test]
 fn corrupt_content_is_never_tagged() {
     // The offsets are in the first chunk, in the scheduled windows and in the last chunk.
-    for offset in [100, 5 * MIB, 8 * MIB + 10] {
+    // Scheduled windows bypass a cache of size 0.
+    for (offset, cache_size) in [
+        (100, 64 * MIB),
+        (5 * MIB, 64 * MIB),
+        (5 * MIB, 0),
+        (8 * MIB + 10, 64 * MIB),
+    ] {
         let fixture = Fixture::new(&[8 * MIB + 1000]);
         corrupt_blob(&fixture, offset);
-        let mut download = SingleDownload::start(&fixture);
+        let mut download = SingleDownload::start_with_cache_size(&fixture, cache_size);
         let pin = fixture.store.pin(fixture.get_first_blob());
         assert_eq!(download.port.read_content(1, &pin, offset), None);
         assert!(download.run_until_blocked(u64::MAX) <= offset);
@@ -323,6 +340,19 @@ fn cached_content_survives_corruption_of_the_disk() {
         .port
         .read_content(1, &fixture.store.pin(blob), MIB + 3);
     assert!(content.unwrap() == fixture.contents[&blob][(1 << 20) + 3..5 << 18]);
+}
+
+#[test]
+fn only_the_first_miss_bypasses_a_full_cache() {
+    let fixture = Fixture::new(&[9 * MIB]);
+    let blob = fixture.get_first_blob();
+    let cache = WindowCache::new(fixture.store.clone(), 8 * MIB);
+    for offset in (0..8 * MIB).step_by(WINDOW_SIZE as usize) {
+        assert!(!cache.should_bypass(blob, offset));
+        cache.load_content(blob, offset).unwrap();
+    }
+    assert!(cache.should_bypass(blob, 8 * MIB));
+    assert!(!cache.should_bypass(blob, 8 * MIB));
 }
 
 #[test]

@@ -15,12 +15,14 @@ use crate::tagging::{
     StreamId, WINDOW_SIZE,
     demand::DrainMeter,
     mailbox::{Mailbox, Recipient},
-    scheduler::{Download, Scheduler},
+    scheduler::{Download, Queue, Scheduler},
 };
 
 const TICKS_PER_SECOND: u32 = 20;
 const TICK_DURATION: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
 const MAX_LOOKAHEAD: u64 = 256 << 20;
+/// Marks the blob that is not in memory. The simulated disk never completes a read.
+const UNCACHED_BLOB_SIZE: u64 = 3 << 30;
 
 struct Client {
     download_index: usize,
@@ -120,7 +122,11 @@ impl Simulation {
             self.now += TICK_DURATION;
             let mut budget = self.capacity / f64::from(TICKS_PER_SECOND);
             while budget > 0.0
-                && let Some(task) = self.scheduler.take_task(self.now)
+                && let Some(task) = self
+                    .scheduler
+                    .take_task(Queue::Memory, self.now, |blob, _| {
+                        blob.size != UNCACHED_BLOB_SIZE
+                    })
             {
                 let length = (task.range.end - task.range.start) as f64;
                 budget -= length * (self.scan_cost + task.members.len() as f64);
@@ -252,7 +258,7 @@ fn new_download_overtakes_fast_downloads_on_a_saturated_origin() {
         .add_link("edge", Arc::clone(&is_overloaded));
     simulation.add_clients(100, link_index, 1 << 44, 1e12);
     simulation.run_seconds(30);
-    assert!(simulation.scheduler.has_work() && !is_overloaded.load(Ordering::Relaxed));
+    assert!(simulation.scheduler.has_work(Queue::Memory) && !is_overloaded.load(Ordering::Relaxed));
     simulation.add_clients(1, link_index, 1 << 40, 1e12);
     simulation.run_seconds(1);
     assert!(simulation.sum_drained(100..101) > 10e6);
@@ -303,4 +309,24 @@ fn slow_downloads_get_little_lookahead_before_they_drain() {
         undrained / (CLIENT_COUNT as u64) < 2 << 20,
         "{undrained} bytes are tagged but not drained"
     );
+}
+
+#[test]
+fn blocked_disk_does_not_delay_cached_content() {
+    let mut simulation = Simulation::new(10e9);
+    let link_index = simulation.scheduler.add_link("edge", Arc::default());
+    simulation.add_clients(100, link_index, UNCACHED_BLOB_SIZE, 0.0);
+    simulation.add_clients(100, link_index, 4 << 30, 1.25e6);
+    let totals = simulation.run_seconds(20);
+    assert!(
+        totals.drained > 0.0 && totals.shortfall == 0.0,
+        "{totals:?}"
+    );
+    assert!(
+        simulation.clients[..100]
+            .iter()
+            .all(|client| client.tagged == 0)
+    );
+    let task = (simulation.scheduler).take_task(Queue::Disk, simulation.now, |_, _| false);
+    assert_eq!(task.unwrap().blob.size, UNCACHED_BLOB_SIZE);
 }
