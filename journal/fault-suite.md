@@ -13,7 +13,7 @@ unknown outcome doubles that search. Here about 15% of the write commands are ki
 generations are numbered, and one publisher plans each generation's tree; its retries and racing
 copies aim at the same number. Every response then has an interval of possible generations, and
 taking the oldest that explains it is optimal. The cost: two publishers with different trees never
-race in this suite.
+race for one path in this suite.
 
 **One recording process.** The load generator's history has wall-clock times. Across machines, a
 check would have to forgive tens of milliseconds, which is longer than a follower's usual lag. So
@@ -38,15 +38,35 @@ writes; the run on separate machines covers both.
 captured tag would show no more than the client's own verification does, given edges that forward
 every tag. So the rule is that no record fails verification. Tags that no client read are unchecked.
 
+**Beside the scale test.** The recorder used to replace the whole site and to take every generation as its own.
+With `--prefix`, each of its writes is conditional on the previous generation, so it can only become the next one.
+When a command is rejected or killed and that generation exists, an export tells whose it is. A marker file would
+not do, because `remove` and `rollback` cannot write one. Rollbacks reach back only to the other publisher's last
+generation, so they change nothing outside the prefix. The scale test spaces the writes up to 5 s apart, since
+a large publish that loses five comparisons in a row gives up.
+
+**Two million responses.** The load generator's histories take about 700 bytes per request, too much to collect.
+Few rules need another machine: repeated sessions need a 64-bit hash of each server random, and freshness and
+atomicity need only each version's first response and last request. The earlier Python check ignored 304s, which
+have no body to reveal their version; their entity tag does. Resumption after an edge's death is counted from the
+kill to the first verified body byte, over all responses in progress, including those that never saw an error.
+
+**Resuming a session.** A client can only offer an ID or a ticket that it was given, so an attempt would pass
+without sending anything. The rule is that none is given. Offering another server's ticket is not tested.
+
 ## Can it fail?
 
-Each defect is a patch in tools/faults/mutations, run once with the 26 faults of CI.
+Each defect is a patch in tools/faults/mutations, run once. The first three had CI's faults, then 26.
+The last three shared one build and a run of 8 faults.
 
 | Defect | Violations |
 |---|---|
 | Responses use the local state without a barrier | 652 of freshness |
 | Sequence number 39 is used twice on some connections | 21 of sequence numbers |
 | A restart drops the last 10 log entries | 1 of durability; the run ends there |
+| Origins issue session tickets | 3,710 of fresh sessions |
+| Revocation is ignored | 1,287 of revocation |
+| `--delete-after` expires a minute early | 2 of durability, 42 of freshness |
 
 ## What it found
 
@@ -62,9 +82,16 @@ No run of the unmodified product had a wrong byte, a stale answer or a lost publ
    led to a directed test. An origin 200 days ahead renewed its own certificate into the future. An
    issuer more than a day ahead would do that to any node whose renewal is due. A renewed certificate
    must now be valid by a second clock before it replaces the old one.
+3. **`--delete-after` trusts two wall clocks.** The publisher computes the expiry time and the leader compares it
+   with its own clock. In a directed test, a leader four days ahead removed a path 2 s into a period of three days.
+   A rollback restores a path's old expiry time too. The rule exempts periods that overlap a clock fault.
 
 ## Mistakes in the suite
 
+- The first model of unsatisfiable ranges reported 64 violations. A 416 has no `Last-Modified`, so the model took
+  a matching `If-Range` date for a failed one. The 416 now implies that date, which is checked like a stated one.
+- The scale test's self-signed certificate was a CA certificate. OpenSSL clients accept that and rustls does not,
+  so every digest-mode request failed in the first rehearsal.
 - The publish under 10,000 transfers first used 1 MiB files. An origin tags 4 MiB ahead, so it had
   finished every response before the publish. An assertion on tagged bytes showed that; the files now
   have 5 MiB.
