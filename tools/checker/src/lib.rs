@@ -22,6 +22,7 @@ pub fn check_history(history: &[Event]) -> Report {
     let model = Model::new(history);
     let write_order = ordering::check_writes(history, &model, &mut report);
     ordering::check_responses(history, &model, &write_order, &mut report);
+    check_continuity(history, &mut report);
 
     let mut session_values = HashSet::new();
     let mut previous_samples = HashMap::new();
@@ -93,6 +94,31 @@ pub fn check_history(history: &[Event]) -> Report {
         );
     }
     report
+}
+
+/// Publishes, garbage collection, eviction and these faults abort no response. A history without
+/// `Fault` events is exempt, because something else injected its faults.
+fn check_continuity(history: &[Event], report: &mut Report) {
+    const TOLERATED_FAULTS: [&str; 3] =
+        ["FullOriginDisk", "FullEdgeDisk", "CorruptRunningEdgeDisk"];
+    let kinds = Vec::from_iter(history.iter().filter_map(|event| match event {
+        Event::Fault { kind, .. } => Some(kind.as_str()),
+        _ => None,
+    }));
+    if kinds.is_empty() || !kinds.iter().all(|kind| TOLERATED_FAULTS.contains(kind)) {
+        return;
+    }
+    for event in history {
+        if let Event::Exchange(exchange) = event
+            && exchange.response.is_some()
+            && exchange.failure.is_some()
+        {
+            report.add_violation(
+                Guarantee::Continuity,
+                format!("a response was cut: {exchange:?}"),
+            );
+        }
+    }
 }
 
 /// Applies the rules that hold in every generation.

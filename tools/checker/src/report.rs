@@ -17,6 +17,7 @@ pub enum Guarantee {
     Validators,
     Immutability,
     Completion,
+    Continuity,
     FreshSessions,
     SequenceNumbers,
     Offload,

@@ -419,3 +419,18 @@ fn revoked_edge_resumable_session_and_malformed_refusal_are_detected() {
     let resumable = create_edited_read(50, 1, |_, response| response.is_session_resumable = true);
     assert_violations([resumable], &[FreshSessions]);
 }
+
+#[test]
+fn full_disk_may_cut_no_response() {
+    for (kind, expected) in [("KillEdge", &[][..]), ("FullEdgeDisk", &[Continuity])] {
+        let fault = Event::Fault {
+            time: 40..60,
+            kind: kind.into(),
+            nodes: Vec::new(),
+        };
+        let cut_read = create_edited_read(50, 1, |exchange, _| {
+            exchange.failure = Some(Failure::Network("reset".into()))
+        });
+        assert_violations([fault, cut_read], expected);
+    }
+}
