@@ -85,6 +85,9 @@ No run of the unmodified product had a wrong byte, a stale answer or a lost publ
 3. **`--delete-after` trusts two wall clocks.** The publisher computes the expiry time and the leader compares it
    with its own clock. In a directed test, a leader four days ahead removed a path 2 s into a period of three days.
    A rollback restores a path's old expiry time too. The rule exempts periods that overlap a clock fault.
+4. **An origin with a full disk refuses new files.** A run with only disk faults cut none of 52,167 responses, but
+   had 19 refusals, each after 5 s: such an origin cannot store what was published since. The manual said only that
+   it serves. It also logged up to 1,700 failed copies a second.
 
 ## Mistakes in the suite
 
@@ -103,5 +106,4 @@ No run of the unmodified product had a wrong byte, a stale answer or a lost publ
 
 ## Not examined
 
-An origin with a full disk logs a warning for every failed copy: about 2,600 lines in 13 minutes of
-runs. After a clock step into the future, `Last-Modified` stays there, since it must increase.
+After a clock step into the future, `Last-Modified` stays there, since it must increase.
