@@ -75,7 +75,8 @@ impl<const LANES: usize> BlockBuffer<LANES> {
             }
         }
         // Keeps the compiler from holding the copies in registers, which the rounds need.
-        black_box(&mut self.0)
+        black_box(&mut self.0);
+        &self.0
     }
 
     /// In every fourth step, copies the block at `index` of one lane and prefetches a later one. A
