@@ -6,7 +6,8 @@ use axum::{
     body::Body,
     response::{IntoResponse, Response},
 };
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
 use http::{Method, Request, StatusCode, header};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -20,8 +21,10 @@ use crate::{cache::Cache, control::Control, lease::LeaseRenewer, metrics, relay:
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Applies to an idle connection and to a client that stops reading.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
-const WRITE_BUFFER_SIZE: usize = 272 << 10;
-const MAX_HTTP_BUFFER_SIZE: usize = 64 << 10;
+/// Plaintext per socket write. Its records just fit into four offloaded TCP packets
+/// (journal/edge-socket-writes.md).
+const WRITE_LENGTH: usize = 259_000;
+const MAX_HEADER_SIZE: usize = 64 << 10;
 
 pub struct DigestServer {
     pub credentials: Credentials,
@@ -75,7 +78,7 @@ impl DigestServer {
             self.credentials.create_public_acceptor().accept(socket),
         )
         .await??;
-        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_LENGTH));
 
         let service = service_fn(|request| async {
             Ok::<_, Infallible>(self.handle_request(request).await.into_response())
@@ -83,7 +86,8 @@ impl DigestServer {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_TIMEOUT)
-            .max_buf_size(MAX_HTTP_BUFFER_SIZE)
+            .max_header_size(MAX_HEADER_SIZE)
+            .max_buf_size(WRITE_LENGTH)
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), service);
         tokio::pin!(connection);
@@ -131,10 +135,27 @@ impl DigestServer {
             });
         Ok((
             [(header::CONTENT_LENGTH, length)],
-            Body::from_stream(stream),
+            Body::from_stream(split_at_write_boundaries(stream)),
         )
             .into_response())
     }
+}
+
+/// Splits `chunks` at each multiple of [`WRITE_LENGTH`], because hyper buffers only whole chunks.
+fn split_at_write_boundaries<E>(
+    chunks: impl Stream<Item = Result<Bytes, E>>,
+) -> impl Stream<Item = Result<Bytes, E>> {
+    let mut stream_length = 0;
+    let split_chunk = move |mut chunk: Bytes| {
+        let mut max_length = WRITE_LENGTH - stream_length % WRITE_LENGTH;
+        stream_length += chunk.len();
+        stream::iter(std::iter::from_fn(move || {
+            let piece = chunk.split_to(chunk.len().min(max_length));
+            max_length = WRITE_LENGTH;
+            (!piece.is_empty()).then_some(Ok(piece))
+        }))
+    };
+    chunks.map_ok(split_chunk).try_flatten()
 }
 
 fn parse_blob_path(path: &str) -> Option<(BlobRef, Range<u64>)> {
