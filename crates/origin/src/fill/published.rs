@@ -2,70 +2,129 @@
 
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use rustc_hash::FxHashSet;
 use splitkey_catalog::state::CatalogState;
 use splitkey_store::{BlobRef, Segment};
 use tokio::sync::{Mutex, watch};
 
-/// 64-bit fingerprints of the blobs of retained generations, updated when a lookup fails. Those of
-/// expired blobs, which garbage collection deletes anyway, stay until the set has doubled.
-pub(super) struct PublishedBlobs {
+/// Shards keep the growth of a set of millions from blocking lookups.
+const SHARD_COUNT: usize = 256;
+
+/// 64-bit fingerprints of the blobs of retained generations. Those of expired blobs, which garbage
+/// collection deletes anyway, stay until the set has doubled.
+pub(super) struct PublishedBlobs(Arc<Index>);
+
+struct Index {
     states: watch::Receiver<Arc<CatalogState>>,
-    fingerprints: Arc<RwLock<FxHashSet<u64>>>,
-    indexed: Arc<Mutex<Indexed>>,
+    fingerprints: ArcSwap<Fingerprints>,
+    /// The newest state whose blobs are all in `fingerprints`.
+    indexed_state: Arc<Mutex<Arc<CatalogState>>>,
 }
 
-#[derive(Default)]
-struct Indexed {
-    state: Arc<CatalogState>,
-    rebuild_at_count: usize,
+struct Fingerprints([RwLock<FxHashSet<u64>>; SHARD_COUNT]);
+
+impl Fingerprints {
+    fn new() -> Self {
+        Self(std::array::from_fn(|_| RwLock::default()))
+    }
+
+    fn get_shard(&self, blob: BlobRef) -> &RwLock<FxHashSet<u64>> {
+        &self.0[usize::from(blob.hash.0[0])]
+    }
+
+    fn contains(&self, blob: BlobRef) -> bool {
+        self.get_shard(blob)
+            .read()
+            .contains(&compute_fingerprint(blob))
+    }
+
+    fn count_blobs(&self) -> usize {
+        self.0.iter().map(|shard| shard.read().len()).sum()
+    }
+
+    fn add_blobs(&self, state: &CatalogState, earlier: &CatalogState) {
+        state.visit_retained_blobs(earlier, |blob| {
+            let fingerprint = compute_fingerprint(blob);
+            self.get_shard(blob).write().insert(fingerprint);
+        });
+    }
 }
 
 impl PublishedBlobs {
-    pub fn new(states: watch::Receiver<Arc<CatalogState>>) -> Self {
-        Self {
-            states,
-            fingerprints: Arc::default(),
-            indexed: Arc::default(),
-        }
+    /// Indexes each new generation in the background, so that a lookup seldom has to wait.
+    pub fn new(mut states: watch::Receiver<Arc<CatalogState>>) -> Self {
+        let index = Arc::new(Index {
+            states: states.clone(),
+            fingerprints: ArcSwap::from_pointee(Fingerprints::new()),
+            indexed_state: Arc::default(),
+        });
+        let blobs = Self(index.clone());
+        tokio::spawn(async move {
+            let mut rebuild_at_count = 0;
+            while states.changed().await.is_ok() {
+                index.add_new_generations().await;
+                if index.fingerprints.load().count_blobs() > rebuild_at_count {
+                    if rebuild_at_count > 0 {
+                        index.remove_expired_blobs().await;
+                    }
+                    rebuild_at_count = 2 * index.fingerprints.load().count_blobs().max(1);
+                }
+            }
+        });
+        blobs
     }
 
     pub async fn contains(&self, blob: BlobRef) -> bool {
-        let fingerprint = compute_fingerprint(blob);
-        if self.fingerprints.read().contains(&fingerprint) {
+        if self.0.fingerprints.load().contains(blob) {
             return true;
         }
-        self.update_index().await;
-        self.fingerprints.read().contains(&fingerprint)
+        self.0.add_new_generations().await;
+        self.0.fingerprints.load().contains(blob)
     }
+}
 
-    async fn update_index(&self) {
-        let mut indexed = self.indexed.clone().lock_owned().await;
-        let state = self.states.borrow().clone();
-        if state.generation() == indexed.state.generation() {
+impl Index {
+    async fn add_new_generations(self: &Arc<Self>) {
+        let mut indexed_state = self.indexed_state.clone().lock_owned().await;
+        let (index, state) = (self.clone(), self.states.borrow().clone());
+        if state.generation() == indexed_state.generation() {
             return;
         }
-        let fingerprints = self.fingerprints.clone();
         let update = move || {
-            let must_rebuild = fingerprints.read().len() >= indexed.rebuild_at_count
-                || state.generation() < indexed.state.generation();
-            if must_rebuild {
-                indexed.state = Arc::default();
+            // A recovery has discarded generations.
+            if state.generation() < indexed_state.generation() {
+                index.fingerprints.store(Arc::new(Fingerprints::new()));
+                *indexed_state = Arc::default();
             }
-            let mut added = FxHashSet::default();
-            state.visit_retained_blobs(&indexed.state, |blob| {
-                added.insert(compute_fingerprint(blob));
-            });
-            if must_rebuild {
-                indexed.rebuild_at_count = 2 * added.len();
-                std::mem::swap(&mut *fingerprints.write(), &mut added);
-            } else {
-                fingerprints.write().extend(added);
-            }
-            indexed.state = state;
+            index
+                .fingerprints
+                .load_full()
+                .add_blobs(&state, &indexed_state);
+            *indexed_state = state;
         };
         let _ = tokio::task::spawn_blocking(update).await;
+    }
+
+    /// Builds a new set without the lock, so that lookups of new blobs do not wait for it.
+    async fn remove_expired_blobs(self: &Arc<Self>) {
+        let index = self.clone();
+        let rebuild = move || {
+            let replaced = index.fingerprints.load_full();
+            let (state, fingerprints) = (
+                index.indexed_state.blocking_lock().clone(),
+                Fingerprints::new(),
+            );
+            fingerprints.add_blobs(&state, &CatalogState::default());
+            let indexed_state = index.indexed_state.blocking_lock();
+            // After a recovery, `indexed_state` does not descend from `state`.
+            if Arc::ptr_eq(&replaced, &index.fingerprints.load()) {
+                fingerprints.add_blobs(&indexed_state, &state);
+                index.fingerprints.store(Arc::new(fingerprints));
+            }
+        };
+        let _ = tokio::task::spawn_blocking(rebuild).await;
     }
 }
 
