@@ -90,6 +90,9 @@ fn operator_recovers_from_a_lost_majority_and_replaces_it() -> Result<()> {
     cluster.origins[1].restart()?;
     assert_eq!(list_origins(&cluster)?["origins"][2]["role"], "nonmember");
     let address = list_origins(&cluster)?["origins"][2]["address"].take();
+    // The command waits for an origin that is still starting.
+    cluster.origins[2].kill()?;
+    cluster.origins[2].start()?;
     cluster
         .create_admin_command("origins add origin-2")
         .arg(address.as_str().context("no address")?)

@@ -2,12 +2,15 @@ use std::{io::Write, time::Duration};
 
 use anyhow::ensure;
 use splitkey_catalog::admin::{self, ClusterStatus, OriginRole};
-use splitkey_link::{Endpoint, validate_name};
+use splitkey_link::{Endpoint, rpc, validate_name};
 
 use crate::{
     admin::{Admin, AdminArguments},
     table::format_table,
 };
+
+/// How long `add` waits for an origin that was started just before it.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,6 +69,10 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         } => {
             validate_name(&name)?;
             let added = Endpoint { name, address };
+            admin::get_status(&rpc, &origins).await?;
+            // If it does not start, the leader's refusal gives the cause.
+            let _ = tokio::time::timeout(timeout.min(START_TIMEOUT), wait_for_start(&rpc, &added))
+                .await;
             admin::add_origin(&rpc, &origins, &added).await?;
             admin::wait_until_ready(&rpc, &added, timeout).await?;
             print_outcome!(
@@ -89,6 +96,19 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns once `origin` has loaded its catalog directory.
+async fn wait_for_start(client: &rpc::Client, origin: &Endpoint) {
+    let has_loaded = |status: ClusterStatus| {
+        (status.origins.iter()).any(|entry| entry.name == origin.name && entry.disk.is_some())
+    };
+    while !admin::get_status(client, std::slice::from_ref(origin))
+        .await
+        .is_ok_and(has_loaded)
+    {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 fn format_status(status: &ClusterStatus) -> String {
