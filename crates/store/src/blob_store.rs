@@ -132,7 +132,11 @@ impl BlobStore {
             if !self.contains(blob) {
                 self.0.unreliable.write().insert(blob);
             }
-            path.persist(self.get_path(blob))?;
+            // A rename between directories locks the whole file system, so it is used only to
+            // replace a file (journal/publish-speed.md).
+            if fs::hard_link(&path, self.get_path(blob)).is_err() {
+                path.persist(self.get_path(blob))?;
+            }
             self.0.open_files.remove(&blob);
         }
         let prefixes: BTreeSet<_> = blobs.iter().map(|blob| blob.hash.0[0]).collect();

@@ -15,6 +15,8 @@ use super::Replicator;
 
 pub(super) const REPORT_PATH: &str = "/origin/publishing/report";
 const MAX_REPORTED_BLOBS: usize = 100_000;
+/// A catch-up reports its progress after this many blobs.
+const REPAIR_BATCH_LENGTH: usize = 32_768;
 const MAX_URGENT_REPAIRS: usize = 64;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -76,8 +78,13 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         });
         let missing_count = missing.len();
         MISSING_BLOBS.set(missing_count as i64);
-        let remaining = replicator.store_locally(missing).await;
-        MISSING_BLOBS.set(remaining.len() as i64);
+        let mut remaining = Vec::new();
+        for batch in missing.chunks(REPAIR_BATCH_LENGTH) {
+            let unrepaired = replicator.store_locally(batch.to_vec()).await;
+            MISSING_BLOBS.sub((batch.len() - unrepaired.len()) as i64);
+            remaining.extend(unrepaired);
+        }
+        drop(missing);
         replicator.0.lost_blobs.lock().clone_from(&remaining);
         if remaining.is_empty() || remaining.len() < missing_count {
             retry_delay = MIN_RETRY_DELAY;

@@ -40,6 +40,8 @@ const STORE_PATH: &str = "/origin/publishing/store";
 const PACK_PATH: &str = "/origin/publishing/pack";
 /// Packs that an origin pulls at once for publishes and background repair.
 const MAX_BULK_TRANSFERS: usize = 8;
+/// A transfer that could not write lasts this much longer, so that requests do not repeat it at once.
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
@@ -340,7 +342,8 @@ impl Replicator {
             }
             let (exchange, peers) = (&self.0.exchange, self.list_peers());
             if let Err(error) = exchange.download_blobs(&segmented, &peers, is_urgent).await {
-                return tracing::warn!("cannot store blobs: {error}");
+                tracing::warn!("cannot store blobs: {error}");
+                return sleep(WRITE_RETRY_DELAY).await;
             }
             // Origins of release 0.1.0 serve only packs.
             self.pull_packs(self.find_missing(segmented).await).await;
@@ -381,6 +384,14 @@ impl Replicator {
             };
             if let Err(error) = transfer.await {
                 tracing::warn!(%peer, "cannot copy blobs from a peer: {error:#}");
+                if let Some(
+                    io::ErrorKind::StorageFull
+                    | io::ErrorKind::QuotaExceeded
+                    | io::ErrorKind::ReadOnlyFilesystem,
+                ) = error.downcast_ref().map(io::Error::kind)
+                {
+                    return sleep(WRITE_RETRY_DELAY).await;
+                }
             }
             missing = self.find_missing(missing).await;
         }
