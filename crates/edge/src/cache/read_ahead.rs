@@ -63,6 +63,8 @@ impl Window {
         let drain_time = (now - self.received_at) * self.block_count.max(1) as u32;
         let was_evicted = access == Access::Absent && index < self.next_index;
         let desired_count = match access {
+            // Readers that start at different offsets share no segment, and may be slow.
+            _ if self.next_index == 0 && index > 0 => 0,
             _ if self.next_index == 0 => BLOCKS_PER_SEGMENT,
             _ if was_evicted || drain_time > MAX_DRAIN_TIME => self.block_count / 2,
             Access::Hit => self.block_count,
@@ -104,6 +106,16 @@ impl Drop for Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reader_that_starts_inside_a_blob_reads_ahead_only_once_it_proves_fast() {
+        let (budget, now) = (Budget::new(400 << 20), Instant::now());
+        let mut window = Window::new(budget.clone(), now);
+        assert_eq!(window.advance_to(0, Access::Absent, now), 1..9);
+        let mut window = Window::new(budget, now);
+        assert!(window.advance_to(100, Access::Absent, now).is_empty());
+        assert_eq!(window.advance_to(101, Access::Loading, now), 102..103);
+    }
 
     #[test]
     fn waiting_readers_share_the_budget_and_slow_ones_return_it() {
