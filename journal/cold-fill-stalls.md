@@ -38,7 +38,8 @@ first 25 s, with `tcp_rmem` defaulting to 4 MiB (70 packets, as 128 KiB is 90 at
 The last two rows also have the edge's reads from the page cache (journal/edge-cache.md), which were not timed apart.
 
 - The unsent limit cut TCP memory from 873 to 122 MiB and origin CPU time from 206 to 118 s (one run each; the first also
-  loaded the origins' memory). With it alone, all 10,000 clients of a killed edge got their reset and a new response within 5 s.
+  loaded the origins' memory). With it alone, all 10,000 clients of a killed edge got their reset and a new response head within 5 s.
+  Their content can take longer: when only five machines with nearly cold caches took them, 56% had body bytes within 5 s.
 - The read-ahead rule cut fill by 9% in the first 65 s (one run each).
 - `tcp_rmem` alone moved p99 from 4.0 s (one run) to the last row's figures.
 

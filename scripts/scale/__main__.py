@@ -4,6 +4,8 @@ splitkey, splitkey-load, splitkey-faults and splitkey-checker must be in one dir
 
 Run `prepare` once and copy the credentials to every machine. Then run each other command on all
 machines: it does nothing where it does not apply. Collect the output directories for `report`.
+
+On a network whose MTU is over 9,000, raise the default in net.ipv4.tcp_rmem to 4 MiB first.
 """
 
 import argparse

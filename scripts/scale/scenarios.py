@@ -23,8 +23,8 @@ SCENARIOS = {
         "whole-images": "--mix image --clients 1 --downloads 1 --duration 200s",
     },
     "publish": {
-        "images": f"{SLOW_IMAGES} --clients {{50000}} --ramp 10s --duration 100s",
-        "arrivals": f"{SLOW_IMAGES} --rate {{500}} --duration 100s",
+        "images": f"{SLOW_IMAGES} --clients {{50000}} --ramp 10s --duration 140s",
+        "arrivals": f"{SLOW_IMAGES} --rate {{500}} --duration 140s",
     },
     "edge-failure": {
         "victims": f"{SLOW_IMAGES} --clients {{10000}} --ramp 15s --hold 24s --duration 55s",
