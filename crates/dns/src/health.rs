@@ -10,6 +10,8 @@ const PROBES_AFTER_CORRUPTION: u32 = 60;
 pub(crate) enum ProbeError {
     /// The TLS library rejected what the edge sent.
     Corrupt(anyhow::Error),
+    /// The connection was reset, which is how an overloaded edge or origin refuses it.
+    Refused(anyhow::Error),
     Unavailable(anyhow::Error),
 }
 
@@ -18,6 +20,8 @@ pub(crate) struct Health {
     pub last_success_time: Option<Instant>,
     /// The latest failure, until the address is healthy again.
     pub error: Option<String>,
+    /// The address was healthy, and has failed only by refusals since.
+    pub is_refusing: bool,
     required_success_count: u32,
 }
 
@@ -27,17 +31,50 @@ impl Health {
     }
 
     pub fn record_probe(&mut self, result: Result<(), ProbeError>, now: Instant) {
+        if let Err(error) = &result {
+            self.is_refusing =
+                matches!(error, ProbeError::Refused(_)) && (self.is_refusing || self.is_healthy());
+        }
         let (penalty, error) = match result {
             Ok(()) => {
                 self.last_success_time = Some(now);
                 self.required_success_count = self.required_success_count.saturating_sub(1);
                 self.error.take_if(|_| self.required_success_count == 0);
+                self.is_refusing &= !self.is_healthy();
                 return;
             }
             Err(ProbeError::Corrupt(error)) => (PROBES_AFTER_CORRUPTION, error),
-            Err(ProbeError::Unavailable(error)) => (PROBES_AFTER_FAILURE, error),
+            Err(ProbeError::Refused(error) | ProbeError::Unavailable(error)) => {
+                (PROBES_AFTER_FAILURE, error)
+            }
         };
         self.required_success_count = self.required_success_count.max(penalty);
         self.error = Some(format!("{error:#}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::anyhow;
+
+    use super::*;
+
+    #[test]
+    fn refusals_do_not_hide_another_failure() {
+        let (mut health, now) = (Health::default(), Instant::now());
+        let create_refusal = || Err(ProbeError::Refused(anyhow!("reset")));
+        for (result, is_refusing) in [
+            (create_refusal(), false),
+            (Ok(()), false),
+            (Ok(()), false),
+            (create_refusal(), true),
+            (Ok(()), true),
+            (create_refusal(), true),
+            (Err(ProbeError::Corrupt(anyhow!("bad record MAC"))), false),
+            (create_refusal(), false),
+        ] {
+            health.record_probe(result, now);
+            assert_eq!(health.is_refusing, is_refusing);
+        }
     }
 }

@@ -116,9 +116,49 @@ fn classify_error(error: anyhow::Error) -> ProbeError {
             .downcast_ref::<ssl::Error>()
             .or_else(|| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())
     });
-    if tls_error.is_some_and(|cause| cause.code() == ssl::ErrorCode::SSL) {
-        ProbeError::Corrupt(error)
-    } else {
-        ProbeError::Unavailable(error)
+    let connect_error = error.downcast_ref::<io::Error>();
+    match (
+        tls_error.map(ssl::Error::code),
+        connect_error.map(io::Error::kind),
+    ) {
+        (Some(ssl::ErrorCode::SSL), _) => ProbeError::Corrupt(error),
+        (Some(ssl::ErrorCode::SYSCALL), _) | (_, Some(io::ErrorKind::ConnectionReset)) => {
+            ProbeError::Refused(error)
+        }
+        _ => ProbeError::Unavailable(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn reset_is_a_refusal_and_a_closed_port_is_not() {
+        let config = HealthConfig {
+            path: "/".into(),
+            ca_certificate: None,
+        };
+        let prober = Prober::new(&config, "localhost").unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        for waits_for_hello in [false, true] {
+            let reset_client = async {
+                let (socket, _) = listener.accept().await.unwrap();
+                socket.set_zero_linger().unwrap();
+                if waits_for_hello {
+                    socket.readable().await.unwrap();
+                }
+            };
+            let (result, ()) = tokio::join!(prober.probe_edge(address), reset_client);
+            assert!(matches!(result, Err(ProbeError::Refused(_))));
+        }
+        drop(listener);
+        assert!(matches!(
+            prober.probe_edge(address).await,
+            Err(ProbeError::Unavailable(_))
+        ));
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Candidate {
     draining: bool,
     error: Option<String>,
     #[serde(skip)]
+    is_refusing: bool,
+    #[serde(skip)]
     last_success_time: Option<Instant>,
 }
 
@@ -55,6 +57,7 @@ impl Candidate {
                 ),
             draining: edge.load.is_draining,
             error: health.error.clone(),
+            is_refusing: health.is_refusing,
             last_success_time: health.last_success_time,
         }
     }
@@ -80,8 +83,13 @@ impl EdgeTable {
                 .iter()
                 .filter_map(|edge| edge.last_success_time)
                 .max();
+            // Overloaded origins refuse probes at random. The few edges whose probes pass are no
+            // better than the others, and could not serve every client.
+            let is_fleet_overloaded = family.iter().filter(|edge| edge.is_refusing).count()
+                > family.iter().filter(|edge| edge.healthy).count();
             // The first condition that any edge meets applies, so that an answer is never empty.
-            let conditions: [&dyn Fn(&Candidate) -> bool; 4] = [
+            let conditions: [&dyn Fn(&Candidate) -> bool; 5] = [
+                &|edge| is_fleet_overloaded && (edge.healthy || edge.is_refusing) && !edge.draining,
                 &|edge| edge.healthy && !edge.draining && !edge.saturated,
                 &|edge| edge.healthy && !edge.draining,
                 &|edge| edge.healthy,
@@ -166,6 +174,7 @@ mod tests {
                 saturated: false,
                 draining: false,
                 error: None,
+                is_refusing: false,
                 last_success_time: Some(now),
             };
             modify_edge(index, &mut edge);
@@ -193,6 +202,17 @@ mod tests {
             select_edges(|index, edge| edge.draining = index < 4),
             [4, 5]
         );
+    }
+
+    #[test]
+    fn refusing_edges_are_left_out_only_while_they_are_no_majority() {
+        for (refusing_count, expected_edges) in [(2, [2, 3]), (5, [0, 1])] {
+            let answer = select_edges(|index, edge| {
+                edge.is_refusing = index < refusing_count;
+                edge.healthy = !edge.is_refusing;
+            });
+            assert_eq!(answer, expected_edges);
+        }
     }
 
     #[test]
