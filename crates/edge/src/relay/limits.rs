@@ -1,9 +1,10 @@
-//! Limits on the number of client connections, in total and per client.
+//! Limits on the number of client connections: in total, per client, and waiting for a worker.
 
 use std::{
     collections::HashMap,
     net::{IpAddr, Ipv6Addr},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -12,6 +13,32 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::{RelayConfig, engine::INDEX_BITS};
 use crate::metrics::{self, Outcome};
+
+/// A worker that sends 1.3 GB/s gives this many connections 10 Mbit/s each.
+const MAX_WRITE_BACKLOG: usize = 1024;
+/// A shorter backlog is a burst, such as the readers of a block whose fill has just ended.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
+/// Descriptors kept for links, the cache and peers: up to four for each of 1,000 other edges.
+const RESERVED_DESCRIPTOR_COUNT: usize = 5120;
+
+/// Detects that a worker lacks the CPU time for more connections.
+#[derive(Default)]
+pub(super) struct WriteBacklog {
+    started_at: Option<Instant>,
+    pub is_overloaded: bool,
+}
+
+impl WriteBacklog {
+    /// `ready_count` connections have both output and room in their sockets.
+    pub fn record_sample(&mut self, ready_count: usize, now: Instant) {
+        self.started_at =
+            (ready_count >= MAX_WRITE_BACKLOG / 2).then(|| self.started_at.unwrap_or(now));
+        self.is_overloaded = ready_count >= MAX_WRITE_BACKLOG
+            && self
+                .started_at
+                .is_some_and(|start| now >= start + MAX_BURST_DURATION);
+    }
+}
 
 pub(super) struct ConnectionLimits {
     pub max_connections: usize,
@@ -30,9 +57,9 @@ pub struct ClientPermit {
 
 impl ConnectionLimits {
     pub fn new(config: &RelayConfig) -> Self {
-        // Links, fill and the cache need descriptors too.
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-        let client_descriptors = descriptor_limit - (descriptor_limit / 4).min(1024);
+        let client_descriptors =
+            descriptor_limit - (descriptor_limit / 4).min(RESERVED_DESCRIPTOR_COUNT);
         Self {
             max_connections: config
                 .max_connections
@@ -81,6 +108,23 @@ impl Drop for ClientPermit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_sustained_write_backlog_is_an_overload() {
+        let (mut backlog, start) = (WriteBacklog::default(), Instant::now());
+        for (millisecond, ready_count, is_overloaded) in [
+            (0, 5000, false),
+            (499, 5000, false),
+            (500, 5000, true),
+            (510, 1000, false),
+            (520, 1100, true),
+            (530, 100, false),
+            (540, 5000, false),
+        ] {
+            backlog.record_sample(ready_count, start + Duration::from_millis(millisecond));
+            assert_eq!(backlog.is_overloaded, is_overloaded, "at {millisecond} ms");
+        }
+    }
 
     #[test]
     fn limits_apply_per_ipv4_address_per_ipv6_prefix_and_in_total() {

@@ -5,7 +5,8 @@ use std::{cmp::Reverse, io, net::SocketAddr, sync::atomic::Ordering::Relaxed, ti
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 
-use super::{Relay, unsent_limit::MIN_UNSENT_LENGTH, worker::reset_stream};
+use super::{Relay, unsent_limit::MIN_UNSENT_LENGTH};
+use crate::metrics::Outcome;
 
 /// Pause after a failed `accept`, which usually means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -55,26 +56,29 @@ pub(super) async fn accept_clients(listener: TcpListener, relay: &Relay) {
                     continue;
                 }
             };
-        match relay.limits.acquire_permit(address.ip()) {
+        let workers = relay.workers.iter().enumerate();
+        let (worker_index, worker) = workers
+            .max_by_key(|&(index, worker)| {
+                (
+                    worker.health.load(Relaxed),
+                    !worker.is_overloaded.load(Relaxed),
+                    Reverse(worker.client_count.load(Relaxed)),
+                    index < last_worker_index,
+                )
+            })
+            .expect("there is at least one worker");
+        let admission = if worker.is_overloaded.load(Relaxed) {
+            Err(Outcome::Refused)
+        } else {
+            relay.limits.acquire_permit(address.ip())
+        };
+        match admission {
             Ok(permit) => {
-                let workers = relay.workers.iter().enumerate();
-                let (worker_index, worker) = workers
-                    .max_by_key(|&(index, worker)| {
-                        let client_count = worker.client_count.load(Relaxed);
-                        (
-                            worker.health.load(Relaxed),
-                            Reverse(client_count),
-                            index < last_worker_index,
-                        )
-                    })
-                    .expect("there is at least one worker");
                 last_worker_index = worker_index;
                 worker.add_client(socket, address, permit);
             }
-            Err(outcome) => {
-                outcome.get_counter().inc();
-                reset_stream(socket);
-            }
+            // With the inherited linger time, dropping the socket resets it.
+            Err(outcome) => outcome.get_counter().inc(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::{
     os::fd::AsRawFd,
     sync::{
         Arc,
-        atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
     },
     task::Wake,
     thread,
@@ -42,6 +42,7 @@ pub(super) struct WorkerHandle {
     digest_clients: mpsc::Sender<DigestClient>,
     /// The [`LinkHealth`] of the best link.
     pub health: AtomicU8,
+    pub is_overloaded: AtomicBool,
     pub client_count: AtomicUsize,
 }
 
@@ -72,6 +73,7 @@ impl WorkerHandle {
             registry: poll.registry().try_clone()?,
             digest_clients,
             health: AtomicU8::new(LinkHealth::Unavailable as u8),
+            is_overloaded: AtomicBool::new(false),
             client_count: AtomicUsize::new(0),
         });
         let worker_handle = Arc::clone(&handle);
@@ -183,6 +185,7 @@ impl<Source: ContentSource> Worker<Source> {
             self.write_links(now);
             let health = self.engine.get_health();
             self.handle.health.store(health as u8, Relaxed);
+            (self.handle.is_overloaded).store(self.engine.is_overloaded(), Relaxed);
             deadline = has_output
                 .then_some(now)
                 .or_else(|| self.engine.get_deadline());
@@ -357,6 +360,6 @@ fn enable_graceful_close(stream: &TcpStream) {
     sockopt::set_socket_linger(stream, None).ok();
 }
 
-pub(super) fn reset_stream(stream: TcpStream) {
+fn reset_stream(stream: TcpStream) {
     sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).ok();
 }

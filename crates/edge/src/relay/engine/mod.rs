@@ -17,6 +17,7 @@ use splitkey_link::frame::{
 use super::{
     ClientSocket, ContentSource, RelayConfig,
     connection::{Connection, InputEvent, Phase, Route},
+    limits::WriteBacklog,
     link::{Link, LinkHealth, LinkTimeout},
 };
 use crate::metrics::Outcome;
@@ -36,6 +37,7 @@ pub struct Engine<Socket, Source: ContentSource> {
     connections: Slab<Connection<Socket, Source>>,
     links: Slab<Link>,
     output: output::Output,
+    write_backlog: WriteBacklog,
     input_buffer: Box<[u8]>,
     open_count: u64,
     last_link_index: usize,
@@ -52,6 +54,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             connections: Slab::new(),
             links: Slab::new(),
             output: output::Output::default(),
+            write_backlog: WriteBacklog::default(),
             input_buffer: vec![0; INPUT_WINDOW as usize].into(),
             open_count: 0,
             last_link_index: 0,
@@ -137,6 +140,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     pub fn get_health(&self) -> LinkHealth {
         let healths = self.links.iter().map(|(_, link)| link.get_health());
         healths.max().unwrap_or(LinkHealth::Unavailable)
+    }
+
+    /// Whether this worker lacks the CPU time for another connection.
+    pub fn is_overloaded(&self) -> bool {
+        self.write_backlog.is_overloaded
     }
 
     /// Asks the origins to close each connection after its current response.

@@ -79,7 +79,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             }
             self.write_batch(now);
         }
-        self.output.ready.iter().any(|ready| !ready.is_empty())
+        let ready_count = self.output.ready.iter().map(VecDeque::len).sum();
+        self.write_backlog.record_sample(ready_count, now);
+        ready_count > 0
     }
 
     /// Adds a connection's next records to the batch, or writes its bytes that need no encryption.
