@@ -219,6 +219,36 @@ fn refused_connection_tries_another_origin_and_is_then_reset() -> Result<()> {
 }
 
 #[test]
+fn origin_with_a_tag_backlog_refuses_connections_until_it_has_served_the_backlog() -> Result<()> {
+    run_seeds(1, |site, seed| {
+        let mut world = World::start(site, seed, &[10_000])?;
+        world.origins[0].is_tagging_paused = true;
+        for _ in 0..12 {
+            for _ in 0..100 {
+                world.add_client(Mode::Sha1, vec![Request::for_file(SMALL_FILE)])?;
+            }
+            world.run_for(SECOND / 2)?;
+        }
+        let refused_count = world
+            .clients
+            .iter()
+            .filter(|client| client.is_closed())
+            .count();
+        ensure!(
+            (100..=175).contains(&refused_count),
+            "{refused_count} were refused"
+        );
+        world.origins[0].is_tagging_paused = false;
+        world.run_until_disconnected(30 * SECOND)?;
+        world.add_client(Mode::Sha1, vec![Request::for_file(SMALL_FILE)])?;
+        world.run_until_disconnected(10 * SECOND)?;
+        let incomplete_clients = world.clients.iter().filter(|client| !client.is_complete());
+        ensure!(incomplete_clients.count() == refused_count);
+        Ok(())
+    })
+}
+
+#[test]
 fn drain_of_either_node_finishes_responses_and_closes_idle_connections() -> Result<()> {
     run_seeds(8, |site, seed| {
         let mut world = World::start(site, seed, &[1000])?;

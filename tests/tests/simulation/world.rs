@@ -53,6 +53,8 @@ pub struct Origin {
     link: Option<Link>,
     /// A paused origin does not run, and its edge cannot connect to it.
     pub resume_time: Instant,
+    /// Its loader and bulk threads do not run.
+    pub is_tagging_paused: bool,
 }
 
 struct Link {
@@ -107,6 +109,7 @@ impl<'a> World<'a> {
                 barriers: VecDeque::new(),
                 link: None,
                 resume_time: now,
+                is_tagging_paused: false,
             })
         });
         let misses = Rc::<Misses>::default();
@@ -261,6 +264,7 @@ impl<'a> World<'a> {
             barriers,
             link,
             resume_time,
+            is_tagging_paused,
         } = &mut self.origins[index];
         if now < *resume_time || random.random_bool(0.2) {
             return Ok(());
@@ -287,7 +291,7 @@ impl<'a> World<'a> {
         if let Some((batch, version)) = barriers.pop_front_if(|_| random.random_bool(0.5)) {
             engine.complete_barrier(batch, Some(&self.site.states[version]), now);
         }
-        while random.random_bool(0.8) && tagging.run_background_work(now) {}
+        while !*is_tagging_paused && random.random_bool(0.8) && tagging.run_background_work(now) {}
         engine.run(now);
         while engine.pop_dirty_link().is_some() {}
         let in_flight = &mut current_link.to_edge.bytes;

@@ -1,6 +1,7 @@
 //! Admission control: an origin's budgets, shared fairly between edges.
 
 mod budget;
+mod tag_backlog;
 mod uplink;
 
 use std::{
@@ -16,8 +17,11 @@ use bytesize::ByteSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::budget::EdgeIndex;
 use self::{budget::Budget, uplink::Uplink};
+pub(crate) use self::{
+    budget::EdgeIndex,
+    tag_backlog::{Shedding, TagBacklog},
+};
 use crate::metrics;
 
 /// Memory charged for a connection apart from its buffered input.

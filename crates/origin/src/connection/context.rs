@@ -9,7 +9,7 @@ use splitkey_store::{BlobRef, BlobStore};
 use super::{FrameQueue, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
-    admission::{EdgeShare, Refusal},
+    admission::{EdgeShare, Refusal, Shedding},
     http::Site,
     metrics::{METRICS, ResponseCounts},
     tagging::{LinkId, TagPort},
@@ -29,6 +29,7 @@ pub(crate) struct Peer {
     pub is_draining: bool,
     /// The edge is over its share of the uplink, and the link's output has a standing queue.
     pub is_congested: bool,
+    pub tag_shedding: Shedding,
     /// Responses and spliced bytes that have not been reported to `share` yet.
     pub response_count: u64,
     pub offloaded_length: u64,

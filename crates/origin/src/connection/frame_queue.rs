@@ -1,6 +1,6 @@
 //! A link's unsent frames, and the accounting of their bytes.
 
-use splitkey_link::frame::{ConnectionId, OriginFrame};
+use splitkey_link::frame::{CloseReason, ConnectionId, OriginFrame};
 
 use crate::metrics::{METRICS, SentKind, add_link_overhead};
 
@@ -11,6 +11,10 @@ const IDLE_CAPACITY: usize = 4096;
 pub(crate) struct FrameQueue {
     buffer: Vec<u8>,
     sent_length: usize,
+    /// Encoded refusals that are not in `buffer` yet.
+    refusals: Vec<u8>,
+    /// The unsent bytes that a refusal cannot pass: the rest of a frame, and earlier refusals.
+    committed_length: usize,
     /// Indexed by `SentKind`.
     unsent_lengths: [usize; SentKind::COUNT],
 }
@@ -23,12 +27,32 @@ impl FrameQueue {
         self.unsent_lengths[kind as usize] += self.buffer.len() - start;
     }
 
+    /// Refuses a connection that has no other frame. [`Self::insert_refusals`] must follow.
+    pub fn push_refusal(&mut self, id: ConnectionId) {
+        OriginFrame::Close(CloseReason::Refused).encode(id, &mut self.refusals);
+    }
+
+    /// Queues the pushed refusals ahead of the frames that wait for the uplink.
+    pub fn insert_refusals(&mut self) {
+        let (offset, length) = (
+            self.sent_length + self.committed_length,
+            self.refusals.len(),
+        );
+        if length > 0 {
+            self.buffer
+                .splice(offset..offset, std::mem::take(&mut self.refusals));
+            self.committed_length += length;
+            self.unsent_lengths[SentKind::Control as usize] += length;
+        }
+    }
+
     pub fn get_unsent(&self) -> &[u8] {
         &self.buffer[self.sent_length..]
     }
 
     /// Removes the first `length` bytes and counts them, so that the metric follows the uplink cap.
     pub fn consume(&mut self, mut length: usize) {
+        self.committed_length = self.find_frame_boundary(length) - length;
         self.sent_length += length;
         if self.sent_length >= self.buffer.len() / 2 {
             self.buffer.drain(..std::mem::take(&mut self.sent_length));
@@ -44,9 +68,50 @@ impl FrameQueue {
         }
     }
 
+    /// Returns the first unsent offset from `min_offset` on at which a refusal can be inserted.
+    fn find_frame_boundary(&self, min_offset: usize) -> usize {
+        let unsent = self.get_unsent();
+        if min_offset == unsent.len() {
+            return min_offset;
+        }
+        let mut rest = &unsent[self.committed_length..];
+        while unsent.len() - rest.len() < min_offset {
+            let frame = OriginFrame::decode(&mut rest);
+            assert!(matches!(frame, Ok(Some(_))), "the queue holds whole frames");
+        }
+        unsent.len() - rest.len()
+    }
+
     pub fn release_idle_capacity(&mut self) {
         if self.buffer.is_empty() {
             self.buffer.shrink_to(IDLE_CAPACITY);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_pass_the_backlog_in_order_and_split_no_frame() {
+        const FRAME_LENGTH: usize = splitkey_link::frame::HEADER_LENGTH + 20;
+        for sent_length in 0..=3 * FRAME_LENGTH {
+            let (mut queue, mut wire) = (FrameQueue::default(), Vec::new());
+            (1..=3).for_each(|id| queue.push(SentKind::Handshake, id, OriginFrame::Raw(&[0; 20])));
+            for (length, refused_id) in [(sent_length, 4), (5, 5)] {
+                wire.extend_from_slice(&queue.get_unsent()[..length]);
+                queue.consume(length);
+                queue.push_refusal(refused_id);
+                queue.insert_refusals();
+            }
+            wire.extend_from_slice(queue.get_unsent());
+            let mut input = &wire[..];
+            let frames = std::iter::from_fn(|| OriginFrame::decode(&mut input).unwrap());
+            let mut expected_ids = vec![1, 2, 3];
+            let started_count = sent_length.div_ceil(FRAME_LENGTH);
+            expected_ids.splice(started_count..started_count, [4, 5]);
+            assert_eq!(frames.map(|(id, _)| id).collect::<Vec<_>>(), expected_ids);
         }
     }
 }

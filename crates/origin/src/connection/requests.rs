@@ -13,7 +13,7 @@ use splitkey_store::Segment;
 use super::{Connection, Context, Environment, PIPELINE_WINDOW, Phase, Shutdown, body::OriginBody};
 use crate::{
     access_log::Entry,
-    admission::{BodyPermit, Refusal},
+    admission::{BodyPermit, Refusal, Shedding},
     http::{Body, Request, RequestError, Response},
     tagging::INLINE_LIMIT,
     tls::Mode,
@@ -176,6 +176,11 @@ impl Connection {
             }
             environment.record_served_blob(blob);
         }
+        let min_refusing_level = if self.transport.has_responded() {
+            Shedding::LaterRequests
+        } else {
+            Shedding::AllRequests
+        };
         match self.transport.get_mode() {
             Mode::Passthrough => peer.share.admit_body(length, *now).map(Some),
             Mode::Split
@@ -183,6 +188,7 @@ impl Connection {
             {
                 Err(Refusal::TagWork)
             }
+            Mode::Split if peer.tag_shedding >= min_refusing_level => Err(Refusal::TagWork),
             Mode::Split | Mode::Digest => Ok(None),
         }
     }
@@ -222,8 +228,13 @@ impl Connection {
         if !request.keep_alive {
             self.shutdown = Shutdown::LastResponse;
         }
+        let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
         let (head, body) = response.finish(request, &context.environment.date);
         self.transport.write(head.into(), context);
+        if is_refusal {
+            self.transport
+                .prioritize_output(&mut context.environment.port);
+        }
         match body {
             Body::Blob(blob, parts) if mode == Mode::Split => {
                 for part in parts {

@@ -76,6 +76,10 @@ impl Transport {
         }
     }
 
+    pub(super) fn has_responded(&self) -> bool {
+        self.queued_length > self.handshake_length
+    }
+
     pub(super) fn is_flushed(&self) -> bool {
         self.emitted_length == self.queued_length
     }
@@ -192,6 +196,13 @@ impl Transport {
                 self.flush_library_output(context.peer);
             }
             _ => unreachable!("responses are written only after the handshake"),
+        }
+    }
+
+    /// Has the bytes that were just written tagged before the other connections' output.
+    pub(super) fn prioritize_output(&self, port: &mut TagPort) {
+        if let Session::Split(_, stream) = self.session {
+            port.prioritize_stream(stream);
         }
     }
 

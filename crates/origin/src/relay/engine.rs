@@ -12,7 +12,7 @@ use slotmap::{Key, SlotMap};
 use splitkey_catalog::FreshState;
 use splitkey_link::{
     PeerIdentity,
-    frame::{CloseReason, ConnectionId, EdgeFrame, LINK_ID, OriginFrame},
+    frame::{ConnectionId, EdgeFrame, LINK_ID, OriginFrame},
 };
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     access_log::LogBuffer,
-    admission::{Admission, EdgeIndex, Refusal},
+    admission::{Admission, EdgeIndex, Refusal, Shedding, TagBacklog},
     connection::{Connection, Context, Environment, Need, Peer},
     http::Site,
     metrics::{METRICS, SentKind, add_link_overhead},
@@ -31,6 +31,9 @@ use crate::{
 
 /// Rounds of one handshake step and one body slice in a call of `run`: at most about 1 ms.
 const TURNS_PER_RUN: u32 = 8;
+
+/// The shortest period at which the backlog of responses that wait for tags is sampled.
+const BACKLOG_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The period of the timeouts and of the reports to shared counters.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -60,6 +63,7 @@ pub struct Engine {
     scheduler: Scheduler,
     /// When the previous call of `run` began, if it left turns queued.
     saturated_at: Option<Instant>,
+    backlog_sampled_at: Instant,
     /// Links that may have new output.
     dirty_links: Vec<LinkIndex>,
     delayed_connections: Vec<ConnectionKey>,
@@ -93,6 +97,7 @@ impl Engine {
             next_batch: Vec::new(),
             scheduler: Scheduler::new(),
             saturated_at: None,
+            backlog_sampled_at: now,
             dirty_links: Vec::new(),
             delayed_connections: Vec::new(),
             delayed_links: Vec::new(),
@@ -122,6 +127,7 @@ impl Engine {
             output: Default::default(),
             is_draining: false,
             is_congested: false,
+            tag_shedding: Shedding::None,
             response_count: 0,
             offloaded_length: 0,
         };
@@ -202,6 +208,7 @@ impl Engine {
                 }
             }
         }
+        self.links[index].peer.output.insert_refusals();
         Ok(input.len() - rest.len())
     }
 
@@ -216,7 +223,9 @@ impl Engine {
         if id <= mem::replace(&mut link.last_id, id) {
             return Err(LinkError::ReusedConnectionId(id));
         }
-        let admission = if self
+        let admission = if link.peer.tag_shedding >= Shedding::Connections {
+            Err(Refusal::TagWork)
+        } else if self
             .scheduler
             .try_admit_handshake(link.get_edge_index(), now)
         {
@@ -233,11 +242,7 @@ impl Engine {
             }
             Err(refusal) => {
                 link.peer.count_refusal(refusal);
-                link.peer.output.push(
-                    SentKind::Control,
-                    id,
-                    OriginFrame::Close(CloseReason::Refused),
-                );
+                link.peer.output.push_refusal(id);
             }
         }
         Ok(())
@@ -402,13 +407,36 @@ impl Engine {
         for key in sink.changed_connections {
             self.update(key, now, |_, _| {});
         }
+        if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL {
+            self.backlog_sampled_at = now;
+            self.update_tag_shedding();
+        }
         has_tag_work || self.scheduler.has_runnable_link()
+    }
+
+    fn update_tag_shedding(&mut self) {
+        let port = &self.environment.port;
+        let backlog = TagBacklog::new(self.links.iter().map(|(_, link)| {
+            // Queued handshakes will add responses. Without a backlog they are only a burst to pace.
+            let stream_count = port.count_queued_streams(link.peer.tag_link);
+            (
+                link.get_edge_index(),
+                stream_count + link.handshake_queue.len().min(stream_count),
+            )
+        }));
+        for (_, link) in &mut self.links {
+            link.peer.tag_shedding = backlog.get_shedding(link.get_edge_index());
+        }
     }
 
     fn run_turn(&mut self, index: LinkIndex, now: Instant) {
         let link = &mut self.links[index];
         link.is_runnable = false;
-        if let Some(key) = link.handshake_queue.pop_front() {
+        // Responses in progress come first: each queued handshake would add another.
+        if link.peer.tag_shedding > Shedding::None && now < link.handshake_turn_at + RETRY_DELAY {
+            self.delay_link(index, now);
+        } else if let Some(key) = link.handshake_queue.pop_front() {
+            link.handshake_turn_at = now;
             self.scheduler.remove_handshake(link.get_edge_index());
             if !link.handshake_queue.is_empty() {
                 self.mark_runnable(index);
@@ -429,7 +457,13 @@ impl Engine {
                 let length = connection.run_body(key.data().as_ffi(), context);
                 context.peer.share.charge_body(length);
             });
-        } else if !self.delayed_links.contains(&index) {
+        } else {
+            self.delay_link(index, now);
+        }
+    }
+
+    fn delay_link(&mut self, index: LinkIndex, now: Instant) {
+        if !self.delayed_links.contains(&index) {
             self.delayed_links.push(index);
             self.retry_at.get_or_insert(now + RETRY_DELAY);
         }

@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use prometheus::{IntCounter, register_int_counter};
+use rustc_hash::FxHashSet;
 use slab::Slab;
 use splitkey_record::{
     ContentType, RecordTagger, Reservation, TagBatch, count_records, split_into_records,
@@ -79,6 +80,8 @@ struct Link {
     is_overloaded: Arc<AtomicBool>,
     streams: Slab<Stream>,
     ready_streams: VecDeque<StreamId>,
+    /// Indexes of the streams that wait for a load.
+    loading_streams: FxHashSet<usize>,
 }
 
 /// Tags the output of one worker's connections and emits it in sequence order.
@@ -122,6 +125,7 @@ impl TagPort {
             is_overloaded,
             streams: Slab::new(),
             ready_streams: VecDeque::new(),
+            loading_streams: FxHashSet::default(),
         }))
     }
 
@@ -151,6 +155,12 @@ impl TagPort {
         self.links[link_id.0].is_overloaded.load(Ordering::Relaxed)
     }
 
+    /// Counts the link's streams that wait for this port or for a load. Each may hold a window.
+    pub fn count_queued_streams(&self, link_id: LinkId) -> usize {
+        let link = &self.links[link_id.0];
+        link.ready_streams.len() + link.loading_streams.len()
+    }
+
     pub fn open_stream(&mut self, tagger: RecordTagger, link_id: LinkId, token: u64) -> StreamId {
         let entry = self.links[link_id.0].streams.vacant_entry();
         let id = StreamId {
@@ -167,7 +177,9 @@ impl TagPort {
     pub fn close_stream(&mut self, id: StreamId) {
         if let Some(stream) = find_stream(&mut self.links, id) {
             stream.cancel_work(&self.tagging.shared);
-            self.links[id.link_id.0].streams.remove(id.index);
+            let link = &mut self.links[id.link_id.0];
+            link.streams.remove(id.index);
+            link.loading_streams.remove(&id.index);
         }
     }
 
@@ -177,6 +189,14 @@ impl TagPort {
             id,
             Output::Literal(ContentType::ApplicationData, plaintext.into()),
         );
+    }
+
+    /// Gives the stream its link's next turn, if it is the one that became ready last.
+    pub fn prioritize_stream(&mut self, id: StreamId) {
+        let ready_streams = &mut self.links[id.link_id.0].ready_streams;
+        if ready_streams.back() == Some(&id) {
+            ready_streams.rotate_right(1);
+        }
     }
 
     pub fn push_alert(&mut self, id: StreamId, alert: [u8; 2]) {
@@ -299,6 +319,7 @@ impl TagPort {
         if stream.has_inline_work() || stream.is_idle() {
             self.mark_ready(id);
         }
+        self.links[id.link_id.0].loading_streams.remove(&id.index);
         emitted_length
     }
 
@@ -346,6 +367,8 @@ impl TagPort {
             }
             if stream.is_idle() {
                 idle_tokens.push(stream.token);
+            } else if stream.is_loading() {
+                self.links[link_id.0].loading_streams.insert(id.index);
             } else if batch_length >= turn_end {
                 self.mark_ready(id);
             }

@@ -113,6 +113,10 @@ impl Stream {
         matches!(self.state, State::Inline(_)) && self.outputs.is_empty()
     }
 
+    pub fn is_loading(&self) -> bool {
+        matches!(self.state, State::Loading)
+    }
+
     pub fn has_undrained_content(&self) -> bool {
         !self.undrained_pins.is_empty()
     }
