@@ -1,24 +1,33 @@
 //! Measures the origin where a closed-loop throughput benchmark cannot.
 //!
 //! `cargo build --release && cargo bench --workspace --bench origin -- SCENARIO...`, where a scenario
-//! is `wide-area`, `uplink-overload`, `handshake-overload`, `handshake-burst` or `listing`.
+//! is `wide-area`, `handshake-burst`, `listing` or `RESOURCE-overload`. The resources are `uplink`,
+//! `handshake`, `package-tag`, `image-tag`, `passthrough` and `edge`.
 
 use std::{
     fs,
+    num::NonZeroU64,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread::{scope, sleep},
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use splitkey_load::{
     corpus::FileKind,
+    history::read_history,
     report::{Histogram, Report},
 };
-use splitkey_tests::{Cluster, ClusterOptions, Load, LoadOptions, Mode};
+use splitkey_tests::{
+    Cluster, ClusterOptions, Load, LoadOptions, Mode, Node, RefusalTimes, classify_refusal,
+};
 
 const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
 const PACKAGES: &str = "--packages 200 --indexes 0 --images 0 --package-size 59kB";
+/// The part of an overload that has a thread of its own. The other threads' refusal times include
+/// their wait behind thousands of downloads.
+const PROBE_RATE: u64 = 50;
 
 fn main() -> Result<()> {
     for scenario in std::env::args()
@@ -28,7 +37,17 @@ fn main() -> Result<()> {
         match scenario.as_str() {
             "wide-area" => measure_wide_area_latency()?,
             "uplink-overload" => measure_uplink_overload()?,
-            "handshake-overload" => measure_handshake_overload()?,
+            "handshake-overload" => {
+                measure_origin_overload(&scenario, "--package-size 1kB --new-connections 1")?
+            }
+            "package-tag-overload" => {
+                measure_origin_overload(&scenario, "--package-size 1MB --zipf 0")?
+            }
+            "image-tag-overload" => {
+                measure_origin_overload(&scenario, "--packages 40 --package-size 8MB --zipf 0")?
+            }
+            "passthrough-overload" => measure_passthrough_overload()?,
+            "edge-overload" => measure_edge_overload()?,
             "handshake-burst" => measure_handshake_burst()?,
             "listing" => measure_listings()?,
             _ => bail!("unknown scenario {scenario:?}"),
@@ -169,47 +188,51 @@ fn measure_wide_area_latency() -> Result<()> {
 /// Offers 5 times `capacity` downloads per second for 9 s. Goodput is that of the last 4 s.
 fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> Result<()> {
     let origin = &cluster.origins[0];
-    let path = &PACKAGES
-        .parse::<LoadOptions>()?
-        .corpus
-        .get_file(FileKind::Package, 0)
-        .path;
-    let rate = capacity * 5.0;
-    let load = start_load(
-        cluster,
-        &format!("{arguments} --rate {rate:.0} --warmup 5s --duration 4s --retries 0 --threads 12"),
-    )?;
-    let time_refusal = || {
-        let start = Instant::now();
-        let is_served = cluster
-            .get(0, path)
-            .is_ok_and(|response| response.status == 200);
-        Ok((!is_served).then(|| start.elapsed()))
+    let directory = cluster.create_directory()?;
+    let options = LoadOptions {
+        rate: (capacity * 5.0) as u64 - PROBE_RATE,
+        history: Some(directory.join("load")),
+        ..format!("{PACKAGES} {arguments} --warmup 5s --duration 4s --retries 0 --threads 12")
+            .parse()?
     };
-    let find_peak_rate = || {
-        let mut samples = Vec::new();
-        for _ in 0..90 {
-            samples.push((
-                Instant::now(),
-                origin.read_metrics()?.sum(SENT_BYTES),
-                Instant::now(),
-            ));
-            sleep(Duration::from_millis(100));
-        }
-        let rates = (samples.iter().zip(&samples[10..]))
-            .map(|(first, last)| (last.1 - first.1) / (last.2 - first.0).as_secs_f64());
-        Ok(rates.fold(0.0, f64::max))
+    let probe_options = LoadOptions {
+        rate: PROBE_RATE,
+        history: Some(directory.join("probe")),
+        threads: NonZeroU64::MIN,
+        seed: !options.seed,
+        ..options.clone()
     };
-    let (peak_rate, refusal_times) = sample_during(1, || Ok(time_refusal), find_peak_rate)?;
-    let report = load.wait_for_report()?;
+    let loads =
+        [&options, &probe_options].map(|options| Load::start(&cluster.get_target(), options));
+    let mut samples = Vec::new();
+    for _ in 0..90 {
+        samples.push((
+            Instant::now(),
+            origin.read_metrics()?.sum(SENT_BYTES),
+            Instant::now(),
+        ));
+        sleep(Duration::from_millis(100));
+    }
+    let peak_rate = (samples.iter().zip(&samples[10..]))
+        .map(|(first, last)| (last.1 - first.1) / (last.2 - first.0).as_secs_f64())
+        .fold(0.0, f64::max);
+    let origin_memory = origin.get_process().read_anonymous_memory()?;
+    let edge_memory = cluster.edges[0].get_process().read_anonymous_memory()?;
+    let reports = loads.into_iter().map(|load| load?.wait_for_report());
+    let report = reports.collect::<Result<Report>>()?;
     report.ensure_correct()?;
+    let byte_capacity = capacity * options.corpus.get_file(FileKind::Package, 0).size as f64;
+    let percent_by_second: Vec<_> = (report.timeline.values())
+        .map(|totals| (totals.verified_bytes as f64 / byte_capacity * 100.0) as u64)
+        .collect();
     println!(
-        "{name} at 5x of {capacity:.0}/s: goodput {:.1}%, {} interrupted, peak {:.2} Mbit/s, {} MB; refused {}; served {}",
-        report.measured.complete_responses as f64 / 4.0 / capacity * 100.0,
-        report.interrupted_responses,
+        "{name} at 5x of {capacity:.0}/s: goodput {:.1}%, by second {percent_by_second:?}\n  \
+         {} did not finish; peak {:.2} Mbit/s; origin {} MB, edge {} MB; served {}",
+        report.measured.verified_bytes as f64 / 4.0 / byte_capacity * 100.0,
+        report.interrupted_responses + report.unfinished_responses,
         peak_rate * 8e-6,
-        origin.get_process().read_anonymous_memory()? / 1_000_000,
-        format_quantiles(&refusal_times),
+        origin_memory / 1_000_000,
+        edge_memory / 1_000_000,
         format_quantiles(
             &report
                 .download_time
@@ -218,6 +241,15 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
                 .unwrap_or_default()
         ),
     );
+    for generator in ["load", "probe"] {
+        let mut refusal_times = RefusalTimes::default();
+        for entry in read_history(&directory.join(generator))? {
+            if let Some(kind) = classify_refusal(&entry) {
+                refusal_times.record_entry(kind, &entry);
+            }
+        }
+        print!(" refusals of the {generator}:\n{refusal_times}");
+    }
     Ok(())
 }
 
@@ -233,22 +265,58 @@ fn measure_uplink_overload() -> Result<()> {
     offer_load(&cluster, "10 Mbit/s uplink", 10e6 / 8.0 / cost, "")
 }
 
-fn measure_handshake_overload() -> Result<()> {
-    const ARGUMENTS: &str = "--package-size 1kB --new-connections 1";
-    let cluster = start_warm_cluster(
-        ClusterOptions::new(1, 4).with_origin_setting("workers=1"),
-        ARGUMENTS,
-    )?;
+fn measure_passthrough_overload() -> Result<()> {
+    const ARGUMENTS: &str = "--package-size 200kB --modes tls13";
+    let options = ClusterOptions::new(1, 4)
+        .with_origin_setting("admission.passthrough_base_rate=100MB")
+        .with_origin_setting("admission.passthrough_burst=100MB");
+    let cluster = start_warm_cluster(options, ARGUMENTS)?;
+    offer_load(&cluster, "100 MB/s of passthrough", 500.0, ARGUMENTS)
+}
+
+/// The small cache makes the origin read and verify what it tags, so that it saturates before the
+/// edges and clients on the same machine do.
+fn measure_origin_overload(name: &str, arguments: &str) -> Result<()> {
+    let options = ClusterOptions::new(1, 4)
+        .with_origin_setting("workers=1")
+        .with_origin_setting("tagging.memory_cache_size=16MB");
+    let cluster = start_warm_cluster(options, arguments)?;
+    overload_one_cpu(&cluster, &cluster.origins[0], name, arguments)
+}
+
+fn measure_edge_overload() -> Result<()> {
+    const ARGUMENTS: &str = "--packages 50 --package-size 2MB";
+    let options = ClusterOptions::new(1, 1).with_edge_setting("relay.workers=1");
+    let cluster = start_warm_cluster(options, ARGUMENTS)?;
+    overload_one_cpu(&cluster, &cluster.edges[0], "edge-overload", ARGUMENTS)
+}
+
+/// Gives `node` one CPU of its own. Its capacity is the throughput of a closed loop.
+fn overload_one_cpu(cluster: &Cluster, node: &Node, name: &str, arguments: &str) -> Result<()> {
+    let all_cpus = sched_getaffinity(None)?;
+    let (mut node_cpus, mut other_cpus) = (CpuSet::new(), all_cpus);
+    let cpu = sched_getcpu();
+    node_cpus.set(cpu);
+    other_cpus.unset(cpu);
+    for other in cluster.origins.iter().chain(&cluster.edges) {
+        let cpus = if other.name == node.name {
+            &node_cpus
+        } else {
+            &other_cpus
+        };
+        for task in fs::read_dir(format!("/proc/{}/task", other.get_process().pid))? {
+            let thread_id = task?.file_name().to_string_lossy().parse()?;
+            sched_setaffinity(Pid::from_raw(thread_id), cpus)?;
+        }
+    }
+    sched_setaffinity(None, &other_cpus)?;
     let report = run_load(
-        &cluster,
-        &format!("{ARGUMENTS} --clients 64 --duration 3s --threads 8"),
+        cluster,
+        &format!("{arguments} --clients 64 --warmup 1s --duration 3s --threads 12"),
     )?;
-    offer_load(
-        &cluster,
-        "handshakes",
-        report.measured.complete_responses as f64 / 3.0,
-        ARGUMENTS,
-    )
+    let capacity = report.measured.complete_responses as f64 / 3.0;
+    offer_load(cluster, name, capacity, arguments)?;
+    Ok(sched_setaffinity(None, &all_cpus)?)
 }
 
 /// Connects 10,000 clients at once, as after the failure of an edge. They do not retry.

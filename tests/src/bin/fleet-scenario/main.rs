@@ -3,6 +3,7 @@
 //! Run `cargo build --release --workspace`, then `target/release/fleet-scenario SCENARIO`. Files
 //! go to `TMPDIR`.
 
+mod goodput_bound;
 mod origin_share;
 mod overload;
 

@@ -2,21 +2,25 @@
 //! normal load, the fault, and recovery.
 
 use std::{
+    collections::HashMap,
     fs,
     net::SocketAddr,
-    path::Path,
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Result;
 use splitkey_load::{
-    history::{get_unix_microseconds, read_history},
-    report::{Histogram, Merge},
+    history::{HistoryEntry, get_unix_microseconds, read_history},
+    report::{Merge, Report},
 };
-use splitkey_tests::{Cluster, Load, LoadOptions, Node, Outcome};
+use splitkey_tests::{
+    Cluster, Load, LoadOptions, Node, Outcome, RefusalTimes, Signal, classify_refusal,
+};
 
-use crate::{Arguments, Scenario, origin_share::print_traffic};
+use crate::{
+    Arguments, Scenario, goodput_bound::compute_goodput_bound, origin_share::print_traffic,
+};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,7 +59,10 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
             .map(|(_, edge)| edge)
     };
     let before = cluster.read_metrics()?;
-    let start_second = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    // The report counts by Unix second, so the phases begin at whole seconds.
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let start_second = now.as_secs() + 1;
+    thread::sleep(Duration::from_secs(start_second) - now);
     let load = Load::start(
         &cluster.get_target(),
         &LoadOptions {
@@ -63,12 +70,15 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
             ..options.clone()
         },
     )?;
-    let mut kill_time = 0;
+    let mut exit_times = HashMap::new();
     let (samples, mut report) = thread::scope(|scope| {
         let sampler = scope.spawn(|| collect_samples(cluster, 3 * phase_duration));
         thread::sleep(phase_duration);
-        victims().try_for_each(Node::kill)?;
-        kill_time = get_unix_microseconds();
+        victims().for_each(|edge| edge.get_process().send_signal(Signal::KILL));
+        for index in (0..cluster.edges.len()).filter(|index| is_victim(*index)) {
+            cluster.edges[index].kill()?;
+            exit_times.insert(cluster.addresses[index], get_unix_microseconds());
+        }
         let mut report = Default::default();
         match scenario {
             Scenario::RestartEmpty => victims().try_for_each(|edge| {
@@ -94,7 +104,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
     print_traffic(cluster, &before, &report)?;
     let phase_seconds = phase_duration.as_secs();
     for (phase, index) in ["normal", "fault", "recovery"].into_iter().zip(0..) {
-        let seconds = (start_second + 1 + index * phase_seconds..).take(phase_seconds as usize - 1);
+        let seconds = (start_second + index * phase_seconds..).take(phase_seconds as usize);
         let totals: Vec<_> = seconds
             .map(|second| report.timeline.get(&second).cloned().unwrap_or_default())
             .collect();
@@ -115,13 +125,46 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
             megabytes.iter().sum::<u64>() / megabytes.len() as u64,
         );
     }
-    print_samples(&samples, f64::from(arguments.uplink_cap) * 1e6 / 8.0);
-    let killed_addresses: Vec<_> = (0..cluster.edges.len())
-        .filter(|index| is_victim(*index))
-        .map(|index| cluster.addresses[index])
-        .collect();
-    print_history(&history_path, &killed_addresses, kill_time)?;
+    let cap = f64::from(arguments.uplink_cap) * 1e6 / 8.0;
+    print_samples(&samples, cap);
+    let history = read_history(&history_path)?;
+    print_history(&history, &exit_times);
+    if scenario == Scenario::RestartEmpty {
+        let fill_rate = cap * cluster.origins.len() as f64;
+        print_goodput_bounds(
+            &history,
+            &report,
+            &options,
+            start_second + phase_seconds,
+            fill_rate,
+        );
+    }
     Ok(())
+}
+
+fn print_goodput_bounds(
+    history: &[HistoryEntry],
+    report: &Report,
+    options: &LoadOptions,
+    kill_second: u64,
+    fill_rate: f64,
+) {
+    let sizes = (0..options.corpus.count_all_files())
+        .map(|index| options.corpus.get_nth_file(index))
+        .map(|file| (file.path, file.size))
+        .collect();
+    for second_count in [1, 2].map(|phase_count| phase_count * options.duration.as_secs()) {
+        let end_second = kill_second + second_count;
+        let seconds = report.timeline.range(kill_second..end_second);
+        let goodput: u64 = seconds.map(|(_, totals)| totals.verified_bytes).sum();
+        let interval = kill_second * 1_000_000..end_second * 1_000_000;
+        let bound = compute_goodput_bound(history, &sizes, interval, fill_rate);
+        println!(
+            "{second_count} s from the kill: goodput {} MB/s, {:.1}% of the upper bound",
+            goodput / second_count / 1_000_000,
+            100.0 * goodput as f64 / bound as f64
+        );
+    }
 }
 
 fn warm_caches_and_cap_uplink(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
@@ -204,20 +247,26 @@ fn print_samples(samples: &Samples, cap: f64) {
     println!("peak memory: origin {origin_memory} MB, edge {edge_memory} MB");
 }
 
-fn print_history(path: &Path, killed_addresses: &[SocketAddr], kill_time: u64) -> Result<()> {
-    let (mut refusal_time, mut admitted_count, mut interrupted_count) =
-        (Histogram::default(), 0, 0);
-    for entry in read_history(path)? {
-        if entry.status.is_none_or(|status| status == 503) {
-            refusal_time.record(Duration::from_micros(entry.end_time - entry.start_time));
-        } else if !killed_addresses.contains(&entry.address) || entry.start_time > kill_time {
-            admitted_count += 1;
-            interrupted_count += u64::from(entry.outcome != Outcome::Complete);
+/// `exit_times` holds when each killed edge was seen to have exited.
+fn print_history(history: &[HistoryEntry], exit_times: &HashMap<SocketAddr, u64>) {
+    let (mut refusal_times, mut admitted_count, mut interrupted_count) =
+        (RefusalTimes::default(), 0, 0);
+    for entry in history {
+        let exit_time = exit_times.get(&entry.address);
+        let is_survivor = exit_time.is_none_or(|time| entry.start_time > *time);
+        match classify_refusal(entry) {
+            Some(kind) if is_survivor => refusal_times.record_entry(kind, entry),
+            // The kernel frees a killed process's memory before it closes the sockets.
+            Some(_) => refusal_times.record_entry("edge that was then killed", entry),
+            None if is_survivor => {
+                admitted_count += 1;
+                interrupted_count += u64::from(entry.outcome != Outcome::Complete);
+            }
+            None => {}
         }
     }
-    println!("refusal time: {refusal_time}");
+    print!("time to refusal or failure:\n{refusal_times}");
     println!(
         "admitted on surviving or restarted edges: {admitted_count}, of which {interrupted_count} did not finish"
     );
-    Ok(())
 }
