@@ -28,6 +28,10 @@ const CONNECTION_PREPAID_LENGTH: usize = 1200;
 /// Passthrough bodies and listings are paced to this fraction of the cap.
 const BODY_FRACTION: f64 = 0.5;
 
+/// The shortest part of a longer write that is granted. Each write pays for a TLS record, so links
+/// that took the tokens as they accrued would spend them all on overhead.
+const MIN_GRANT_LENGTH: f64 = 1024.0;
+
 struct TokenBucket {
     rate: f64,
     burst: f64,
@@ -53,11 +57,16 @@ impl TokenBucket {
         self.tokens = (self.tokens + self.rate * elapsed.as_secs_f64()).min(self.burst);
     }
 
-    /// Takes up to `limit` tokens. Without priority, a third of the burst stays in the bucket.
+    /// Takes up to `limit` tokens. Without priority, it takes none while the bucket holds less than
+    /// a third of the burst, and leaves at least a sixth.
     fn take(&mut self, limit: usize, has_priority: bool, now: Instant) -> usize {
         self.advance_to(now);
         let reserve = if has_priority { 0.0 } else { self.burst / 3.0 };
-        let granted = limit.min((self.tokens - reserve) as usize);
+        let min_length = MIN_GRANT_LENGTH.min(self.burst / 6.0).min(limit as f64);
+        if self.tokens < reserve.max(min_length) {
+            return 0;
+        }
+        let granted = limit.min((self.tokens - reserve).max(min_length) as usize);
         self.tokens -= granted as f64;
         granted
     }
@@ -159,6 +168,18 @@ mod tests {
         let windows = sent_by_millisecond.windows(1000);
         let peak: usize = windows.map(|window| window.iter().sum()).max().unwrap();
         assert!((CAP * 95 / 100..=CAP).contains(&peak), "{peak}");
+    }
+
+    #[test]
+    fn frequent_attempts_do_not_spend_the_cap_on_record_overhead() {
+        const CAP: usize = 125_000;
+        let (mut uplink, start) = (Uplink::new(CAP as f64), Instant::now());
+        let record_overhead = crate::metrics::add_link_overhead(1) - 1;
+        let payload_length: usize = (0..10_000)
+            .map(|index| uplink.take_for_relay(0, CAP, start + Duration::from_micros(100 * index)))
+            .map(|granted_length| granted_length.saturating_sub(record_overhead))
+            .sum();
+        assert!(payload_length > CAP * 9 / 10, "{payload_length}");
     }
 
     #[test]

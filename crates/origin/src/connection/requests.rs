@@ -157,7 +157,10 @@ impl Connection {
         let length = body.get_length();
         let blob = match body {
             Body::None | Body::Text(_) => return Ok(None),
-            _ if peer.is_congested => return Err(Refusal::Uplink),
+            // A connection that was admitted gets its first response.
+            _ if peer.is_congested && self.transport.has_responded() => {
+                return Err(Refusal::Uplink);
+            }
             Body::Listing(_) if length <= SMALL_LISTING_LENGTH => return Ok(None),
             Body::Listing(_) => return peer.share.admit_body(length, *now).map(Some),
             Body::Blob(blob, _) => *blob,

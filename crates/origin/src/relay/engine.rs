@@ -529,8 +529,10 @@ impl Engine {
         let length = link.peer.output.get_unsent().len().min(max_length);
         if length > 0 {
             let wire_length = add_link_overhead(length);
-            let length =
-                length.saturating_sub(wire_length - link.peer.share.take_uplink(wire_length, now));
+            let granted_length = link.peer.share.take_uplink(wire_length, now);
+            let overhead =
+                (add_link_overhead(granted_length) - granted_length).min(wire_length - length);
+            let length = length.min(granted_length.saturating_sub(overhead));
             send(&link.peer.output.get_unsent()[..length]);
             link.record_sent(length, now);
         }
