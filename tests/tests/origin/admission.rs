@@ -5,7 +5,9 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_tests::{Client, Cluster, Mode, identify_version, wait_until};
+use splitkey_tests::{
+    Client, Cluster, Load, LoadOptions, Mode, Outcome, identify_version, wait_until,
+};
 
 use crate::start_cluster;
 
@@ -159,5 +161,29 @@ fn fill_and_passthrough_together_stay_under_the_uplink_cap_in_every_second() -> 
             .sum("splitkey_origin_sent_bytes_total")
             > 15e6
     );
+    Ok(())
+}
+
+#[test]
+fn overloaded_uplink_leaves_no_backlog() -> Result<()> {
+    let cluster = start_cluster(4, &["admission.uplink_megabits_per_second=1"])?;
+    // The cap supports about 130 of these requests per second.
+    let options: LoadOptions = "--packages 5 --package-size 59kB --indexes 0 --images 0 \
+        --rate 600 --retries 0 --duration 5s --drain 10s"
+        .parse()?;
+    cluster.publish_corpus(&options.corpus, 1)?;
+    for (edge_index, file_index) in (0..20).map(|index| (index / 5, index % 5)) {
+        let path = options.corpus.get_nth_file(file_index as u64).path;
+        wait_until("the package is cached", || {
+            cluster
+                .get(edge_index, &path)
+                .is_ok_and(|response| response.status == 200)
+        })?;
+    }
+    let report = Load::start(&cluster.get_target(), &options)?.wait_for_report()?;
+    report.ensure_correct()?;
+    assert!(report.count_downloads(Outcome::Failed) > 0, "{report}");
+    assert_eq!(report.count_downloads(Outcome::Unfinished), 0, "{report}");
+    assert_eq!(report.interrupted_responses, 0, "{report}");
     Ok(())
 }

@@ -122,8 +122,8 @@ impl Budget {
             && usage >= 0.75 * mean_usage
     }
 
-    pub fn is_exhausted(&self) -> bool {
-        self.total_usage > self.capacity
+    pub fn is_fraction_exhausted(&self, fraction: f64) -> bool {
+        self.total_usage > self.capacity * fraction
     }
 
     pub fn get_usage(&self, edge: EdgeIndex) -> f64 {

@@ -18,10 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::{budget::Budget, uplink::Uplink};
-pub(crate) use self::{
-    budget::EdgeIndex,
-    tag_backlog::{Shedding, TagBacklog},
-};
+pub(crate) use self::{budget::EdgeIndex, tag_backlog::TagBacklog};
 use crate::metrics;
 
 /// Memory charged for a connection apart from its buffered input.
@@ -105,6 +102,17 @@ impl Refusal {
             Self::DigestPending => "digest_pending",
         }
     }
+}
+
+/// What a worker refuses an edge because of a backlog. Each level includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Shedding {
+    None,
+    /// Refusing a connection costs less than a handshake and a 503.
+    Connections,
+    /// Requests other than a connection's first, which may have queued for its handshake.
+    LaterRequests,
+    AllRequests,
 }
 
 /// What this origin has seen of one edge. All counts but `open_connections` are cumulative.
@@ -264,11 +272,20 @@ impl EdgeShare {
         uplink.map_or(usize::MAX, |uplink| uplink.lock().max_fill_length)
     }
 
-    /// Returns how many of `wire_length` bytes a link may send now.
-    pub(crate) fn take_uplink(&self, wire_length: usize, now: Instant) -> usize {
-        match &self.0.budgets.uplink {
-            Some(uplink) => uplink.lock().take_for_relay(self.0.index, wire_length, now),
-            None => wire_length,
+    /// Returns how many of `wire_length` bytes a link may send now. The first `urgent_length` end
+    /// with a refusal.
+    pub(crate) fn take_uplink(
+        &self,
+        wire_length: usize,
+        urgent_length: usize,
+        now: Instant,
+    ) -> usize {
+        let Some(mut uplink) = self.0.budgets.uplink.as_ref().map(Mutex::lock) else {
+            return wire_length;
+        };
+        match uplink.take_for_relay(self.0.index, wire_length, now) {
+            0 => uplink.take_for_refusals(self.0.index, urgent_length.min(wire_length), now),
+            granted_length => granted_length,
         }
     }
 
@@ -285,10 +302,10 @@ impl EdgeShare {
         }
     }
 
-    /// Whether this edge's relay traffic is over its share of a saturated uplink.
-    pub(crate) fn overdraws_uplink(&self, now: Instant) -> bool {
+    /// Whether relay traffic alone, without fill, saturates the uplink.
+    pub(crate) fn has_relay_excess(&self, now: Instant) -> bool {
         let uplink = self.0.budgets.uplink.as_ref();
-        uplink.is_some_and(|uplink| uplink.lock().is_overdrawn_by(self.0.index, now))
+        uplink.is_some_and(|uplink| uplink.lock().has_relay_excess(now))
     }
 
     /// Whether downloads in progress on this edge already wait for fill.
@@ -323,7 +340,7 @@ impl EdgeShare {
     pub(crate) fn account_buffers(&self, change: i64) -> bool {
         let memory = &mut self.0.budgets.connection.lock().memory;
         memory.add_usage(self.0.index, change as f64);
-        memory.is_exhausted() && memory.is_overdrawn_by(self.0.index)
+        memory.is_fraction_exhausted(1.0) && memory.is_overdrawn_by(self.0.index)
     }
 
     /// Takes a whole body that the origin sends itself from the passthrough budget.

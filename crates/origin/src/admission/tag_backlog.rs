@@ -1,21 +1,13 @@
 //! Bounds the responses that wait for one worker's tagging, and with them its delay and memory.
 
-use super::budget::{Budget, EdgeIndex};
+use super::{
+    Shedding,
+    budget::{Budget, EdgeIndex},
+};
 
 /// Each response may hold a 256 KiB window, and needs at most about 1 ms. One edge alone reaches
 /// the three levels of [`Shedding`] at 1,024, 1,536 and 3,072 responses.
 const MAX_RESPONSE_COUNT: f64 = 3456.0;
-
-/// What a worker refuses an edge because of its backlog. Each level includes the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Shedding {
-    None,
-    /// Refusing a connection costs less than a handshake and a 503.
-    Connections,
-    /// Requests other than a connection's first, which may have queued for its handshake.
-    LaterRequests,
-    AllRequests,
-}
 
 /// A sample of the waiting responses of each edge.
 pub(crate) struct TagBacklog(Budget);

@@ -19,7 +19,8 @@ const RELAY_FRACTION: f64 = 0.94;
 /// and at which its new connections are refused.
 const OVERDRAFT_EXCESS: f64 = 0.01;
 const CONNECTION_EXCESS: f64 = 0.02;
-const MAX_EXCESS: f64 = 0.03;
+/// Excess above this is forgiven, prepaid handshakes included, so it must be rare.
+const MAX_EXCESS: f64 = 0.1;
 
 /// Charged when a connection is admitted and deducted from the edge's next bytes. Without it, a
 /// burst of connections would be admitted before any of their handshakes is counted.
@@ -31,6 +32,9 @@ const BODY_FRACTION: f64 = 0.5;
 /// The shortest part of a longer write that is granted. Each write pays for a TLS record, so links
 /// that took the tokens as they accrued would spend them all on overhead.
 const MIN_GRANT_LENGTH: f64 = 1024.0;
+
+/// Each edge may send one short write of refusals with priority in this interval.
+const URGENT_WRITE_INTERVAL: Duration = Duration::from_millis(2);
 
 struct TokenBucket {
     rate: f64,
@@ -78,6 +82,7 @@ pub(super) struct Uplink {
     body_bucket: TokenBucket,
     relay_budget: Budget,
     prepaid_lengths: FxHashMap<EdgeIndex, usize>,
+    next_urgent_times: FxHashMap<EdgeIndex, Instant>,
     pub max_fill_length: usize,
 }
 
@@ -88,6 +93,7 @@ impl Uplink {
             max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
             body_bucket: TokenBucket::new(bytes_per_second * BODY_FRACTION),
             prepaid_lengths: FxHashMap::default(),
+            next_urgent_times: FxHashMap::default(),
             relay_budget: Budget::new(
                 bytes_per_second * MAX_EXCESS,
                 bytes_per_second * RELAY_FRACTION,
@@ -99,11 +105,31 @@ impl Uplink {
     pub fn take_for_relay(&mut self, edge: EdgeIndex, length: usize, now: Instant) -> usize {
         let has_priority = !self.is_overdrawn_by(edge, now);
         let granted = self.bucket.take(length, has_priority, now);
+        self.charge_relay(edge, granted);
+        granted
+    }
+
+    /// Like `take_for_relay`, for refusals, which a flooding edge needs most.
+    pub fn take_for_refusals(&mut self, edge: EdgeIndex, length: usize, now: Instant) -> usize {
+        let next_time = self.next_urgent_times.entry(edge).or_insert(now);
+        if now < *next_time {
+            return 0;
+        }
+        let granted = self
+            .bucket
+            .take(length.min(MIN_GRANT_LENGTH as usize), true, now);
+        if granted > 0 {
+            *next_time = now + URGENT_WRITE_INTERVAL;
+            self.charge_relay(edge, granted);
+        }
+        granted
+    }
+
+    fn charge_relay(&mut self, edge: EdgeIndex, granted: usize) {
         let prepaid_length = self.prepaid_lengths.entry(edge).or_default();
         self.relay_budget
             .add_usage(edge, granted.saturating_sub(*prepaid_length) as f64);
         *prepaid_length = prepaid_length.saturating_sub(granted);
-        granted
     }
 
     /// Reduces `remaining` by the fill bytes that may be sent now, and returns the time until the
@@ -133,7 +159,12 @@ impl Uplink {
         true
     }
 
-    pub fn is_overdrawn_by(&mut self, edge: EdgeIndex, now: Instant) -> bool {
+    pub fn has_relay_excess(&mut self, now: Instant) -> bool {
+        let budget = self.relay_budget.advance_to(now);
+        budget.is_fraction_exhausted(OVERDRAFT_EXCESS / MAX_EXCESS)
+    }
+
+    fn is_overdrawn_by(&mut self, edge: EdgeIndex, now: Instant) -> bool {
         let budget = self.relay_budget.advance_to(now);
         budget.is_fraction_overdrawn_by(edge, OVERDRAFT_EXCESS / MAX_EXCESS)
     }
@@ -180,6 +211,17 @@ mod tests {
             .map(|granted_length| granted_length.saturating_sub(record_overhead))
             .sum();
         assert!(payload_length > CAP * 9 / 10, "{payload_length}");
+    }
+
+    #[test]
+    fn flooding_edge_sends_refusals_from_the_reserve_at_a_limited_rate() {
+        let (mut uplink, now) = (Uplink::new(1_000_000.0), Instant::now());
+        while uplink.take_for_relay(0, 1000, now) > 0 {}
+        let times = [now, now, now + URGENT_WRITE_INTERVAL];
+        assert_eq!(
+            times.map(|time| uplink.take_for_refusals(0, 5000, time)),
+            [1024, 0, 1024]
+        );
     }
 
     #[test]

@@ -27,8 +27,7 @@ pub(crate) struct Peer {
     pub output: FrameQueue,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
-    /// The edge is over its share of the uplink, and the link's output has a standing queue.
-    pub is_congested: bool,
+    pub uplink_shedding: Shedding,
     pub tag_shedding: Shedding,
     /// Responses and spliced bytes that have not been reported to `share` yet.
     pub response_count: u64,

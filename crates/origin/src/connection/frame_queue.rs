@@ -15,6 +15,8 @@ pub(crate) struct FrameQueue {
     refusals: Vec<u8>,
     /// The unsent bytes that a refusal cannot pass: the rest of a frame, and earlier refusals.
     committed_length: usize,
+    /// The unsent bytes up to the end of the last refusal.
+    urgent_length: usize,
     /// Indexed by `SentKind`.
     unsent_lengths: [usize; SentKind::COUNT],
 }
@@ -42,8 +44,13 @@ impl FrameQueue {
             self.buffer
                 .splice(offset..offset, std::mem::take(&mut self.refusals));
             self.committed_length += length;
+            self.urgent_length = self.committed_length;
             self.unsent_lengths[SentKind::Control as usize] += length;
         }
+    }
+
+    pub fn get_urgent_length(&self) -> usize {
+        self.urgent_length
     }
 
     pub fn get_unsent(&self) -> &[u8] {
@@ -53,6 +60,7 @@ impl FrameQueue {
     /// Removes the first `length` bytes and counts them, so that the metric follows the uplink cap.
     pub fn consume(&mut self, mut length: usize) {
         self.committed_length = self.find_frame_boundary(length) - length;
+        self.urgent_length = self.urgent_length.saturating_sub(length);
         self.sent_length += length;
         if self.sent_length >= self.buffer.len() / 2 {
             self.buffer.drain(..std::mem::take(&mut self.sent_length));

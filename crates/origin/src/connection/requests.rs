@@ -123,8 +123,8 @@ impl Connection {
             }
             Err(refusal) => {
                 // Refusing the client's next connection takes a twentieth of the bytes of a 503.
-                request.keep_alive &=
-                    refusal != Refusal::BlobUnavailable && !context.peer.is_congested;
+                request.keep_alive &= refusal != Refusal::BlobUnavailable
+                    && context.peer.uplink_shedding < Shedding::LaterRequests;
                 response = refuse(refusal, context);
                 None
             }
@@ -155,12 +155,14 @@ impl Connection {
             now,
         } = context;
         let length = body.get_length();
+        let min_refusing_level = if self.transport.has_responded() {
+            Shedding::LaterRequests
+        } else {
+            Shedding::AllRequests
+        };
         let blob = match body {
             Body::None | Body::Text(_) => return Ok(None),
-            // A connection that was admitted gets its first response.
-            _ if peer.is_congested && self.transport.has_responded() => {
-                return Err(Refusal::Uplink);
-            }
+            _ if peer.uplink_shedding >= min_refusing_level => return Err(Refusal::Uplink),
             Body::Listing(_) if length <= SMALL_LISTING_LENGTH => return Ok(None),
             Body::Listing(_) => return peer.share.admit_body(length, *now).map(Some),
             Body::Blob(blob, _) => *blob,
@@ -179,11 +181,6 @@ impl Connection {
             }
             environment.record_served_blob(blob);
         }
-        let min_refusing_level = if self.transport.has_responded() {
-            Shedding::LaterRequests
-        } else {
-            Shedding::AllRequests
-        };
         match self.transport.get_mode() {
             Mode::Passthrough => peer.share.admit_body(length, *now).map(Some),
             Mode::Split

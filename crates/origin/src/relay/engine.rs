@@ -126,7 +126,7 @@ impl Engine {
             identity,
             output: Default::default(),
             is_draining: false,
-            is_congested: false,
+            uplink_shedding: Shedding::None,
             tag_shedding: Shedding::None,
             response_count: 0,
             offloaded_length: 0,
@@ -225,6 +225,8 @@ impl Engine {
         }
         let admission = if link.peer.tag_shedding >= Shedding::Connections {
             Err(Refusal::TagWork)
+        } else if link.peer.uplink_shedding >= Shedding::Connections {
+            Err(Refusal::Uplink)
         } else if self
             .scheduler
             .try_admit_handshake(link.get_edge_index(), now)
@@ -529,7 +531,8 @@ impl Engine {
         let length = link.peer.output.get_unsent().len().min(max_length);
         if length > 0 {
             let wire_length = add_link_overhead(length);
-            let granted_length = link.peer.share.take_uplink(wire_length, now);
+            let urgent_length = add_link_overhead(link.peer.output.get_urgent_length());
+            let granted_length = link.peer.share.take_uplink(wire_length, urgent_length, now);
             let overhead =
                 (add_link_overhead(granted_length) - granted_length).min(wire_length - length);
             let length = length.min(granted_length.saturating_sub(overhead));

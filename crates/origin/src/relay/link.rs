@@ -8,7 +8,10 @@ use std::{
 use splitkey_link::frame::{ConnectionId, FrameError};
 
 use super::engine::ConnectionKey;
-use crate::{admission::EdgeIndex, connection::Peer};
+use crate::{
+    admission::{EdgeIndex, Shedding},
+    connection::Peer,
+};
 
 /// With more unsent bytes than this, a link gets no more bulk tags or body slices, so that small
 /// responses never queue behind much.
@@ -20,8 +23,9 @@ const READ_BACKLOG: usize = 4 << 20;
 /// A link is closed when it has been silent, or has accepted none of its backlog, for this long.
 const LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// While output waits less than this for the uplink, the wait slows the clients and none is refused.
-const OUTPUT_DELAY_LIMIT: Duration = Duration::from_millis(40);
+/// How long output may wait for a saturated uplink before connections, and then requests, are refused.
+const CONNECTION_DELAY_LIMIT: Duration = Duration::from_millis(5);
+const REQUEST_DELAY_LIMIT: Duration = Duration::from_millis(25);
 
 /// Why a link must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -93,11 +97,22 @@ impl Link {
         self.sent_at = now;
         let backlog_length = self.peer.output.get_unsent().len();
         let (sampled_at, sampled_length) = self.backlog_sample;
-        let is_delayed =
-            backlog_length > 0 && sampled_length > 0 && now >= sampled_at + OUTPUT_DELAY_LIMIT;
+        let delay = if backlog_length > 0 && sampled_length > 0 {
+            now - sampled_at
+        } else {
+            Duration::ZERO
+        };
+        let shedding = if delay < CONNECTION_DELAY_LIMIT || !self.peer.share.has_relay_excess(now) {
+            Shedding::None
+        } else if delay < REQUEST_DELAY_LIMIT {
+            Shedding::Connections
+        } else {
+            Shedding::LaterRequests
+        };
+        // Until the sample is sent, its delay is only a lower bound.
         let is_sample_sent = length >= sampled_length;
-        if is_delayed || is_sample_sent {
-            self.peer.is_congested = is_delayed && self.peer.share.overdraws_uplink(now);
+        if is_sample_sent || shedding > self.peer.uplink_shedding {
+            self.peer.uplink_shedding = shedding;
         }
         self.backlog_sample = if is_sample_sent {
             (now, backlog_length)
