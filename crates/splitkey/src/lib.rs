@@ -26,6 +26,8 @@ use anyhow::Context;
 /// Threads of the control runtime (RPC, consensus, fill). Data-path workers have their own threads.
 const MAX_CONTROL_THREADS: usize = 4;
 const CONTROL_THREAD_NAME: &str = "control";
+/// Covers the default `relay.max_connections`, and takes 1 MiB of kernel memory.
+const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 17;
 
 /// CDN whose edges serve HTTPS without the power to alter a response
 #[derive(clap::Parser)]
@@ -49,7 +51,15 @@ impl Cli {
     pub fn run(self) -> anyhow::Result<()> {
         logging::initialize_logging(self.log_format)?;
         commands::dev::exit_with_parent()?;
-        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise RLIMIT_NOFILE")?;
+        let descriptor_limit =
+            rlimit::increase_nofile_limit(u64::MAX).context("cannot raise RLIMIT_NOFILE")?;
+        if let commands::Command::Origin(_) | commands::Command::Edge(_) = self.command {
+            // Once a process has threads, each doubling of its descriptor table blocks `accept`
+            // for an RCU grace period, about 40 ms.
+            let last_descriptor = descriptor_limit.min(DESCRIPTOR_TABLE_SIZE) as i32 - 1;
+            rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_descriptor)
+                .context("cannot grow the descriptor table")?;
+        }
         let core_count = std::thread::available_parallelism()?.get();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(core_count.clamp(2, MAX_CONTROL_THREADS))

@@ -187,3 +187,26 @@ fn overloaded_uplink_leaves_no_backlog() -> Result<()> {
     assert_eq!(report.interrupted_responses, 0, "{report}");
     Ok(())
 }
+
+#[test]
+fn burst_of_connections_does_not_wait_for_the_descriptor_table_to_grow() -> Result<()> {
+    let cluster = start_cluster(1, &[])?;
+    let read_table_size = || {
+        let status = std::fs::read_to_string(format!(
+            "/proc/{}/status",
+            cluster.edges[0].get_process().pid
+        ))
+        .unwrap();
+        status
+            .lines()
+            .find(|line| line.starts_with("FDSize:"))
+            .unwrap()
+            .to_owned()
+    };
+    let initial_size = read_table_size();
+    let _clients = (0..300)
+        .map(|_| cluster.connect(0, Mode::Sha1))
+        .collect::<Result<Vec<_>>>()?;
+    assert_eq!(read_table_size(), initial_size);
+    Ok(())
+}

@@ -82,7 +82,9 @@ impl Load {
             "--clients or --rate must be above 0"
         );
         ensure!(!target.addresses.is_empty(), "no server address");
-        raise_descriptor_limit()?;
+        // Growing the descriptor table during the load would block every thread for about 40 ms.
+        let high_descriptor = raise_descriptor_limit()?.min(1 << 17) as i32 * 7 / 8;
+        rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), high_descriptor)?;
         let now = SystemTime::now();
         let start_time = start_time.max(now);
         let drain_end = CancellationToken::new();
