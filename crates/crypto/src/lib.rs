@@ -5,6 +5,7 @@
 mod backend;
 mod cbc;
 mod hmac;
+mod opening;
 mod prf;
 #[cfg(target_arch = "x86_64")]
 mod transpose;
@@ -15,4 +16,5 @@ pub use hmac::{
     HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm, Tag, WINDOW_LENGTH, WINDOW_RECORD_COUNT,
     WindowSigner, build_header, sign_batch, sign_window,
 };
+pub use opening::{BadRecord, OpeningKey};
 pub use prf::MasterSecret;

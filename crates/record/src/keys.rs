@@ -1,6 +1,6 @@
-//! Derivation of the two server-direction keys.
+//! Derivation of the keys that the server uses.
 
-use splitkey_crypto::{HmacKey, MacAlgorithm, MasterSecret};
+use splitkey_crypto::{HmacKey, MacAlgorithm, MasterSecret, OpeningKey};
 use zeroize::Zeroizing;
 
 use crate::RecordTagger;
@@ -21,24 +21,27 @@ impl EncryptionKey {
     }
 }
 
-/// Derives the server-direction keys of an AES-128-CBC connection. Call it once per connection,
-/// after the client's Finished is verified: a second tagger would reuse sequence numbers.
+/// Derives the two server-direction keys of an AES-128-CBC connection, and the key that opens the
+/// client's records. Call it once per connection, after the client's Finished is verified: a second
+/// tagger would reuse sequence numbers.
 pub fn derive_server_keys(
     master_secret: MasterSecret,
     client_random: &[u8; 32],
     server_random: &[u8; 32],
     algorithm: MacAlgorithm,
-) -> (RecordTagger, EncryptionKey) {
+) -> (RecordTagger, EncryptionKey, OpeningKey) {
     // Key block layout: client MAC key, server MAC key, client write key, server write key.
     let mac_key_length = algorithm.tag_length();
     let length = 2 * (mac_key_length + ENCRYPTION_KEY_LENGTH);
     let key_block = master_secret.derive_key_block(client_random, server_random, length);
-    let mac_key = HmacKey::new(algorithm, &key_block[mac_key_length..2 * mac_key_length]);
-    let encryption_key = key_block
-        .last_chunk()
+    let (mac_keys, write_keys) = key_block.split_at(2 * mac_key_length);
+    let (client_mac_key, server_mac_key) = mac_keys.split_at(mac_key_length);
+    let (client_write_key, server_write_key) = write_keys
+        .split_last_chunk()
         .expect("the key block ends with a key");
     (
-        RecordTagger::new(mac_key),
-        EncryptionKey::from_bytes(*encryption_key),
+        RecordTagger::new(HmacKey::new(algorithm, server_mac_key)),
+        EncryptionKey::from_bytes(*server_write_key),
+        OpeningKey::new(algorithm, client_mac_key, client_write_key),
     )
 }

@@ -53,7 +53,7 @@ fn connect(
     server.ssl().session().unwrap().master_key(&mut secret);
     server.ssl().client_random(&mut client_random);
     server.ssl().server_random(&mut server_random);
-    let (tagger, key) = derive_server_keys(
+    let (tagger, key, _) = derive_server_keys(
         MasterSecret::new(&secret),
         &client_random,
         &server_random,
@@ -147,7 +147,7 @@ fn every_encryption_has_a_new_iv() {
 #[test]
 #[should_panic(expected = "exceeds the reserved range 3..4")]
 fn reservation_cannot_reach_later_sequence_numbers() {
-    let (mut tagger, _) = derive_server_keys(
+    let (mut tagger, ..) = derive_server_keys(
         MasterSecret::new(&[0; 48]),
         &[0; 32],
         &[0; 32],

@@ -14,8 +14,8 @@ use openssl::{
     error::ErrorStack,
     pkey::{Id, PKey, Private},
     ssl::{
-        AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMethod, SslMode,
-        SslOptions, SslRef, SslSessionCacheMode, SslVersion,
+        AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMode, SslOptions,
+        SslRef, SslSessionCacheMode, SslVersion,
     },
     x509::X509,
 };
@@ -26,7 +26,7 @@ use zeroize::Zeroizing;
 use super::{
     CertificateFiles, Mode, TlsConfig,
     client_hello::{CIPHER_LIST, ClientOffer, iterate_protocols},
-    ffi,
+    ffi, provider,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,7 +226,7 @@ fn configure_handshake(
 
 fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
     const NO_ENCRYPT_THEN_MAC: SslOptions = SslOptions::from_bits_retain(1 << 19);
-    let mut builder = SslContext::builder(SslMethod::tls_server())?;
+    let mut builder = provider::create_server_context()?;
     builder.set_options(
         SslOptions::NO_RENEGOTIATION
             | SslOptions::NO_COMPRESSION

@@ -3,6 +3,8 @@
 mod certificates;
 mod client_hello;
 mod ffi;
+mod provider;
+mod reader;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -12,9 +14,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 pub use self::certificates::{CertificateSummary, KeyType, SiteCertificates};
-pub use self::session::{
-    Established, Handshake, HandshakeProgress, OrdinarySession, ReadError, RecordReader,
-};
+pub use self::reader::{ReadError, RecordReader};
+pub use self::session::{Established, Handshake, HandshakeProgress, OrdinarySession};
 
 /// The `[tls]` table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

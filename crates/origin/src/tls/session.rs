@@ -1,8 +1,8 @@
 //! One client's TLS session, as a sequence of types.
 //!
 //! A [`Handshake`] yields keys only by being consumed, after the library has verified the client's
-//! Finished message. In `split` mode it leaves a [`RecordReader`], which has no way to return what
-//! the library writes, so the `RecordTagger` is the only source of server-direction records.
+//! Finished message. In `split` mode that frees the library's session, so the `RecordTagger` is the
+//! only source of server-direction records.
 
 use std::{
     collections::VecDeque,
@@ -16,7 +16,9 @@ use splitkey_link::digest::MANIFEST_ALPN;
 use splitkey_record::{EncryptionKey, RecordTagger, derive_server_keys};
 use zeroize::Zeroizing;
 
-use super::{Mode, SiteCertificates, client_hello::get_mac_algorithm, ffi};
+use super::{
+    Mode, ReadError, RecordReader, SiteCertificates, client_hello::get_mac_algorithm, ffi,
+};
 
 /// The library's reason code for a received `bad_record_mac` alert.
 const RECEIVED_BAD_RECORD_MAC: i32 = 1020;
@@ -88,7 +90,7 @@ impl Handshake {
         (output, progress)
     }
 
-    fn into_established(self) -> Established {
+    fn into_established(mut self) -> Established {
         let ssl = self.0.ssl();
         let cipher = ssl.current_cipher().expect("the handshake is complete");
         let session = ssl.session().expect("the handshake is complete");
@@ -99,50 +101,31 @@ impl Handshake {
                 Some(name) if name == MANIFEST_ALPN.as_bytes() => Mode::Digest,
                 _ => Mode::Passthrough,
             };
-            return Established::Ordinary(OrdinarySession(RecordReader(self.0)), mode);
+            return Established::Ordinary(OrdinarySession(self.0), mode);
         };
         let mut master_secret = Zeroizing::new([0; 48]);
         let (mut client_random, mut server_random) = ([0; 32], [0; 32]);
         session.master_key(&mut *master_secret);
         ssl.client_random(&mut client_random);
         ssl.server_random(&mut server_random);
-        let (tagger, key) = derive_server_keys(
+        let (tagger, key, opening_key) = derive_server_keys(
             MasterSecret::new(&master_secret),
             &client_random,
             &server_random,
             algorithm,
         );
-        Established::Split(RecordReader(self.0), tagger, key)
+        // The library does not read ahead, so the input resumes at a record boundary.
+        let unread_input = mem::take(&mut self.0.get_mut().input).into();
+        Established::Split(RecordReader::new(opening_key, unread_input), tagger, key)
     }
 }
 
-/// Why no more client records can be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReadError {
-    CloseNotify,
-    /// The client reported that one of the server's records failed verification.
-    ReportedMacFailure,
-    /// One of the client's records failed verification.
-    BadRecordMac,
-    /// Any other alert, a malformed record or an attempt to renegotiate.
-    UnexpectedMessage,
-}
+/// A session in which the library reads and writes all records. It never yields a key.
+pub struct OrdinarySession(SslStream<Buffers>);
 
-/// The client direction of an established session.
-pub struct RecordReader(SslStream<Buffers>);
-
-impl RecordReader {
-    /// Consumes client bytes and appends the contents of the complete records to `plaintext`.
+impl OrdinarySession {
+    /// Like [`RecordReader::read`]. Alerts and key updates in reply are kept for `take_output`.
     pub fn read(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
-        let result = self.decrypt(ciphertext, plaintext);
-        let has_output = !mem::take(&mut self.0.get_mut().output).is_empty();
-        match result {
-            Ok(()) if has_output => Err(ReadError::UnexpectedMessage),
-            result => result,
-        }
-    }
-
-    fn decrypt(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
         self.0.get_mut().input.extend(ciphertext);
         let mut buffer = [0; 1024];
         let error = loop {
@@ -161,30 +144,20 @@ impl RecordReader {
             _ => Err(ReadError::UnexpectedMessage),
         }
     }
-}
-
-/// A session in which the library also writes the server's records. It never yields a key.
-pub struct OrdinarySession(RecordReader);
-
-impl OrdinarySession {
-    /// Like [`RecordReader::read`], but alerts and key updates are kept for `take_output`.
-    pub fn read(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
-        self.0.decrypt(ciphertext, plaintext)
-    }
 
     /// Encrypts `plaintext` for `take_output`. A session that has failed writes nothing more, which
     /// the client sees as truncation.
     pub fn write(&mut self, plaintext: &[u8]) {
-        let stream = &mut self.0.0;
+        let stream = &mut self.0;
         (stream.get_mut().output).reserve(plaintext.len() + plaintext.len() / 512 + 32);
         let _ = stream.write_all(plaintext);
     }
 
     pub fn write_close_notify(&mut self) {
-        let _ = self.0.0.shutdown();
+        let _ = self.0.shutdown();
     }
 
     pub fn take_output(&mut self) -> Vec<u8> {
-        mem::take(&mut self.0.0.get_mut().output)
+        mem::take(&mut self.0.get_mut().output)
     }
 }

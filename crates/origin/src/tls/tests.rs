@@ -1,4 +1,4 @@
-use std::{fs, io::Write, path::Path};
+use std::{collections::HashSet, fs, io::Write, path::Path};
 
 use openssl::ssl::{SslConnector, SslConnectorBuilder, SslMethod, SslStream, SslVersion};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -63,13 +63,12 @@ impl Authority {
         files
     }
 
-    /// Runs a handshake in which the client verifies the chain and `host_name`.
-    fn connect(
+    /// The client verifies the chain and `host_name`.
+    fn create_client(
         &self,
-        certificates: &SiteCertificates,
         host_name: &str,
         configure: impl FnOnce(&mut SslConnectorBuilder),
-    ) -> Result<(SslStream<Buffers>, Established), String> {
+    ) -> SslStream<Buffers> {
         let mut builder = SslConnector::builder(SslMethod::tls_client()).unwrap();
         builder
             .set_ca_file(self.directory.path().join("root.pem"))
@@ -81,7 +80,16 @@ impl Authority {
             .unwrap()
             .into_ssl(host_name)
             .unwrap();
-        let mut client = SslStream::new(ssl, Buffers::default()).unwrap();
+        SslStream::new(ssl, Buffers::default()).unwrap()
+    }
+
+    fn connect(
+        &self,
+        certificates: &SiteCertificates,
+        host_name: &str,
+        configure: impl FnOnce(&mut SslConnectorBuilder),
+    ) -> Result<(SslStream<Buffers>, Established), String> {
+        let mut client = self.create_client(host_name, configure);
         let mut handshake = Handshake::new(certificates);
         loop {
             let _ = client.connect();
@@ -200,6 +208,72 @@ fn reader_rejects_a_modified_or_replayed_request() {
             Err(ReadError::BadRecordMac)
         );
         assert_eq!(plaintext, b"first");
+    }
+}
+
+/// The client uses OpenSSL's own X25519 and PRF, so a completed handshake checks the provider's.
+#[test]
+fn every_group_and_prf_digest_completes_a_handshake() {
+    let authority = Authority::new();
+    let certificates = load(&[authority.issue("a.test", KeyType::Rsa)]).unwrap();
+    let cases = ["X25519", "P-256", "P-384", "P-521"]
+        .into_iter()
+        .flat_map(|group| {
+            [
+                (group, SslVersion::TLS1_2, "ECDHE-RSA-AES128-SHA"),
+                (group, SslVersion::TLS1_2, "ECDHE-RSA-AES256-GCM-SHA384"),
+                (group, SslVersion::TLS1_2, "ECDHE-RSA-CHACHA20-POLY1305"),
+                (group, SslVersion::TLS1_3, "DEFAULT"),
+            ]
+        });
+    for (group, version, suite) in cases.chain([("X25519MLKEM768", SslVersion::TLS1_3, "DEFAULT")])
+    {
+        let result = authority.connect(&certificates, "a.test", |builder| {
+            builder.set_groups_list(group).unwrap();
+            builder.set_cipher_list(suite).unwrap();
+            builder.set_min_proto_version(Some(version)).unwrap();
+            builder.set_max_proto_version(Some(version)).unwrap();
+        });
+        assert_eq!(result.err(), None, "{group} {suite}");
+    }
+}
+
+#[test]
+fn each_handshake_has_its_own_ephemeral_key() {
+    let authority = Authority::new();
+    let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
+    let public_keys = HashSet::<_>::from_iter((0..8).map(|_| {
+        let (client, _) = authority.connect(&certificates, "a.test", |_| {}).unwrap();
+        let key = client.ssl().peer_tmp_key().unwrap();
+        assert_eq!(key.id(), openssl::pkey::Id::X25519);
+        key.raw_public_key().unwrap()
+    }));
+    assert_eq!(public_keys.len(), 8);
+}
+
+#[test]
+fn x25519_share_of_small_order_or_wrong_length_is_rejected() {
+    const ILLEGAL_PARAMETER_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 47];
+    let authority = Authority::new();
+    let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
+    let cases: [(&[u8], &[u8]); 4] = [
+        (&[9; 32], &[]),
+        (&[0; 32], &ILLEGAL_PARAMETER_ALERT),
+        (&[9; 31], &ILLEGAL_PARAMETER_ALERT),
+        (&[9; 33], &ILLEGAL_PARAMETER_ALERT),
+    ];
+    for (share, expected) in cases {
+        let mut client = authority.create_client("a.test", |_| {});
+        client.connect().unwrap_err();
+        let (_, HandshakeProgress::Incomplete(handshake)) =
+            Handshake::new(&certificates).advance(&take_output(&mut client))
+        else {
+            panic!("expected an incomplete handshake");
+        };
+        let length = share.len() as u8;
+        let key_exchange_header = [22, 3, 3, 0, length + 5, 16, 0, 0, length + 1, length];
+        let (output, _) = handshake.advance(&[&key_exchange_header, share].concat());
+        assert_eq!(output, expected, "{share:?}");
     }
 }
 
