@@ -4,7 +4,7 @@ mod consensus;
 pub mod state;
 
 pub use consensus::{
-    Catalog, ClusterView, ConsensusConfig, FreshState, OriginMember, ProposeError, Unavailable,
-    admin,
+    BarrierPort, BarrierSchedule, Catalog, ClusterView, ConsensusConfig, FreshState, OriginMember,
+    ProposeError, Unavailable, admin,
 };
 pub use state::{CatalogState, Command, Outcome, Resolution};

@@ -1,7 +1,8 @@
 //! Replicates the catalog between origins with openraft. docs/replication.md explains the design.
 //!
 //! All of it runs on one thread of its own, so that no other work of the origin delays a heartbeat
-//! or a read barrier. Disk writes, applying entries and snapshots run on further threads.
+//! or a read barrier. Disk writes, applying entries and snapshots run on further threads, and a
+//! [`BarrierPort`] may run its own barriers.
 
 pub mod admin;
 mod barrier;
@@ -25,19 +26,20 @@ use std::{ops::Deref, path::Path, sync::Arc};
 use futures::{TryFutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use splitkey_link::{Credentials, Endpoint, ServerStream};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
+pub use self::{
+    barrier::{BarrierPort, BarrierSchedule},
+    config::ConsensusConfig,
+    view::{ClusterView, OriginMember},
+};
 use self::{
-    barrier::{Timer, run_barrier, wait_for_barrier},
+    barrier::{ReplyWatcher, Timer, run_barrier, wait_for_barrier},
     leader::LeaderRequest,
     node::Node,
     storage::Applied,
     transport::{MAX_COMMAND_LENGTH, encode_message},
     types::Proposal,
-};
-pub use self::{
-    config::ConsensusConfig,
-    view::{ClusterView, OriginMember},
 };
 use crate::state::{CatalogState, Command, Outcome};
 
@@ -85,15 +87,7 @@ impl Catalog {
         directory: &Path,
         credentials: Credentials,
     ) -> anyhow::Result<Self> {
-        let (barrier_sender, barrier_requests) = mpsc::unbounded_channel();
-        let node = Arc::new(Node::open(
-            config,
-            endpoint,
-            peers,
-            directory,
-            credentials,
-            barrier_sender,
-        )?);
+        let node = Arc::new(Node::open(config, endpoint, peers, directory, credentials)?);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .thread_name("catalog")
             .enable_all()
@@ -108,7 +102,8 @@ impl Catalog {
             let _context = runtime.enter();
             Timer::create()?
         };
-        runtime.spawn(run_barrier(node.clone(), barrier_requests, timer));
+        let replies = ReplyWatcher::create(&node.barrier)?;
+        runtime.spawn(run_barrier(node.clone(), timer, replies));
         std::thread::Builder::new()
             .name("consensus".into())
             .spawn(move || {

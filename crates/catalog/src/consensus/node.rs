@@ -11,13 +11,13 @@ use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use splitkey_link::{Credentials, Endpoint};
 use tokio::{
-    sync::{Mutex as AsyncMutex, mpsc, watch},
+    sync::{Mutex as AsyncMutex, watch},
     time::{sleep, timeout},
 };
 
 use super::{
     ClusterView, ConsensusConfig, Unavailable,
-    barrier::{Position, SharedPosition, Waiter, wait_for_barrier},
+    barrier::{Barrier, Position, SharedPosition, wait_for_barrier},
     metrics::METRICS,
     network::Network,
     storage::{DiskCondition, Storage},
@@ -36,7 +36,7 @@ pub struct Node {
     pub transport: Arc<Transport>,
     pub storage: Storage,
     pub view: watch::Sender<ClusterView>,
-    pub barrier_requests: mpsc::UnboundedSender<Waiter>,
+    pub barrier: Barrier,
     pub blob_check: OnceLock<BlobCheck>,
     /// The origin that an operator is removing through this leader.
     pub leaving_origin: Mutex<Option<String>>,
@@ -57,7 +57,6 @@ impl Node {
         mut peers: Vec<Endpoint>,
         directory: &std::path::Path,
         credentials: Credentials,
-        barrier_requests: mpsc::UnboundedSender<Waiter>,
     ) -> anyhow::Result<Self> {
         if peers.iter().all(|peer| peer.name != endpoint.name) {
             peers.push(endpoint.clone());
@@ -71,7 +70,7 @@ impl Node {
             transport: Arc::new(transport),
             config,
             position,
-            barrier_requests,
+            barrier: Barrier::create()?,
             start_time: std::time::Instant::now(),
             view: watch::Sender::default(),
             blob_check: OnceLock::new(),

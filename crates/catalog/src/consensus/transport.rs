@@ -4,6 +4,7 @@
 use std::{collections::HashMap, io, time::Duration};
 
 use anyhow::{Context, anyhow};
+use bytes::BytesMut;
 use futures::FutureExt;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use parking_lot::Mutex;
@@ -58,16 +59,29 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
         .map_err(|error| io::Error::other(format!("malformed message: {error:?}")))
 }
 
-pub async fn write_message(
-    stream: &mut (impl AsyncWrite + Unpin),
-    message: &impl Serialize,
-) -> io::Result<()> {
+/// Returns `message` with its length prefix, and counts it as sent.
+pub fn frame_message(message: &impl Serialize) -> Vec<u8> {
     let mut bytes = encode_message(&([0u8; 4], message));
     let length = bytes.len() as u32 - 4;
     bytes[..4].copy_from_slice(&length.to_le_bytes());
     METRICS.sent_bytes.inc_by(bytes.len() as u64);
-    stream.write_all(&bytes).await?;
+    bytes
+}
+
+pub async fn write_message(
+    stream: &mut (impl AsyncWrite + Unpin),
+    message: &impl Serialize,
+) -> io::Result<()> {
+    stream.write_all(&frame_message(message)).await?;
     stream.flush().await
+}
+
+fn check_message_length(length: u32) -> io::Result<usize> {
+    if length as usize > MAX_MESSAGE_LENGTH {
+        let message = format!("message of {length} bytes exceeds {MAX_MESSAGE_LENGTH}");
+        return Err(io::Error::other(message));
+    }
+    Ok(length as usize)
 }
 
 /// Waits until [`read_message`] can start or would fail. Unlike that function, it may be cancelled.
@@ -78,11 +92,7 @@ pub async fn wait_for_message(stream: &mut (impl AsyncBufRead + Unpin)) {
 pub async fn read_message<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<T> {
-    let length = stream.read_u32_le().await? as usize;
-    if length > MAX_MESSAGE_LENGTH {
-        let message = format!("message of {length} bytes exceeds {MAX_MESSAGE_LENGTH}");
-        return Err(io::Error::other(message));
-    }
+    let length = check_message_length(stream.read_u32_le().await?)?;
     let mut bytes = vec![0; length];
     stream.read_exact(&mut bytes).await?;
     decode_message(&bytes)
@@ -94,6 +104,19 @@ pub async fn read_reply<T: DeserializeOwned>(
     read_message::<Result<T, String>>(stream)
         .await?
         .map_err(anyhow::Error::msg)
+}
+
+/// Removes the first reply from `input`, if it is complete.
+pub fn take_reply<T: DeserializeOwned>(input: &mut BytesMut) -> anyhow::Result<Option<T>> {
+    let Some((prefix, rest)) = input.split_first_chunk() else {
+        return Ok(None);
+    };
+    let length = check_message_length(u32::from_le_bytes(*prefix))?;
+    if rest.len() < length {
+        return Ok(None);
+    }
+    let reply: Result<T, String> = decode_message(&input.split_to(4 + length)[4..])?;
+    reply.map(Some).map_err(anyhow::Error::msg)
 }
 
 pub async fn run_with_timeout<T>(

@@ -1,5 +1,6 @@
 mod cluster;
 mod membership;
 mod partitions;
+mod ports;
 mod random_faults;
 mod restarts;

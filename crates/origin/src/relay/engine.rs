@@ -52,6 +52,12 @@ pub type LinkIndex = usize;
 #[must_use]
 pub struct BarrierBatch(Vec<ConnectionKey>);
 
+impl BarrierBatch {
+    pub fn get_connection_count(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// The sans-I/O core of a worker.
 pub struct Engine {
     environment: Environment,

@@ -2,6 +2,7 @@
 
 mod engine;
 mod link;
+mod poller;
 mod scheduler;
 mod sink;
 mod worker;

@@ -3,13 +3,9 @@
 use std::{
     collections::VecDeque,
     io,
-    os::fd::AsRawFd,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-        mpsc,
-    },
-    task::{Context, Poll, Wake, Waker},
+    os::fd::{AsFd, AsRawFd},
+    sync::{Arc, mpsc},
+    task::{Context, Poll, Waker},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -17,13 +13,13 @@ use bytes::{Buf, BytesMut};
 use futures::{FutureExt, future::BoxFuture};
 use mio::{Interest, Token, unix::SourceFd};
 use rustc_hash::FxHashMap;
-use splitkey_catalog::{Catalog, CatalogState, FreshState};
+use splitkey_catalog::{BarrierPort, BarrierSchedule, Catalog, CatalogState, FreshState};
 use splitkey_link::{PeerIdentity, RelayStream};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
-use super::{BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, scheduler::ReadQuotas};
-
-const WAKE_TOKEN: Token = Token(usize::MAX);
+use super::{
+    BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, poller::Poller, scheduler::ReadQuotas,
+};
 
 /// The most that one link is read, or written, in a turn of the loop.
 const READ_LENGTH: usize = ReadQuotas::LENGTH;
@@ -32,6 +28,13 @@ const WRITE_LENGTH: usize = 256 << 10;
 /// The wait of a link that the uplink cap holds back.
 const THROTTLE_DELAY: Duration = Duration::from_millis(1);
 
+/// The longest that a worker ignores its links to read a whole barrier round's requests at once.
+const MAX_INPUT_DELAY: Duration = Duration::from_millis(4);
+
+/// After a batch of this size, the next input is expected to contain requests too. Their barrier
+/// begins before they are decrypted, so that its round trip overlaps with that work.
+const MIN_EARLY_BARRIER_BATCH_SIZE: usize = 8;
+
 /// The period of the barriers that detect the return of the quorum.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -39,25 +42,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// edges receive the final frames and connections that they had already opened are still served.
 const DRAIN_LINGER: Duration = Duration::from_millis(500);
 
+type Barrier = BoxFuture<'static, Option<FreshState>>;
+
 pub(super) enum Command {
     AddLink(PeerIdentity, Box<RelayStream>, OwnedSemaphorePermit),
     /// The worker drops the sender when it ends.
     Drain(oneshot::Sender<()>),
-}
-
-/// Wakes the worker, with a system call only if it is asleep.
-struct WorkerWaker {
-    event: mio::Waker,
-    is_notified: AtomicBool,
-    is_asleep: AtomicBool,
-}
-
-impl Wake for WorkerWaker {
-    fn wake(self: Arc<Self>) {
-        if !self.is_notified.swap(true, SeqCst) && self.is_asleep.load(SeqCst) {
-            self.event.wake().expect("the eventfd is open");
-        }
-    }
 }
 
 struct Socket {
@@ -76,10 +66,9 @@ struct Socket {
 
 pub(super) struct Worker {
     engine: Engine,
-    catalog: Catalog,
+    barrier_port: BarrierPort,
     catalog_state: watch::Receiver<Arc<CatalogState>>,
-    poll: mio::Poll,
-    waker: Arc<WorkerWaker>,
+    poller: Poller,
     commands: mpsc::Receiver<Command>,
     sockets: FxHashMap<LinkIndex, Socket>,
     /// The links to read or write in this turn.
@@ -87,7 +76,8 @@ pub(super) struct Worker {
     read_order: Vec<(Instant, LinkIndex)>,
     read_quotas: ReadQuotas,
     /// In the order in which they began. A barrier without a batch only tests the quorum.
-    barriers: VecDeque<(BoxFuture<'static, Option<FreshState>>, Option<BarrierBatch>)>,
+    barriers: VecDeque<(Barrier, Option<BarrierBatch>)>,
+    last_batch_size: usize,
     probe_at: Instant,
     drain_signals: Vec<oneshot::Sender<()>>,
     /// When the drain began or a connection was last open.
@@ -102,27 +92,22 @@ impl Worker {
         catalog: Catalog,
         commands: mpsc::Receiver<Command>,
     ) -> anyhow::Result<Self> {
-        let poll = mio::Poll::new()?;
-        let waker = Arc::new(WorkerWaker {
-            event: mio::Waker::new(poll.registry(), WAKE_TOKEN)?,
-            is_notified: AtomicBool::new(false),
-            is_asleep: AtomicBool::new(false),
-        });
+        let poller = Poller::create()?;
         let now = Instant::now();
-        let mut engine = Engine::new(dependencies, waker.clone().into(), now)?;
+        let mut engine = Engine::new(dependencies, poller.get_waker(), now)?;
         engine.set_has_quorum(false);
         Ok(Self {
             engine,
             catalog_state: catalog.subscribe(),
-            catalog,
-            poll,
-            waker,
+            barrier_port: BarrierPort::new(catalog, poller.get_waker()),
+            poller,
             commands,
             sockets: FxHashMap::default(),
             active_links: Vec::new(),
             read_order: Vec::new(),
             read_quotas: ReadQuotas::default(),
             barriers: VecDeque::new(),
+            last_batch_size: 0,
             probe_at: now,
             drain_signals: Vec::new(),
             busy_at: now,
@@ -132,7 +117,7 @@ impl Worker {
     }
 
     pub fn get_waker(&self) -> Waker {
-        self.waker.clone().into()
+        self.poller.get_waker()
     }
 
     /// Runs until a drain is complete or the relay is dropped.
@@ -146,8 +131,8 @@ impl Worker {
             }
             self.engine.set_date(SystemTime::now());
             self.disconnect_revoked_edges();
-            self.read_links(now);
-            self.drive_barriers(&waker, now);
+            let early_barrier = self.read_links(now);
+            let schedule = self.drive_barriers(early_barrier, &waker, now);
             for (index, error) in self.engine.handle_timeout(now) {
                 self.remove_link(index, &error);
             }
@@ -166,7 +151,7 @@ impl Worker {
             } else if self.sockets.is_empty() || now >= self.busy_at + DRAIN_LINGER {
                 return;
             }
-            self.wait_for_events(&mut events, timeout);
+            self.wait_for_events(&mut events, schedule, timeout);
         }
     }
 
@@ -176,19 +161,19 @@ impl Worker {
             .any(|socket| socket.is_active || !socket.is_writable)
     }
 
-    fn wait_for_events(&mut self, events: &mut mio::Events, mut timeout: Duration) {
-        self.waker.is_asleep.store(!timeout.is_zero(), SeqCst);
-        if self.waker.is_notified.load(SeqCst) {
-            timeout = Duration::ZERO;
-        }
-        match self.poll.poll(events, Some(timeout)) {
-            Err(error) if error.kind() != io::ErrorKind::Interrupted => {
-                panic!("epoll_wait failed: {error}")
-            }
-            _ => {}
-        }
-        self.waker.is_asleep.store(false, SeqCst);
-        self.waker.is_notified.swap(false, SeqCst);
+    fn wait_for_events(
+        &mut self,
+        events: &mut mio::Events,
+        schedule: BarrierSchedule,
+        timeout: Duration,
+    ) {
+        let now = Instant::now();
+        let timeout = (schedule.wake_time).map_or(timeout, |time| timeout.min(time - now));
+        // A wake-up costs as much as several requests (journal/small-requests.md).
+        let link_poll_time = (schedule.submission_time)
+            .filter(|time| !timeout.is_zero() && (now..now + MAX_INPUT_DELAY).contains(time));
+        let replies = schedule.awaits_replies.then(|| self.barrier_port.as_fd());
+        self.poller.wait(events, replies, link_poll_time, timeout);
         for event in events.iter() {
             if let Some(socket) = self.activate_link(event.token().0) {
                 socket.is_read_closed |= event.is_read_closed() || event.is_error();
@@ -232,7 +217,7 @@ impl Worker {
     ) {
         let index = self.engine.add_link(identity, now);
         let interest = Interest::READABLE | Interest::WRITABLE;
-        let registration = self.poll.registry().register(
+        let registration = self.poller.get_registry().register(
             &mut SourceFd(&stream.as_raw_fd()),
             Token(index),
             interest,
@@ -279,30 +264,45 @@ impl Worker {
     }
 
     /// The links of an edge share one quota, so the least recently read link is first.
-    fn read_links(&mut self, now: Instant) {
+    /// A returned barrier began after the last read, so it covers every request that has arrived.
+    fn read_links(&mut self, now: Instant) -> Option<Barrier> {
         self.read_quotas.reset_usage();
         let links = self.active_links.iter();
         self.read_order
             .extend(links.map(|index| (self.sockets[index].read_at, *index)));
         self.read_order
             .sort_unstable_by(|left, right| right.cmp(left));
+        let mut early_barrier = None;
         while let Some((_, index)) = self.read_order.pop() {
-            if let Err(error) = self.read_link(index, now) {
+            let result = self.read_socket(index, now).and_then(|is_read| {
+                if !is_read {
+                    return Ok(());
+                }
+                let is_last_read = self.read_order.is_empty();
+                if is_last_read && self.last_batch_size >= MIN_EARLY_BARRIER_BATCH_SIZE {
+                    early_barrier = Some(self.start_barrier());
+                    self.barrier_port.run();
+                }
+                self.handle_plaintext(index, now)
+            });
+            if let Err(error) = result {
                 self.remove_link(index, &error);
             }
         }
+        early_barrier
     }
 
-    fn read_link(&mut self, index: LinkIndex, now: Instant) -> Result<(), LinkError> {
+    /// Reads into `plaintext`. Returns false if the link cannot be read in this turn.
+    fn read_socket(&mut self, index: LinkIndex, now: Instant) -> Result<bool, LinkError> {
         let socket = self
             .sockets
             .get_mut(&index)
             .expect("an active link has a socket");
         let edge = self.engine.get_edge_index(index);
-        if socket.is_readable
+        let may_read = socket.is_readable
             && self.engine.accepts_input(index)
-            && self.read_quotas.has_quota(edge)
-        {
+            && self.read_quotas.has_quota(edge);
+        if may_read {
             socket.read_at = now;
             self.plaintext.clear();
             self.plaintext.extend_from_slice(&socket.partial_input);
@@ -317,21 +317,39 @@ impl Worker {
                 self.plaintext.len()
             };
             self.read_quotas.charge_read(edge, read_length);
-            let consumed_length = self.engine.receive(index, &self.plaintext, now)?;
-            socket.partial_input = self.plaintext.chunk()[consumed_length..].to_vec();
         }
+        Ok(may_read)
+    }
+
+    fn handle_plaintext(&mut self, index: LinkIndex, now: Instant) -> Result<(), LinkError> {
+        let consumed_length = self.engine.receive(index, &self.plaintext, now)?;
+        let socket = self.sockets.get_mut(&index).expect("the link was read");
+        socket.partial_input = self.plaintext.chunk()[consumed_length..].to_vec();
         Ok(())
     }
 
-    fn drive_barriers(&mut self, waker: &Waker, now: Instant) {
+    fn start_barrier(&mut self) -> Barrier {
+        let barrier = self.barrier_port.read_barrier(self.last_batch_size.max(1));
+        barrier.map(Result::ok).boxed()
+    }
+
+    fn drive_barriers(
+        &mut self,
+        early_barrier: Option<Barrier>,
+        waker: &Waker,
+        now: Instant,
+    ) -> BarrierSchedule {
         let batch = self.engine.take_barrier_batch();
         if batch.is_some()
+            || early_barrier.is_some()
             || (!self.engine.has_quorum() && self.barriers.is_empty() && now >= self.probe_at)
         {
             self.probe_at = now + PROBE_INTERVAL;
-            self.barriers
-                .push_back((self.catalog.read_barrier().map(Result::ok).boxed(), batch));
+            self.last_batch_size = batch.as_ref().map_or(0, BarrierBatch::get_connection_count);
+            let barrier = early_barrier.unwrap_or_else(|| self.start_barrier());
+            self.barriers.push_back((barrier, batch));
         }
+        let schedule = self.barrier_port.run();
         while let Some((barrier, batch)) = self.barriers.front_mut()
             && let Poll::Ready(state) = barrier.poll_unpin(&mut Context::from_waker(waker))
         {
@@ -343,6 +361,7 @@ impl Worker {
                 self.engine.complete_barrier(batch, state.as_ref(), now);
             }
         }
+        schedule
     }
 
     /// Returns how long the links can wait for their next turn if no event arrives.

@@ -1,12 +1,15 @@
 //! A timer for the barrier's sub-millisecond deadlines. tokio's rounds each up by 1 to 2 ms and
 //! makes the thread wake itself when a deadline moves closer.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
-use tokio::{io::AsyncReadExt, net::unix::pipe, time::Instant};
+use tokio::{io::AsyncReadExt, net::unix::pipe};
 
 pub struct Timer {
     /// A timerfd, which reads like a pipe.

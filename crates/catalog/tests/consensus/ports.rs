@@ -1,0 +1,136 @@
+//! Read barriers that event loops run on their own threads.
+
+use std::{
+    os::fd::OwnedFd,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    task::{Context, Poll, Wake, Waker},
+    time::{Duration, Instant},
+};
+
+use futures::FutureExt;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use splitkey_catalog::{BarrierPort, Catalog, FreshState, Unavailable};
+use tokio::{task::spawn_blocking, time::timeout};
+
+use crate::cluster::{Cluster, TIMEOUT, wait_until};
+
+struct EventWaker(OwnedFd);
+
+impl Wake for EventWaker {
+    fn wake(self: Arc<Self>) {
+        rustix::io::write(&self.0, &1u64.to_ne_bytes()).unwrap();
+    }
+}
+
+/// Waits only for what the port's schedule names, so that a lost wake-up fails the test.
+struct EventLoop {
+    port: BarrierPort,
+    event: Arc<EventWaker>,
+}
+
+impl EventLoop {
+    fn new(catalog: &Catalog) -> Self {
+        let event = Arc::new(EventWaker(eventfd(0, EventfdFlags::NONBLOCK).unwrap()));
+        let port = BarrierPort::new(catalog.clone(), event.clone().into());
+        Self { port, event }
+    }
+
+    fn read_state(&mut self, request_count: usize) -> Result<FreshState, Unavailable> {
+        let waker = Waker::from(self.event.clone());
+        let mut barrier = self.port.read_barrier(request_count);
+        loop {
+            let _ = rustix::io::read(&self.event.0, &mut [0; 8]);
+            let schedule = self.port.run();
+            if let Poll::Ready(result) = barrier.poll_unpin(&mut Context::from_waker(&waker)) {
+                return result;
+            }
+            let mut entries = vec![PollFd::new(&self.event.0, PollFlags::IN)];
+            if schedule.awaits_replies {
+                entries.push(PollFd::new(&self.port, PollFlags::IN));
+            }
+            let delay = (schedule.wake_time).map_or(TIMEOUT, |time| time - Instant::now());
+            let event_count = poll(&mut entries, Some(&delay.try_into().unwrap())).unwrap();
+            assert!(
+                event_count > 0 || delay < TIMEOUT,
+                "no wake-up: {schedule:?}"
+            );
+        }
+    }
+}
+
+/// Origins 0, 1 and 2 have one, two and three ports, whose random pauses make the owner change.
+#[tokio::test]
+async fn ports_see_every_confirmed_write() {
+    const WRITE_COUNT: usize = 100;
+    let mut cluster = Cluster::create(3, Some(Duration::from_millis(1))).await;
+    cluster.config.barrier_timeout = Duration::from_secs(20);
+    cluster.start_origins(0..3).await;
+    cluster.bootstrap().await;
+    cluster.write_key(0, "0").await;
+    let confirmed_key = Arc::new(AtomicUsize::new(0));
+    let readers = [0, 1, 1, 2, 2, 2].map(|index| {
+        let mut event_loop = EventLoop::new(cluster.get_catalog(index));
+        let confirmed_key = Arc::downgrade(&confirmed_key);
+        spawn_blocking(move || {
+            while let Some(key) = confirmed_key.upgrade().map(|key| key.load(SeqCst)) {
+                let state = event_loop.read_state(rand::random_range(1..3)).unwrap();
+                assert!(
+                    state.is_revoked(&key.to_string()),
+                    "origin-{index} lacks {key}"
+                );
+                std::thread::sleep(Duration::from_micros(1 << rand::random_range(0..16)));
+            }
+        })
+    });
+    for key in 1..=WRITE_COUNT {
+        cluster.write_key(key % 3, &key.to_string()).await;
+        confirmed_key.store(key, SeqCst);
+        tokio::time::sleep(Duration::from_millis(rand::random_range(0..20))).await;
+    }
+    drop(confirmed_key);
+    futures::future::try_join_all(readers).await.unwrap();
+}
+
+#[tokio::test]
+async fn port_needs_either_peer_and_refuses_without_both() {
+    let cluster = Cluster::start_bootstrapped(3).await;
+    for blocked_peers in [&[1][..], &[2], &[1, 2]] {
+        cluster.block_links([]);
+        cluster.wait_until_ready().await;
+        cluster.block_links(blocked_peers.iter().map(|peer| (0, *peer)));
+        let is_served = async || {
+            let mut event_loop = EventLoop::new(cluster.get_catalog(0));
+            spawn_blocking(move || event_loop.read_state(1).is_ok())
+                .await
+                .unwrap()
+        };
+        match blocked_peers {
+            [_] => wait_until("the other peer answers", is_served).await,
+            _ => assert!(!is_served().await),
+        }
+    }
+}
+
+#[tokio::test]
+async fn stalled_or_dropped_owner_blocks_no_barrier() {
+    let cluster = Cluster::start_bootstrapped(3).await;
+    for is_dropped in [false, true] {
+        let mut port = BarrierPort::new(cluster.get_catalog(0).clone(), Waker::noop().clone());
+        wait_until("the port is the owner", async || {
+            drop(port.read_barrier(1));
+            port.run().awaits_replies
+        })
+        .await;
+        let barrier = port.read_barrier(1);
+        if is_dropped {
+            drop(port);
+        } else {
+            let other_barrier = cluster.get_catalog(0).read_barrier();
+            timeout(TIMEOUT, other_barrier).await.unwrap().unwrap();
+        }
+        timeout(TIMEOUT, barrier).await.unwrap().unwrap();
+    }
+}

@@ -1,0 +1,126 @@
+//! Where a worker sleeps: on its links, its waker and the read barrier's replies.
+
+use std::{
+    io,
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    task::{Wake, Waker},
+    time::{Duration, Instant},
+};
+
+use mio::{Interest, Registry, Token, unix::SourceFd};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
+
+const WAKE_TOKEN: Token = Token(usize::MAX);
+
+/// Wakes the worker, with a system call only if it is asleep.
+struct WorkerWaker {
+    event: OwnedFd,
+    is_notified: AtomicBool,
+    is_asleep: AtomicBool,
+}
+
+impl Wake for WorkerWaker {
+    fn wake(self: Arc<Self>) {
+        if !self.is_notified.swap(true, SeqCst) && self.is_asleep.load(SeqCst) {
+            rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("the eventfd is open");
+        }
+    }
+}
+
+pub(super) struct Poller {
+    links: mio::Poll,
+    waker: Arc<WorkerWaker>,
+}
+
+impl Poller {
+    pub fn create() -> io::Result<Self> {
+        let links = mio::Poll::new()?;
+        let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let registry = links.registry();
+        registry.register(
+            &mut SourceFd(&event.as_raw_fd()),
+            WAKE_TOKEN,
+            Interest::READABLE,
+        )?;
+        let waker = Arc::new(WorkerWaker {
+            event,
+            is_notified: AtomicBool::new(false),
+            is_asleep: AtomicBool::new(false),
+        });
+        Ok(Self { links, waker })
+    }
+
+    pub fn get_registry(&self) -> &Registry {
+        self.links.registry()
+    }
+
+    pub fn get_waker(&self) -> Waker {
+        self.waker.clone().into()
+    }
+
+    /// Waits for the links' `events`, the waker, the readability of `replies` or `timeout`.
+    /// The links are ignored until `link_poll_time`, which also ends the wait.
+    pub fn wait(
+        &mut self,
+        events: &mut mio::Events,
+        replies: Option<BorrowedFd>,
+        link_poll_time: Option<Instant>,
+        mut timeout: Duration,
+    ) {
+        self.waker.is_asleep.store(!timeout.is_zero(), SeqCst);
+        if self.waker.is_notified.load(SeqCst) {
+            timeout = Duration::ZERO;
+        }
+        events.clear();
+        match self.poll_descriptors(events, replies, link_poll_time, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                panic!("polling the worker's descriptors failed: {error}")
+            }
+            _ => {}
+        }
+        self.waker.is_asleep.store(false, SeqCst);
+        self.waker.is_notified.swap(false, SeqCst);
+    }
+
+    fn poll_descriptors(
+        &mut self,
+        events: &mut mio::Events,
+        replies: Option<BorrowedFd>,
+        link_poll_time: Option<Instant>,
+        timeout: Duration,
+    ) -> io::Result<()> {
+        if let Some(time) = link_poll_time {
+            let timeout = timeout.min(time - Instant::now());
+            if wait_until_readable(self.waker.event.as_fd(), replies, timeout)? {
+                rustix::io::read(&self.waker.event, &mut [0; 8])?;
+            }
+            if Instant::now() < time {
+                return Ok(());
+            }
+        } else if replies.is_some() {
+            wait_until_readable(self.links.registry().as_fd(), replies, timeout)?;
+        } else {
+            return self.links.poll(events, Some(timeout));
+        }
+        self.links.poll(events, Some(Duration::ZERO))
+    }
+}
+
+/// Waits for either descriptor unless `timeout` is zero. Returns whether it found `first` readable.
+fn wait_until_readable(
+    first: BorrowedFd,
+    second: Option<BorrowedFd>,
+    timeout: Duration,
+) -> io::Result<bool> {
+    let mut entries = [first, second.unwrap_or(first)]
+        .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+    if !timeout.is_zero() {
+        let timeout = timeout.try_into().map_err(io::Error::other)?;
+        rustix::event::poll(&mut entries, Some(&timeout))?;
+    }
+    Ok(!entries[0].revents().is_empty())
+}
