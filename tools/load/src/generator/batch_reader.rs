@@ -41,7 +41,8 @@ impl BatchReader {
         ssl.client_random(&mut client_random);
         ssl.server_random(&mut server_random);
         let secret = MasterSecret::new(&secret);
-        let (tagger, key) = derive_server_keys(secret, &client_random, &server_random, algorithm);
+        let (tagger, key, _) =
+            derive_server_keys(secret, &client_random, &server_random, algorithm);
         Some(Self::new(tagger, key))
     }
 
@@ -132,12 +133,13 @@ mod tests {
     const PLAINTEXT: &[u8] = b"the plaintext of one record";
 
     fn derive_keys() -> (RecordTagger, EncryptionKey) {
-        derive_server_keys(
+        let (tagger, key, _) = derive_server_keys(
             MasterSecret::new(&[1; 48]),
             &[2; 32],
             &[3; 32],
             MacAlgorithm::Sha1,
-        )
+        );
+        (tagger, key)
     }
 
     async fn read_until_error(mut socket: impl AsyncRead + Unpin) -> Vec<u8> {
