@@ -45,6 +45,35 @@ A 64 KiB response fills only four lanes, so both nodes batch across connections.
 | A different prefetch distance for each lane, against DRAM bank conflicts | 6.2 | 6.4 | no, within noise |
 | Pin the instruction order with volatile barriers | 4.0 | 4.0 | no |
 
-Wrong guess: the unshared kernel looked latency-bound, but its speed follows its instruction count (about 1,060 per block against 520 shared), so reordering gains nothing. Unshared hashing from memory remains 15 to 25% below cached, and no prefetch pattern closed that.
+Wrong guess: the unshared kernel looked latency-bound, but its speed follows its instruction count (about 1,060 per block against 520 shared), so reordering gains nothing. Unshared hashing from memory stayed 15 to 25% below cached with every prefetch pattern.
 
-Not built: AVX2 kernels, which the prototype measured below SHA-NI; and a shared schedule for SHA-NI (1.3x in the prototype). CPUs without SHA-NI use the library.
+## Copying the next block early
+In an origin's profile, 21% of the unshared SHA-1 kernel's samples were on the 50 instructions that load a block, against 5% for any other 50. Records are 16 KiB apart, so the 16 lanes map to one set of a 12-way L1 cache, and the 13-byte header makes every load cross a line. The kernel now copies one lane's next block to a contiguous buffer in every fourth round. That adds 32 instructions and hides the misses.
+
+| HMAC-SHA1 from memory, one connection, GB/s | Before | After | Kept |
+|---|---|---|---|
+| Copy the next block (three runs) | 7.0; 5.5; 6.6 | 7.8; 6.3; 7.9 | yes |
+| Remove the copy's bounds check (two runs) | 7.3; 6.4 | 7.8; 6.9 | yes |
+| Prefetch into L2 only | 7.0 | 6.3 | no |
+| Prefetch the first lines of all records before the window | 7.0 | 7.1 | no |
+| Prefetch 2 or 5 lines beyond the copy instead of 3 | 7.3 | 7.3; 7.2 | no |
+
+Two connections gain 12%, and sixteen 2%. SHA-256, whose rounds take longer, gains at most 3%. With real clients (`large-files`, 5 alternating rounds), the origin gained 1.12x (1.05-1.29) alone and 1.19x (1.05-1.27) as one of three. So the earlier conclusion, that speed follows the instruction count, was incomplete.
+
+## CPUs without AVX-512
+These had no shared schedule, so a hot image cost them as much as distinct files. The loops in `kernel.rs` are now generic over the register type, and both candidates were built from them. All figures are from Zen 5 with the backend chosen explicitly; no CPU that lacks AVX-512 was measured.
+
+| GB/s of tags from memory, by connections | 1 | 2 | 3 | 8 | 16 | 48 |
+|---|---|---|---|---|---|---|
+| SHA-1: SHA-NI, three records interleaved | **2.9** | | | | | |
+| SHA-1: SHA-NI, shared | | 2.7 | 3.4 | 3.9 | 3.8 | 4.0 |
+| SHA-1: AVX2, shared | 2.7 | **3.7** | **4.4** | **4.7** | **5.3** | **5.3** |
+| SHA-256: SHA-NI, three records interleaved | **1.7** | | | | | |
+| SHA-256: SHA-NI, shared | | 1.6 | **2.0** | **2.3** | **2.5** | **2.6** |
+| SHA-256: AVX2, shared | 1.0 | 1.2 | 1.2 | 1.4 | 1.5 | 1.6 |
+
+Bold cells are in use. The previous code gave 3.2 and 1.5 in the same run, at any count. AVX2 has no rotation, which SHA-256 needs six times per round and SHA-1 twice.
+
+The generic loop made unshared SHA-NI 15 to 25% faster for SHA-256 and 5% slower for SHA-1. A lone 256-byte record takes about 50 ns longer. One attempt inlined the AVX-512 loop into its caller and ran at 3.3 GB/s instead of 8.3 with nearly the same instruction count; the cause was not found, so run the example after any change.
+
+CPUs without SHA-NI still use the library.

@@ -42,12 +42,14 @@ The cost is that tags run ahead of delivery while lookahead grows: with 20 image
 | + faster transposition; tags wait for the next credit unless needed; a burst under 1 ms stays on one thread | 3.21 (2.78-3.49) |
 | + only the next 1/16 of the reserve wakes the worker; no urgent credits once a range is fully tagged | 3.76 (2.93-4.56) |
 
+Later, consecutive tasks of one download were made to share a wake-up for up to 4 ms. On `large-files` that cut the worker's wake-ups from 590 to 390 a second, but its share of the CPU stayed at 13% and the origin's efficiency was 0.96x (0.93-0.99) together with the second queue. The guess that wake-ups were most of the worker's cost was wrong; its profile is flat.
+
 ## Failures
 - A blob was unpinned at its last tag. An edge fetches content up to a lookahead later, so garbage collection reset a download. Pins now last until the credit.
 - A new download got at least 2 MiB of tags. When 25,000 clients of 25 kB/s arrived in 20 s, an origin with one bulk thread saturated on tags needed minutes later: 94,279 requests failed. With 1 MiB, all were admitted with no 503 (6,770 handshakes were still reset and retried). By calculation, that costs files above 2 MiB about 0.6 origin round trips.
 
 ## Content that is not in memory
-Profile with HMAC-SHA1: reading from the page cache 30%, BLAKE3 19%, HMAC 21%, zeroing the buffer 2% (so a buffer pool was not built). Checking reloaded windows against a cheaper keyed checksum was rejected, because only bytes verified against the blob's hash may be tagged. `O_DIRECT` would remove the copy on a real disk and is untested. Bulk threads read synchronously, so a slow disk also delays cached images.
+See [verified-loading.md](verified-loading.md).
 
 ## Measurements on a quiet machine
 Commit e5edef9, 32-core AMD EPYC guest, loopback. Median (range) of 3 runs unless marked.
@@ -77,4 +79,71 @@ cargo bench --workspace --bench origin -- wide-area
 
 No. With the code of d719efd, the Zen 5 development machine gave 13.0x and 13.2x on the hot image (11.5 and 12.0 GB per
 CPU-second, 1.02 tagged bytes per verified byte, no refusal, longest stall 0.3 s). The other machine's 3 GB/s per core
-matches the SHA-NI kernel, which has no shared schedule, but nobody recorded its CPU flags. Its refusals are unexplained.
+matches the SHA-NI kernel, which has no shared schedule, but nobody recorded its CPU flags. The next section explains its refusals.
+
+## Stalls and refusals on a slow origin
+
+`hot-image` with the bulk thread sharing its core with three busy loops reproduced the symptom: 7,272 503s and a 21 s
+"stall". The load generator counts the waits for `Retry-After` (1 to 5 s each) as a stall, so that figure does not show
+that an admitted download stalled. The simulation, which has no refusals, then found three faults.
+
+1. **New downloads followed sweeps for their whole initial lookahead of 4 MiB.** 10,000 arrivals in 12 s caused 45 GB of
+   tags before any client read. That produced the refusals, and part of the scale test's waste.
+2. **Late sweeps kept adding full lookahead.** At saturation some downloads were tagged a minute ahead while others had
+   nothing. These stalls were real, and up to 38 s long.
+3. **A fast download's priority was delayed by its whole refill,** up to 20 s. Beside 100 slower ones it stalled for
+   18 s. The delay is now at most 5 s.
+
+Wrong guess: that sweeps aged while a link was paused. They do, but none of these cases pauses a link, and such a
+link's clients really are late.
+
+Cells give the longest stall in seconds, and the share of demand served in the last interval. Clients read 1.25 MB/s.
+
+| | 2,000 clients, 60% of the capacity needed, no gain from sharing | 25,000 on 20 images, too little capacity | The same, enough only with sharing | 10,000 on one image, 5x overload |
+|---|---|---|---|---|
+| Before | 28; 69% | 37; 64% | 14; 100% | 38; 25% |
+| Lookahead of 1 MiB + half of the drained bytes | 22; 65% | 24; 64% | 7.3; 100% | 22; 25% |
+| + shrinks to the refill at 4 s of lateness | 4.1; 66% | 5.2; 47% | 3.5; 98% | 16; 20% |
+| Shrinks to what is due at 2 s | 2.3; 66% | 2.6; 49% | 2.1; 97% | 7.7; 18% |
+| **Shrinks to what is due at 4 s, final growth rule** | **3.9; 66%** | **4.2; 55%** | **3.4; 99%** | **8.0; 19%** |
+
+With 2 s the lateness seldom reached the overload threshold, so a saturated origin would have kept admitting. The price
+of short stalls is less sharing at saturation: up to a quarter of the throughput, until refusals reduce the load.
+
+With real processes, one run each: the reproduction had 145 503s instead of 7,272. `tag-load` with 10,000 SHA-256 clients
+on one core had a longest stall of 3.4 s instead of 8.3, at 3.8 GB/s instead of 4.2.
+
+Two limits remain. A round gives each download at least one task of up to 1 MiB, so it lasts 10 s once the capacity per admitted
+download falls to about 100 kB/s. And the capacity that counts is the edge's fair share.
+
+## Lookahead that is never used
+
+The scale test tagged 2.0 TB for 1.16 TB delivered. The first two columns simulate it: 25,000 clients of 30 kB/s for 210 s.
+The cost counts a scan as two tagged bytes.
+
+| Lookahead for sharing | Tagged per drained byte | Cost per drained byte | Connections per scan, 20 images, third minute |
+|---|---|---|---|
+| 4 MiB + drained (before) | 1.79 | 2.81 | 15.9 |
+| 1 MiB + drained | 1.56 | 2.24 | 16.1 |
+| 1 MiB + drained / 2 | 1.43 | 2.15 | 10.0 |
+| 1 MiB + drained / 4 | 1.33 | 2.11 | 5.6 |
+| **1 MiB + drained, the first 16 MiB counting half** | **1.43** | **2.15** | **15.5** |
+
+Less lookahead wastes fewer tags but saves almost no CPU, because groups shrink. The chosen rule moves work from the arrival
+to the first minute, so `hot-image` needs a longer warm-up: from second 35 to 55 the simulation tags 1.18 bytes per byte.
+
+`mixed` showed 1.1 to 1.2 tagged bytes per byte only because reserves were still filling after its warm-up of 1 s. With
+`--warmup 12s --duration 20s` the ratio is 1.00 before these changes and 0.99 after them (one run each).
+
+## Packages beside images
+
+Packages never enter the scheduler, but their worker competes with bulk threads for a core. One origin on 4 cores of a
+shared machine, 77 to 93% busy with 5,000 `tag-load` clients; the bulk threads' policy changed every 4 s. Package p99 in
+ms, median (range) of three; the rows are separate runs, whose unloaded values were 5 and 7 to 8.
+
+| Default | Nice 5 | Nice 19 | `SCHED_IDLE` | 20 ms time slice | Nice 5 and that slice |
+|---|---|---|---|---|---|
+| 10.4 (8.2-10.8) | 7.6 (7.4-7.8) | 8.5 (6.1-8.6) | 7.2 (5.8-8.3) | | |
+| 9.0 (8.6-9.7) | 7.2 (6.9-7.7) | | | 10.0 (8.7-10.8) | 8.1 (6.1-8.2) |
+
+Nice 5 was chosen: the stronger settings gain no more, and would let a flood of handshakes starve admitted downloads.
