@@ -121,7 +121,7 @@ impl RecordReader {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use openssl::{
         hash::MessageDigest,
         pkey::PKey,
@@ -143,9 +143,19 @@ mod tests {
         RecordReader::new(key, Vec::new())
     }
 
-    /// Seals with OpenSSL. Record N has N - 1 more blocks of padding than it needs, modulo 16.
     fn seal_records(algorithm: MacAlgorithm, records: &[(u8, &[u8])]) -> Vec<Vec<u8>> {
-        let mac_key = PKey::hmac(&MAC_KEY[..algorithm.tag_length()]).unwrap();
+        let mac_key = &MAC_KEY[..algorithm.tag_length()];
+        seal_records_with_keys(algorithm, mac_key, &ENCRYPTION_KEY, records)
+    }
+
+    /// Seals with OpenSSL. Record N has N - 1 more blocks of padding than it needs, modulo 16.
+    pub fn seal_records_with_keys(
+        algorithm: MacAlgorithm,
+        mac_key: &[u8],
+        encryption_key: &[u8],
+        records: &[(u8, &[u8])],
+    ) -> Vec<Vec<u8>> {
+        let mac_key = PKey::hmac(mac_key).unwrap();
         let digest = match algorithm {
             MacAlgorithm::Sha1 => MessageDigest::sha1(),
             MacAlgorithm::Sha256 => MessageDigest::sha256(),
@@ -162,7 +172,7 @@ mod tests {
             let padding_length = 16 - body.len() % 16 + index % 16 * 16;
             body.resize(body.len() + padding_length, (padding_length - 1) as u8);
             let iv: [u8; 16] = rand::random();
-            let ciphertext = encrypt(Cipher::aes_128_cbc(), &ENCRYPTION_KEY, Some(&iv), &body);
+            let ciphertext = encrypt(Cipher::aes_128_cbc(), encryption_key, Some(&iv), &body);
             add_header(&[&iv, &ciphertext.unwrap()[..body.len()]].concat())
         };
         records.iter().enumerate().map(seal_record).collect()

@@ -2,11 +2,12 @@ use std::{collections::HashSet, fs, io::Write, path::Path};
 
 use openssl::ssl::{SslConnector, SslConnectorBuilder, SslMethod, SslStream, SslVersion};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use splitkey_crypto::MasterSecret;
 use splitkey_link::digest::MANIFEST_ALPN;
-use splitkey_record::MacAlgorithm;
+use splitkey_record::{ContentType, MacAlgorithm};
 use tempfile::TempDir;
 
-use super::{session::Buffers, *};
+use super::{reader::tests::seal_records_with_keys, session::Buffers, *};
 
 struct Authority {
     root: CertifiedIssuer<'static, KeyPair>,
@@ -111,6 +112,16 @@ fn take_output(client: &mut SslStream<Buffers>) -> Vec<u8> {
     std::mem::take(&mut client.get_mut().output)
 }
 
+fn exchange_hellos(client: &mut SslStream<Buffers>, certificates: &SiteCertificates) -> Handshake {
+    client.connect().unwrap_err();
+    let (output, progress) = Handshake::new(certificates).advance(&take_output(client));
+    client.get_mut().input.extend(output);
+    let HandshakeProgress::Incomplete(handshake) = progress else {
+        panic!("expected an incomplete handshake");
+    };
+    handshake
+}
+
 fn load(files: &[CertificateFiles]) -> anyhow::Result<SiteCertificates> {
     SiteCertificates::load(&TlsConfig {
         certificates: files.to_vec(),
@@ -211,6 +222,36 @@ fn reader_rejects_a_modified_or_replayed_request() {
     }
 }
 
+/// TLS False Start (RFC 7918): the request arrives together with the client's Finished message.
+#[test]
+fn reader_receives_the_input_that_follows_finished() {
+    let authority = Authority::new();
+    let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
+    for late_length in [0, 1, 50] {
+        let mut client = authority.create_client("a.test", offer_suites("ECDHE-ECDSA-AES128-SHA"));
+        let handshake = exchange_hellos(&mut client, &certificates);
+        client.connect().unwrap_err();
+        let (mut secret, mut client_random, mut server_random) = ([0; 48], [0; 32], [0; 32]);
+        client.ssl().session().unwrap().master_key(&mut secret);
+        client.ssl().client_random(&mut client_random);
+        client.ssl().server_random(&mut server_random);
+        let keys = MasterSecret::new(&secret).derive_key_block(&client_random, &server_random, 56);
+        let request = (ContentType::ApplicationData as u8, &b"request"[..]);
+        let records =
+            seal_records_with_keys(MacAlgorithm::Sha1, &keys[..20], &keys[40..], &[request]);
+        let input = [take_output(&mut client), records.concat()].concat();
+
+        let (early_input, late_input) = input.split_at(input.len() - late_length);
+        let (_, progress) = handshake.advance(early_input);
+        let HandshakeProgress::Complete(Established::Split(mut reader, ..)) = progress else {
+            panic!("expected split mode");
+        };
+        let mut plaintext = Vec::new();
+        reader.read(late_input, &mut plaintext).unwrap();
+        assert_eq!(plaintext, b"request");
+    }
+}
+
 /// The client uses OpenSSL's own X25519 and PRF, so a completed handshake checks the provider's.
 #[test]
 fn every_group_and_prf_digest_completes_a_handshake() {
@@ -264,12 +305,7 @@ fn x25519_share_of_small_order_or_wrong_length_is_rejected() {
     ];
     for (share, expected) in cases {
         let mut client = authority.create_client("a.test", |_| {});
-        client.connect().unwrap_err();
-        let (_, HandshakeProgress::Incomplete(handshake)) =
-            Handshake::new(&certificates).advance(&take_output(&mut client))
-        else {
-            panic!("expected an incomplete handshake");
-        };
+        let handshake = exchange_hellos(&mut client, &certificates);
         let length = share.len() as u8;
         let key_exchange_header = [22, 3, 3, 0, length + 5, 16, 0, 0, length + 1, length];
         let (output, _) = handshake.advance(&[&key_exchange_header, share].concat());
