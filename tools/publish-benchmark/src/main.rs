@@ -214,14 +214,17 @@ fn report_recovery(cluster: &Cluster) -> Result<()> {
     fs::write(&origin.config, config)?;
     fs::remove_dir_all(&origin.data_directory)?;
     let start = Instant::now();
-    origin.start()?;
     let count_missing = || anyhow::Ok(origin.read_metrics()?.sum("splitkey_origin_missing_blobs"));
+    origin.restart()?;
+    println!(
+        "restart with an empty disk: {:.1} s",
+        start.elapsed().as_secs_f64()
+    );
     wait_until("the catch-up begins", || {
         count_missing().is_ok_and(|count| count > 0.0)
     })?;
-    origin.wait_until_ready()?;
     println!(
-        "restart with an empty disk: {:.1} s",
+        "copying begins after {:.1} s",
         start.elapsed().as_secs_f64()
     );
     let paths = Vec::from_iter((0..100).map(get_pool_path));

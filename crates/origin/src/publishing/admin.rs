@@ -200,7 +200,7 @@ async fn upload_stripe(State(replicator): State<Replicator>, body: Body) -> Resu
         Ok((stripe, upload))
     });
     let (stripe, upload) = receive.await.map_err(describe_upload_error)?;
-    upload.wait_until_complete().await;
+    upload.wait_for_other_uploads().await;
     if stripe.index > 0 {
         return Ok(());
     }

@@ -46,13 +46,27 @@ impl Inventory {
         self.missing.lock().insert(blob);
     }
 
+    pub fn record_repair(&self, attempted: &[BlobRef], unrepaired: &[BlobRef]) {
+        let mut missing = self.missing.lock();
+        for blob in attempted {
+            missing.remove(blob);
+        }
+        missing.extend(unrepaired);
+    }
+
+    /// Counts the blobs that were missing when they were last examined.
+    pub fn count_missing(&self) -> usize {
+        let _examination = self.checked_state.lock();
+        self.missing.lock().len()
+    }
+
     /// Returns the retained blobs of `state` that are not stored. The store is listed for the
     /// first state that is not empty; later calls examine the generations added since.
     pub fn list_missing(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut checked_state = self.checked_state.lock();
-        let mut candidates = Vec::new();
+        let (mut unlisted, mut candidates) = (Vec::new(), Vec::new());
         if checked_state.generation() == 0 {
-            candidates = self.find_unlisted(state)?;
+            unlisted = self.find_unlisted(state)?;
         } else {
             state.visit_retained_blobs(&checked_state, |blob| candidates.push(blob));
         }
@@ -62,7 +76,7 @@ impl Inventory {
         candidates.extend(std::mem::take(&mut *self.missing.lock()));
         candidates.retain(|blob| !self.store.contains(*blob));
         let mut missing = self.missing.lock();
-        missing.extend(candidates);
+        missing.extend(unlisted.into_iter().chain(candidates));
         Ok(missing.iter().copied().collect())
     }
 

@@ -78,11 +78,15 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         });
         let missing_count = missing.len();
         MISSING_BLOBS.set(missing_count as i64);
-        let mut remaining = Vec::new();
+        let mut remaining = Vec::<BlobRef>::new();
         for batch in missing.chunks(REPAIR_BATCH_LENGTH) {
             let unrepaired = replicator.store_locally(batch.to_vec()).await;
             MISSING_BLOBS.sub((batch.len() - unrepaired.len()) as i64);
-            remaining.extend(unrepaired);
+            remaining.extend(&unrepaired);
+            let batch = batch.to_vec();
+            replicator
+                .run_blocking(move |shared| shared.inventory.record_repair(&batch, &unrepaired))
+                .await;
         }
         drop(missing);
         replicator.0.lost_blobs.lock().clone_from(&remaining);
@@ -170,6 +174,11 @@ pub(super) async fn report_missing(replicator: &Replicator, generation: u64) -> 
         .wait_for(|state| state.generation() >= generation)
         .await
         .ok()?;
+    // Examining millions of missing blobs again would take far longer than `REPORT_TIMEOUT`.
+    let count_missing = replicator.run_blocking(|shared| shared.inventory.count_missing());
+    if count_missing.await > MAX_REPORTED_BLOBS {
+        return None;
+    }
     let missing = list_missing(replicator).await.ok()?;
     (missing.len() <= MAX_REPORTED_BLOBS).then(|| missing.into_iter().collect())
 }

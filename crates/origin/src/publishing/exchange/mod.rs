@@ -72,10 +72,25 @@ impl Upload {
         self.exchange.write_segment(segment, encoded)
     }
 
-    /// Waits for the segments of the other uploads. A download then commits the blob at once.
-    pub async fn wait_until_complete(&self) {
-        let is_complete = || self.incoming.partial.is_complete();
-        self.exchange.wait_until(is_complete).await;
+    /// Waits until the other uploads have completed the blob or have stalled. A download then
+    /// commits a complete blob at once.
+    pub async fn wait_for_other_uploads(&self) {
+        let partial = &self.incoming.partial;
+        let count_missing = || {
+            partial
+                .iter_presence()
+                .filter(|is_present| !is_present)
+                .count()
+        };
+        loop {
+            let missing_count = count_missing();
+            let completion = self.exchange.wait_until(|| partial.is_complete());
+            if timeout(pack::STALL_TIMEOUT, completion).await.is_ok()
+                || count_missing() == missing_count
+            {
+                return;
+            }
+        }
     }
 }
 
