@@ -30,9 +30,80 @@ have refused the same one. With that change, on a quiet machine, goodput is 347-
 344-350 at normal load. The change and the quiet machine were not measured separately, and the
 1 Mbit/s case was not repeated.
 
+## The uplink did not recover
+
+Repeating the 1 Mbit/s case (`overload --uplink-cap 1 --rate 270 --duration 5s`) showed that the explanation above was
+wrong. Goodput fell to zero and stayed there after the overload had ended. There were two causes.
+
+1. A throttled link took tokens as they accrued, and the TLS overhead of its *whole* backlog was deducted from each
+   grant. The longer the backlog, the more grants sent nothing.
+2. Admission followed the bytes that each edge had sent, and forgave any excess above 30 ms, prepaid handshakes included.
+   Some edge always looked light, so connections were admitted behind 2 s of queue.
+
+Each row adds to the previous one. Normal load is 53 MB/s at 1 Mbit/s. The runs had 8 CPUs of a busy machine.
+
+| Change | 1 Mbit/s: MB/s in overload, and afterwards | Slowest refused connection at 1 Mbit/s | At 6 Mbit/s, ms |
+|---|---|---|---|
+| None | 16, 1 | 30 s (timeout) | 75, 147, 104, 152 |
+| Refusals pass the link's backlog | 18, 3 | 22 s | 96, 87 |
+| Grants of at least 1 KiB, each charged its own overhead | 33-35, 25-27 | 3.0-4.7 s | 94-188 |
+| A link that has waited for the uplink takes no connection; 100 ms of excess is remembered; refusals have a small allowance with priority (not measured separately) | 70-72, 52-53 | 9-15 ms | 68-156 |
+| Descriptor tables grow at the start | 71, 52 | 6 ms | 47, 260, 33, 35, 28 |
+
+The fourth row is the change that was reverted earlier, when the first cause hid its effect. In the run with 260 ms the
+generator started only half of its requests for 150 ms, while other work filled the machine's disk.
+
+## Where slow refusals spent their time
+
+| Refusal | Cause | Change |
+|---|---|---|
+| Connections in the first 300 ms of an overload | Linux waits for an RCU grace period when a process with threads doubles its descriptor table. Timing `dup` showed 35-56 ms at each of 256, 512 and 1,024 descriptors | Nodes and the generator grow the table at their start |
+| A handshake and then a 503, up to 270 ms | It passed the link's queue three times | A connection's first request is not refused for the uplink; the queue limit is 25 ms, not 40 |
+| A 503 behind a tag backlog, 225 ms | It waited for its tag behind every other response | It takes the link's next turn: 1-3 ms |
+| 116 and 152 ms in `kill-half` and `restart-empty` | Not reproduced. Requests in flight to a dying edge counted as refusals, and that is the likely cause: downloads saw their reset up to 112 ms late | They are reported separately |
+| 200-450 ms in `handshake-overload` | The generator: a thread of its own saw 2-3 ms (at most 40) in the same runs | The benchmark reports both |
+
+## Five times the other resources
+
+`cargo bench --workspace --bench origin -- RESOURCE-overload`. The limited node has one CPU of its own.
+
+**Handshakes.** The 80% was the generator, which needs about 450 microseconds per attempt and saturated 7 CPUs. With 15
+CPUs, goodput is 105-107% with no change to handshake admission.
+
+**Tags of packages.** Responses of up to 2 MiB had no admission. At 5x they took 28 s, handshakes left them 14-18% of the
+capacity for three seconds, and an origin with a 16 MB cache grew to 1,661 MB, because each queued response holds a window.
+
+| Design | Result |
+|---|---|
+| Refuse connections above 1,024 queued responses and requests above 2,048; 2 handshake turns per batch of tags, not 8 | 413 MB and 1 s, but 35% goodput for 4 s, and 1,723 queued handshakes ended in a 503 after 3.6 s |
+| Slow the queued handshakes during a backlog, instead of fewer turns | 72-95% from the first second; 77-258 such 503s, after 2-7 s |
+| Also count queued handshakes, and refuse a connection's first request last (chosen) | None; 285-300 MB |
+
+**Edge CPU.** An edge refused nothing below `relay.max_connections`. It now resets new connections while 1,024 wait to be
+written. Goodput stays under the target, at 51-85% on a busy machine. Accepting and resetting four connections per 2 MB
+download takes 18% of the CPU, about 43 microseconds each, spread evenly over the kernel. Refusing after the ClientHello
+gave 72%, and at `accept` 73%. Accepting in batches every 20 ms (experiments/overload) gave 49, 73 and 62% against 51, 54
+and 65%.
+
+**Tags of images** and **passthrough** needed no change. Image goodput exceeds 100% because more downloads share each read.
+
+## Memory
+
+The origin's 1,584 MB in `restart-empty` is its cache of verified content. With
+`--origin-set tagging.memory_cache_size=128MB` the peak is 351 MB.
+
 ## Empty caches
 
-After every edge restarts empty, the uplink limits goodput. An oracle that filled the most popular
-bytes first at 36 MB/s would average 168 MB/s over the first 19 s (computed from the corpus). The
-fleet delivered 147, 173 and 191 MB/s; a few large packages dominate the variation. Ordering fill by
-popularity was therefore not built.
+After every edge restarts empty, the uplink limits goodput. The first reference, 168 MB/s, was an expected value computed
+from the corpus, while a few large packages dominate each run. The scenario now computes an upper bound from the run's own
+requests: all of the cap goes to the file with the most requests, future ones included.
+
+| First 20 s of one run | MB/s |
+|---|---|
+| Upper bound | 214 |
+| Simulated at 94% of the cap: fill in proportion to a file's waiting downloads | 207 |
+| The same, with equal fill for each file | 185 |
+| Measured | 173 |
+
+Over 40 s the fleet delivered 99.5% of the bound, so ordering would deliver the same bytes earlier. It was not built. An
+origin sees only its own share of a file's downloads, and a weight that edges report would let one edge take the uplink.

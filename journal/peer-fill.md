@@ -48,6 +48,27 @@ from turning to the origin. They were designed together and not measured separat
 `fleet-scenario cold-image` gives 1.002 copies with 40 edges, with two of them paused (longest stall
 0.73-0.79 s), with an 80 ms round trip, and with 300 edges in 30 regions.
 
+## An owner that exploits rule 2
+
+A faulty edge that withholds a segment, and meanwhile downloads it from the origin in a loop, had every hedge refused. Its
+peer's client was reset after 30 s (`scripts/test owner_that_saturates`).
+
+| Option | Verdict |
+|---|---|
+| The edge drops the hedge flag after some seconds | Under real saturation every waiting edge would take its own copy |
+| Refuse only while the transfer is young | The owner requests it again |
+| Per requester, refuse until the owner has had 32 MiB worth of uplink turns (chosen) | The owner cannot reset it, and gains no more delay than a correct edge with a backlog |
+
+At 100 Mbit/s the download now completes and the owner is avoided within 8 s. With three origins at 10 Mbit/s, `cold-image`
+makes about 400 hedges and takes 1.006 copies, before and after.
+
+## Idle connections
+
+Connections between peers have no idle timeout, which was suspected to be a leak. A client with 1,000 idle peers held
+114 MB for both ends, and returned to its initial 12 descriptors within 1 s of their exit, twice in a row. TCP keepalive
+covers peers that vanish. A timeout would add two round trips to a cold fill, so there is none. But an edge reserved only
+1,024 descriptors for up to 4,000 such connections; it now reserves 5,120.
+
 ## Transient stalls
 
 The assumption that avoiding a healthy peer is nearly free was wrong. The long tail has one copy per

@@ -36,3 +36,11 @@ be cached. SERVFAIL makes the resolver ask the next server, so that is the answe
   of 60. The probe now takes the cause from the connection's own result.
 - Of 57 re-saved forms of a CIDR map, none was misread except the empty file, which silently made every
   client's region unknown. It is now refused. Swapped and extra columns are refused with the line number.
+
+## Overloaded origins
+
+Found by reading the code. At five times their capacity, origins refuse about four connections in five, probes included.
+An edge needs two passes in a row, so about 4% of the edges would be healthy, and DNS would send every client to them.
+
+Counting a reset as healthy would keep a single overloaded or broken edge in DNS. So edges whose probes are only reset stay
+in DNS while they outnumber the healthy ones. A closed port, a timeout and corruption always remove an edge.
