@@ -36,6 +36,14 @@ GCM. A paced connection costs it 45 kB, because plaintext lives on the stack onl
 That rate is a limit of the method: 32 cores of clients cannot saturate eight edge cores on large files, or eight origin
 cores. `tools/tag-load` measures the origin's tag capacity without clients.
 
+## A cheaper client
+
+OpenSSL's SHA-1 is over half of the client's CPU time. With `--batch-records`, OpenSSL still runs the handshake and
+writes requests, but the client decrypts with AWS-LC and checks 16 MACs at once with splitkey's own kernel. Padding,
+MAC and content are all still checked. It handles 1.36 GB per CPU-second instead of 0.76 with AVX-512, and 1.12 instead
+of 0.72 without, which saturates eight edge workers on 32 cores. It is off by default, because a bug in that kernel
+would affect origin and client alike.
+
 ## Traffic
 
 Package sizes are a truncated log-logistic distribution (median 59 kB, mean 1.5 MB). Random sizes would let one 200 MB

@@ -46,11 +46,26 @@ fifth was the kernel zeroing huge pages for the allocator; disabling them gave 3
 load average of 116, and was not adopted. One later run on the shared machine gave 83 ms against 28 without
 the jitter source. Its cause was not found.
 
-The edge misses its 1.5x. Medians were 1.55, 1.10, 1.56 and 1.40 on the shared machine, and 1.18 and 0.89
+The first edge missed its 1.5x. Medians were 1.55, 1.10, 1.56 and 1.40 on the shared machine, and 1.18 and 0.89
 on 8-core machines, where eight clients compete with it. In the profile the kernel's send path has about
 60%, rustls's copy of the plaintext 15% and AES-GCM 12%; writes average 180 kB. Doubling the TLS and HTTP
-buffers to 512 KiB gave 1.38 against 1.40. Encrypting straight from the cache would save the copy, but needs
-our own TLS 1.3 record layer; the kernel here has no kTLS.
+buffers to 512 KiB gave 1.38 against 1.40. The kernel here has no kTLS.
+
+Later trials, in edge GB per CPU-second on eight reserved cores of a shared Zen 5 machine. Each value is
+the median of two rounds, and the variants alternated.
+
+| Variant | Runs |
+|---|---|
+| One 256 KiB block per write | 1.33, 1.31, 1.23 |
+| A rustls encrypter that reads straight from the cache (`experiments/digest-mode/out-of-place-gcm.patch`) | 1.27, 1.33, 1.38 |
+| Writes of 259,000 bytes, which are [four packets](edge-socket-writes.md) | 1.43, 1.62, 1.57 |
+| Both | 1.25, 1.31 |
+| Writes of 1 MB | 1.31, 1.31 |
+
+Removing the copy gained nothing: AES-GCM rose to 34% of the profile, so the cost had been the cache
+misses. The trial of four packets buffered 2 MB of blocks per connection. The shipped version splits
+the stream at write boundaries instead, and gave 1.48, 1.67 and 1.34 against 1.48, 1.27 and 1.25 before:
+1.70x, 1.84x and 1.46x nginx against 1.67x, 1.40x and 1.35x.
 
 ## A wrong guess
 

@@ -53,9 +53,50 @@ adds one change; three alternating runs:
   Without ghosts the 32-client figure is 0.54. It costs about 1.7 points of misses in the Zipf test.
 - Mapping each block gained nothing over copying it.
 
-Disk hits remain slower than nginx: 0.64x (0.59-0.65) with 2 GiB of files and 4 clients. In the
-profile, `pread` takes 18%, wake-ups and context switches about 20%, and the checksum 3%. Not tried:
-long-lived mappings of whole segments, and `preadv2(RWF_NOWAIT)` on the network thread.
+That left disk hits slower than nginx: 0.64x (0.59-0.65) with 2 GiB of files and 4 clients. In the
+profile, `pread` took 18%, wake-ups and context switches about 20%, and the checksum 3%.
+
+## The page cache on the network thread
+
+The memory tier is a quarter of the machine by default, so the page cache holds most of what is in RAM.
+A worker now opens the segment with `RESOLVE_CACHED` and reads one block with `RWF_NOWAIT`. Both fail
+instead of waiting. Every failure, a bad checksum included, goes to the blocking threads, which alone
+delete files. The file format is unchanged.
+
+Two other calls could wait for ext4's journal: the update of the access time (hence `O_NOATIME`), and the
+last `close` of a deleted file (hence a lock per subdirectory, which the worker only tries). tmpfs rejects
+`RWF_NOWAIT`, so the `edge-disk` workload runs in `/var/tmp`. nginx is faster on ext4 than on tmpfs:
+1.21 against 1.04 GB per CPU-second in consecutive runs.
+
+Each group is one alternating run of `edge-disk` with smaller files, on eight reserved cores of a shared
+Zen 5 machine. The mappings are in `experiments/edge-threading-and-io/product-variants.patch`.
+
+| Design | GB per CPU-second | To nginx |
+|---|---|---|
+| Blocking threads, 16 records per write | 0.92 (0.89-0.99) | 0.75 |
+| `RWF_NOWAIT`, 15 records per write | 1.82 (1.48-1.97) | 1.36 |
+| | | |
+| `RWF_NOWAIT`, 16 records, block added to the memory tier | 1.60 (1.29-1.86) | 1.50 |
+| The same, block discarded so that its buffer stays in the CPU's cache | 1.69 (1.57-1.81) | 1.45 |
+| | | |
+| `RWF_NOWAIT` into uninitialized memory, 15 records (shipped) | 1.70 (1.58-1.96) | 1.58 |
+| Long-lived mappings and `mincore`, one checksum per mapping (`MMAP=30000`) | 2.24 (2.15-2.32) | 2.10 |
+| The same with a checksum at each use (`RECHECK=1`) | 1.84 (1.73-1.90) | 1.68 |
+| Mappings for only a third of the corpus (`MMAP=64`) | 1.43 (1.30-1.59) | 1.31 |
+
+- mmap is the fastest and reaches the target, but only by trusting pages that the kernel may have evicted
+  and read again since their check. With the check it gains 8%; the patch checks a block twice, once per
+  write, so a little more is possible. It loses when mappings are not reused. A page can also be evicted
+  after `mincore`, and truncation raises SIGBUS, whose handler could save the process but not the download.
+  It was rejected.
+- The guess that a cache-hot buffer would matter was mostly wrong. It gains 6% (16% in a run with all
+  variants on one core), needs an admission policy, and reads a block again for each partial write.
+- Zero-filling the buffer, which rustix's `preadv2` requires, was 4.6% of the profile, so the call goes
+  through libc. The gain was within the noise of a comparison.
+- What remains above a memory hit: `preadv2` 11%, XXH3 5%, `openat2` and `close` 4.5%. A cache of
+  descriptors could save the last, and was not built.
+- After one real miss, a response reads ahead through the blocking threads until it ends. Reads from the
+  device itself were not measured.
 
 ## Cold start under many slow clients
 

@@ -38,6 +38,25 @@ Large files, one worker, `perf record -e cpu-clock`:
 - Longer turns gain up to 10% with CUBIC, lose with BBR, and delay other connections. They were not adopted.
 - Congestion control matters more than any of these. It stays the operator's choice (`net.ipv4.tcp_congestion_control`), because BBR is the better one on lossy paths.
 
+## Writes that end at a packet boundary
+
+A later profile had 47% in `tcp_write_xmit`, whose cost is per packet, and only 14% in allocating, zeroing and copying pages. Page faults were absent from it, and so were allocations. With segmentation offload a packet holds just under 64 KiB, so 16 records are four full packets and one of about 1 kB.
+
+GB per CPU-second with BBR, in two runs of seven alternating 1 s rounds, on eight reserved cores of a shared Zen 5 machine:
+
+| Records per write | Packets | First run | Second run |
+|---|---|---|---|
+| 3, so that no packet waits for a pacing timer | 1 | 1.58 (1.41-1.96) | |
+| **15 (chosen)** | 4 | 2.50 (2.13-2.71) | 2.57 (2.11-3.31) |
+| 16 | 5 | 2.00 (1.72-2.18) | 2.26 (1.91-2.63) |
+| 16 with `MSG_MORE` | | | 1.57 (1.41-1.74) |
+| 31; 32 | 8; 9 | 2.30 (2.17-2.54) | 2.33 (2.06-2.58) |
+| 63; 64 | 16; 17 | 2.50 (2.21-2.78) | 1.74 (1.55-2.01) |
+
+So the fifth packet did matter, and corking was the wrong way to remove it. Leaving one CBC lane vacant is cheaper. Smaller writes follow the same rule (3, 7 or 11 records). The ratio to nginx rose from 1.98 (1.83-2.50) to 2.65 (2.25-2.89); `mixed` did not change (2.07 and 2.03). A network card has the same packet limit by default, but this was measured only on loopback.
+
+`MSG_ZEROCOPY` was not built. Loopback copies such data anyway, the gain is at most that 14%, and each connection would hold its ciphertext until it is acknowledged.
+
 ## Eight workers: a miss
 
 Eight workers deliver 9.4 GB/s against 2.1 for one: 4.4 times, where the target is 6.5 and nginx reaches 7.2 at a lower rate. The profile shows no lock or shared counter of the edge. It shows BBR's pacing timers, which are expensive in a virtual machine: arming them grows from 2% to 8% of the time, and timer interrupts take 14%.
@@ -49,4 +68,18 @@ To confirm that, the same load ran in a network namespace with each algorithm on
 | BBR | 2.06, 2.18, 2.39 | 1.34, 1.40, 1.58 |
 | CUBIC | 1.79, 2.46, 2.64 | 2.32, 2.35, 2.35 |
 
-With CUBIC, eight workers keep 96% of one worker's efficiency. The clients then saturated only 4.1 to 5.6 cores of the edge (at most 13 GB/s, 5.3 times one worker), so a factor of 6.5 is likely there but was not measured. The `fq` queueing discipline, which paces without a timer per socket, was not tried.
+With CUBIC, eight workers keep 96% of one worker's efficiency. The clients then saturated only 4.1 to 5.6 cores of the edge (at most 13 GB/s, 5.3 times one worker), which suggested that a factor of 6.5 was there.
+
+That guess was wrong. With 15-record writes and a [cheaper client](benchmark-method.md#a-cheaper-client) that saturates the edge, `experiments/edge-socket-writes/run-scaling` gives these GB/s on an idle 32-core Zen 3 guest without AVX-512 (five alternating rounds). Eight nginx workers deliver 6.3 to 6.6.
+
+| Congestion control | Client | One worker | Eight workers | Their cores | Factor |
+|---|---|---|---|---|---|
+| BBR | OpenSSL | 2.04 (2.00-2.27) | 10.5 (10.2-11.0) | 7.4 | 5.1 |
+| BBR | `--batch-records` | 2.17 (2.02-2.44) | 11.5 (9.9-11.6) | 7.9 | 5.3 |
+| CUBIC | OpenSSL | 2.05 (1.97-2.14) | 10.7 (10.0-11.2) | 7.4 | 5.2 |
+| CUBIC | `--batch-records` | 2.14 (2.13-2.37) | 12.2 (12.0-12.4) | 7.9 | 5.7 |
+
+- Most of the loss is outside the process. On 16 Zen 5 cores, three runs each, one worker does 2.71-2.87 GB per CPU-second, five workers 1.90-2.28, and five separate edges of one worker 2.07-2.38. nginx, at half the rate, loses nothing.
+- From one worker to five, pacing timers grow from nothing to 15% of the profile. The CBC kernel, which shares nothing, takes 42% longer per byte, and zeroing socket pages 61% longer. That points to memory bandwidth or to sibling hardware threads; the guest has no counters to distinguish them.
+- With eight workers, BBR and the cheaper client, 16, 15, 31 and 63 records per write give 10.8, 11.6, 11.9 and 12.3 GB/s. The last two need two and four times the kernel memory per fast client, and were not adopted (`PACKETS` in `experiments/edge-threading-and-io/product-variants.patch`).
+- The `fq` queueing discipline, which paces without a timer per socket, could not be tried: this kernel is built without it.

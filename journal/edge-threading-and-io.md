@@ -26,6 +26,23 @@ Cells are bytes per CPU-second relative to the first row: one run on a nearly id
 - **io_uring** changes nothing measurable. `sendto` is 58 to 62% of the real edge's profile at every file size, but that is TCP's work, which a ring does too. `epoll_wait` is 4% on 4 KiB files and 0.2% on large ones.
 - **`pread` for each write** is the worst option. mmap is close to anonymous memory, but it can block a worker on a page fault and returns unverified bytes (edge-cache.md).
 
+## In the product
+
+`experiments/edge-threading-and-io/product-variants.patch` applies to commit 75680c5 and selects each variant by an environment variable. `STEALING_THREADS=N` runs each worker, with its engine and links, as a task on N tokio threads; more `relay.workers` than threads give the scheduler something to steal. `URING=1` submits each batch of client writes with one system call.
+
+Work per CPU-second with four saturated threads and 256 clients, in five alternating rounds on an idle 32-core Zen 3 guest:
+
+| Design | `4k`, thousand requests | `64k`, thousand requests | `large-files`, GB |
+|---|---|---|---|
+| epoll per core | 47.0 (46.4-49.7) | 17.7 (17.5-18.9) | 1.80 (1.69-1.84) |
+| Work stealing, 4 tasks | 46.3 (44.9-48.2) | 17.8 (17.0-19.4) | 1.81 (1.73-1.86) |
+| Work stealing, 16 tasks | 35.8 (34.7-37.1) | 15.6 (14.8-15.9) | 1.76 (1.68-1.81) |
+| io_uring for writes | 50.1 (49.5-51.2) | 17.8 (17.4-19.0) | 1.75 (1.58-1.78) |
+
+With two threads on a shared Zen 5 machine, the medians in the same order were 49.5, 49.2, 39.3 and 42.7 on `4k`; 22.9, 22.3, 18.6 and 22.3 on `64k`; and 2.13, 2.24, 1.94 and 2.37 on `large-files`, with ranges of 20% or more.
+
+The product confirms the model. The scheduler itself costs nothing, but tasks that are small enough to steal make smaller batches and more link writes, and lose 24% on small files. io_uring gained 7% on `4k` on one machine and lost 14% on the other. These loads are even, so they do not show what stealing gains under imbalance.
+
 ## Decision
 
 One epoll loop per core, reading verified blocks from memory. What work stealing would give, balance, comes from one listener that hands each client to the worker with the fewest. `SO_REUSEPORT` would save that hand-over, which with all other control work is 4% of CPU time on mixed traffic, but it cannot avoid a worker whose origins have failed.

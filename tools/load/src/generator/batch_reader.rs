@@ -1,4 +1,4 @@
-//! Decrypts and authenticates split-mode records 16 at a time, at about half of OpenSSL's cost.
+//! Decrypts and authenticates split-mode records 16 at a time, which is cheaper than OpenSSL.
 //!
 //! It shares its HMAC with the origin and is not constant-time, so it is only a source of load.
 

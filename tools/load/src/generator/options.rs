@@ -109,7 +109,7 @@ pub struct LoadOptions {
     /// Threads in all processes, for each of the two loops
     #[arg(long, default_value = "4")]
     pub threads: NonZeroU64,
-    /// Check split-mode records with splitkey's multi-buffer HMAC instead of OpenSSL. It halves the
+    /// Check split-mode records with splitkey's multi-buffer HMAC instead of OpenSSL. It saves 40% of the
     /// client's CPU time, but is no independent check and takes 257 KiB per connection. Use it when
     /// clients cannot saturate the server (journal/benchmark-method.md)
     #[arg(long)]
