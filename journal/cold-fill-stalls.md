@@ -38,15 +38,34 @@ first 25 s, with `tcp_rmem` defaulting to 4 MiB (70 packets, as 128 KiB is 90 at
 The last two rows also have the edge's reads from the page cache (journal/edge-cache.md), which were not timed apart.
 
 - The unsent limit cut TCP memory from 873 to 122 MiB and origin CPU time from 206 to 118 s (one run each; the first also
-  loaded the origins' memory). With it alone, all 10,000 clients of a killed edge got their reset and a new response head within 5 s.
-  Their content can take longer: when only five machines with nearly cold caches took them, 56% had body bytes within 5 s.
+  loaded the origins' memory).
 - The read-ahead rule cut fill by 9% in the first 65 s (one run each).
-- `tcp_rmem` alone moved p99 from 4.0 s (one run) to the last row's figures.
+- With the default `tcp_rmem`, the last row's build had a p99 of 4.0 s (one run).
+- Tripling the hedge delay while two fills are already hedged (`experiments/cold-fill-stalls/hedge-budget.patch`) gave a
+  p99 of 3.9, 1.3 and 1.3 s against 1.3, 1.6 and 1.6, on faster machines. It was not kept.
+
+At full size on 100 machines, these changes took the longest stall from 22.5 to 14.4 s and p99 from 6.4 to 4.5 s. Every first
+byte later than 9 s came in the first 26 s of the run, from 15 of the machines. Those sampled used 3.7 to 4.0 of their four
+cores, which three edges shared with the overlay network.
+
+## The end of a dead edge's connections
+
+10,000 clients read from one edge, which gets SIGKILL. Cells are the share that has new body bytes within 5 s, per run.
+
+| Clients | The edge machine's interface | Reset (kept) | Graceful close |
+|---|---|---|---|
+| 10 kB/s | Drops 0 and 1,165 packets after the kill | 100%, 99.5%; p99 2.2 s | Not run |
+| 25 kB/s | Carries 180 of the 250 MB/s and drops 12,000 packets a second; its one tunnel thread is 98% busy | 56%, 88% | 83%, 90%; p99 10.7 s |
+
+TCP does not retransmit a reset, but the dead port answers a client's next acknowledgement with another, so a client
+waits for its own timeout only if both are lost. A graceful close is retransmitted, and so does better at such a loss rate.
+The reset stays: clients that ignore truncation would take a graceful close for the end of the file, and a slow client
+would first have to read its buffers.
 
 ## Wrong guesses
 
-- Lost resets were blamed on a saturated interface. With small buffers, 10,000 resets left it without one drop, so the
-  exhausted `tcp_mem` is the likelier cause.
+- Exhausted `tcp_mem` looked like the whole cause of the lost resets, because all 10,000 arrived in the first trial with
+  small buffers. Those clients were paused, so the interface was idle.
 - A first read-ahead of one block instead of eight gained nothing (p99 3.7 s both): a busy edge already skips read-ahead.
 - Sending the awaited block first should have cut stalls several times. It gained 20%, because most of the wait was for
   the first byte on a new or slow connection.

@@ -13,6 +13,7 @@ from inventory import Inventory
 
 PACKAGES = "--mix package --rate {500}"
 SLOW_IMAGES = "--mix image --random-offsets --slow 1 --slow-rate 30kB --slow-spread 0.16 --drain 0s"
+VICTIMS = f"{SLOW_IMAGES} --clients {{10000}} --ramp 20s --duration 60s"
 
 # Each scenario is a set of concurrent loads. A number in braces is divided among the machines.
 SCENARIOS = {
@@ -27,8 +28,13 @@ SCENARIOS = {
         "arrivals": f"{SLOW_IMAGES} --rate {{500}} --duration 140s",
     },
     "edge-failure": {
-        "victims": f"{SLOW_IMAGES} --clients {{10000}} --ramp 15s --hold 24s --duration 55s",
-        "packages": f"{PACKAGES} --duration 55s",
+        "victims": f"{VICTIMS} --slow-rate 25kB --slow-spread 0",
+        "packages": f"{PACKAGES} --duration 60s",
+    },
+    # For a machine whose interface cannot carry the 250 MB/s of edge-failure.
+    "light-edge-failure": {
+        "victims": f"{VICTIMS} --slow-rate 10kB",
+        "packages": f"{PACKAGES} --duration 60s",
     },
     "peak": {
         "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 100s",
