@@ -16,6 +16,8 @@ use crate::{
 pub struct PartialBlob {
     blob: BlobRef,
     file: File,
+    /// The kernel serializes writes to one file, and its waiters spin instead of sleeping.
+    write_lock: Mutex<()>,
     path: Mutex<Option<TempPath>>,
     /// The encoded proof of each segment that has been written.
     proofs: Vec<OnceLock<Box<[u8]>>>,
@@ -25,9 +27,11 @@ impl PartialBlob {
     pub(crate) fn create(directory: &Path, blob: BlobRef) -> io::Result<Self> {
         assert!(blob.size > GROUP_SIZE, "a blob of one group has no tree");
         let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
+        file.set_len(blob.size)?;
         Ok(Self {
             blob,
             file,
+            write_lock: Mutex::default(),
             path: Mutex::new(Some(path)),
             proofs: Segment::list(blob).map(|_| OnceLock::new()).collect(),
         })
@@ -68,12 +72,16 @@ impl PartialBlob {
         let leaves = Vec::from_iter(groups.clone().map(|group| get_value(group..group + 1)));
         let leaves_offset = get_node_offset(blob, groups.start);
         let node_offset = get_node_offset(blob, blob.size.div_ceil(GROUP_SIZE) + index);
-        let file = &self.file;
+        // Reading the hole allocates its cache pages outside the lock. In a virtual machine, that
+        // can be most of a write's cost (journal/publish-speed.md).
+        let length = NonZeroU64::new(segment.size());
+        fadvise(&self.file, range.start, length, Advice::WillNeed)?;
+        let (file, write_guard) = (&self.file, self.write_lock.lock());
         file.write_all_at(content, range.start)?;
         file.write_all_at(leaves.as_flattened(), leaves_offset)?;
         file.write_all_at(&get_value(groups), node_offset)?;
+        drop(write_guard);
         // Linux starts writeback of dirty pages and keeps them cached, which shortens the `fsync`.
-        let length = NonZeroU64::new(segment.size());
         fadvise(file, range.start, length, Advice::DontNeed)?;
         slot.get_or_init(|| encoded_proof.into());
         Ok(())
