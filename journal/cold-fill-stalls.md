@@ -69,5 +69,7 @@ would first have to read its buffers.
 - A first read-ahead of one block instead of eight gained nothing (p99 3.7 s both): a busy edge already skips read-ahead.
 - Sending the awaited block first should have cut stalls several times. It gained 20%, because most of the wait was for
   the first byte on a new or slow connection.
+- Never hedging a transfer without a waiter let a peer that stalls after one block hold fill permits for 60 s. Such a
+  transfer now gets twice the delay. The table predates that bound.
 - Setting `SO_RCVBUF` on links was rejected: it turns autotuning off and is capped by `net.core.rmem_max`, so it would slow
   ordinary networks to help one with very large packets.

@@ -196,9 +196,11 @@ impl Upstream {
             let received_count = load.count_blocks() - initial_block_count;
             let mut hedge_at = asked_at
                 + hedge_delay.max(lag_delay) * ((2 + received_count) << doubling_count) / 2;
-            // A transfer that is ahead of all its readers is fast enough.
+            // A transfer that is ahead of all its readers gets twice the time. It still holds a
+            // fill permit, so a node must not be able to stall it for longer.
             if received_count > 0 && !load.has_waiter() {
-                hedge_at = hedge_at.max(Instant::now() + WAITER_POLL_INTERVAL);
+                hedge_at = (Instant::now() + WAITER_POLL_INTERVAL)
+                    .clamp(hedge_at, hedge_at + (hedge_at - asked_at));
             }
             match next_node {
                 Some(node) if unfinished.is_empty() || Instant::now() >= hedge_at => {

@@ -420,7 +420,7 @@ async fn fill_that_starts_at_any_block_caches_the_whole_segment() {
 }
 
 #[tokio::test]
-async fn reader_gets_its_block_first_and_a_hedge_only_when_it_waits() {
+async fn reader_gets_its_block_first_and_the_unawaited_rest_is_hedged_later() {
     let fleet = Fleet::new();
     let origin_request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
     fleet.start_mock(Role::Edge, "peer", Behavior::StallingAfterFirstBlock);
@@ -433,6 +433,7 @@ async fn reader_gets_its_block_first_and_a_hedge_only_when_it_waits() {
         .generate_owned_contents("peer", "edge")
         .next()
         .unwrap();
+    let start_time = std::time::Instant::now();
     let block = read_range(
         &edge,
         BlobRef::from_content(&content),
@@ -440,9 +441,12 @@ async fn reader_gets_its_block_first_and_a_hedge_only_when_it_waits() {
     )
     .await;
     assert!(block.unwrap() == content.chunks(BLOCK_SIZE as usize).nth(1).unwrap());
+    while origin_request_count.load(SeqCst) == 0 {
+        assert!(start_time.elapsed() < 50 * config.hedge_delay);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
     // With a waiter, the hedge to the origin would be due after three delays.
-    tokio::time::sleep(4 * config.hedge_delay).await;
-    assert_eq!(origin_request_count.load(SeqCst), 0);
+    assert!(start_time.elapsed() >= 6 * config.hedge_delay);
     assert_serves(&edge, &content).await;
     assert_eq!(origin_request_count.load(SeqCst), 1);
 }
