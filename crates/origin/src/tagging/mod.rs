@@ -185,8 +185,11 @@ impl Shared {
         let task = scheduler.take_task(queue, now, |blob, offset| {
             self.cache.contains_window(blob, offset)
         });
-        if queue == Queue::Memory && scheduler.has_work(Queue::Disk) {
-            self.bulk_task_ready[Queue::Disk as usize].notify_one();
+        // Taking a task can move a sweep to the disk queue, or start one in the memory queue.
+        for other_queue in Queue::ALL {
+            if other_queue != queue && scheduler.has_work(other_queue) {
+                self.bulk_task_ready[other_queue as usize].notify_one();
+            }
         }
         task
     }

@@ -18,7 +18,7 @@ use splitkey_store::{BlobRef, BlobStore};
 use super::create_tagger;
 use crate::tagging::{
     ContentError, LinkId, StreamId, TagPort, TagSink, Tagging, TaggingConfig, WINDOW_SIZE,
-    cache::WindowCache,
+    cache::WindowCache, scheduler::Queue,
 };
 
 const MIB: u64 = 1 << 20;
@@ -353,6 +353,35 @@ fn only_the_first_miss_bypasses_a_full_cache() {
     }
     assert!(cache.should_bypass(blob, 8 * MIB));
     assert!(!cache.should_bypass(blob, 8 * MIB));
+}
+
+#[test]
+fn disk_thread_wakes_a_memory_thread_for_the_next_sweep() {
+    let fixture = Fixture::new(&[16 * MIB]);
+    let mut download = SingleDownload::start(&fixture);
+    assert_eq!(download.run_until_blocked(0), MIB);
+    let (shared, now) = (&download.tagging.shared, Instant::now());
+    (download.tagging)
+        .spawn_threads("tag-memory", 1, |shared| {
+            shared.run_bulk_thread(Queue::Memory)
+        })
+        .unwrap();
+    // The memory thread moves a sweep and goes to sleep without releasing the lock in between.
+    let wait_for_disk_sweep = || {
+        while !shared.scheduler.lock().has_work(Queue::Disk) {
+            assert!(now.elapsed() < Duration::from_secs(60), "lost wake-up");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    download.port.report_drained(download.id, 300 << 10, now);
+    wait_for_disk_sweep();
+    // This credit makes another sweep due as soon as the first one's only task is taken.
+    download.port.report_drained(download.id, MIB, now);
+    let mut scheduler = shared.scheduler.lock();
+    shared.take_task(&mut scheduler, Queue::Disk, now).unwrap();
+    assert!(scheduler.has_work(Queue::Memory));
+    drop(scheduler);
+    wait_for_disk_sweep();
 }
 
 #[test]
