@@ -8,7 +8,7 @@ origin CPU per request, on all origins together, and origins may be 40 ms apart.
 ## Options
 
 All three share the transport and the batching. The two losers are in
-`experiments/read-barrier/alternatives.patch`, selected with `BARRIER=read-index` or `BARRIER=lease`.
+`experiments/read-barrier/alternatives.patch` (for commit e12f600), selected with `BARRIER=read-index` or `BARRIER=lease`.
 
 - **ReadIndex**, openraft's: ask the leader, which asks a quorum.
 - **Quorum read**: ask the nearest majority directly (docs/replication.md has the rule).
@@ -80,5 +80,29 @@ times a second where one woke 470 times. Both costs are per batch, so they shrin
 connections the consensus threads took 2 µs per request, and three origins reached 75% of one origin's
 efficiency instead of 58%. An interval of 5 ms gained nothing there, because the clients then sent less.
 
-Not built: sending probes from the workers' own event loops. It would save two wake-ups of three, but multiply
-rounds by the number of workers.
+## Which thread drives a round
+
+A round took up to five wake-ups besides the requests' arrivals: the consensus thread for the call and for its timer,
+the peer, the consensus thread for the reply, and the worker. Each costs 25 to 50 µs in these guests.
+
+| Design | For | Against |
+|---|---|---|
+| The consensus thread always (first release) | Workers are isolated from each other | The most wake-ups |
+| A driver per worker (not built) | No lock and no hop | Rounds grow with workers: by estimate 77,000 probes/s for the design's 128 workers, on five voters' threads |
+| Whichever worker finds the driver idle (not built) | One round for all | A worker that an edge saturates delays every other worker |
+| **A worker while all waiters are its own, otherwise the consensus thread** | No hop without contention; isolation and shared rounds with it | An origin with many busy workers gains nothing, but there the rounds cost under 1% of 16 cores |
+
+The driver became a non-blocking object behind a mutex, with its own epoll instance. The messages did not change.
+[small-requests.md](small-requests.md) has the gain.
+
+- The owner keeps watching the sockets when it has no round. Otherwise it would read a far peer's reply at the next
+  request, take the pause for a round trip, and hedge late when the near peer fails.
+- tokio wakes its thread for a registered descriptor even if no task waits for it, so the consensus thread deregisters the
+  epoll instance while a worker is the owner.
+
+Checks after the change:
+
+| Check | Result |
+|---|---|
+| `failover` at 0, 40 and 100 ms, six trials each, all three at once on 8 cores | Longest gaps 32, 124 and 232 ms without a publisher, and 29, 556 and 899 ms with one |
+| `splitkey-faults run --seed 7 --faults 40 --origins 3 --edges 2 --clients 24 --previous-binary FIRST_RELEASE` | 37,698 responses, no violation |

@@ -1,4 +1,4 @@
-# The origin's TLS library: OpenSSL against BoringSSL
+# The origin's TLS library: OpenSSL, BoringSSL and AWS-LC
 
 ## Problem
 
@@ -38,7 +38,7 @@ OpenSSL stays, although it is slower.
   simulation would all have to move.
 - At the design's 10,000 handshakes a second, the difference is under one core in a fleet of 128.
 
-`experiments/tls-library/boringssl.patch` builds the other binary. Revisit this if handshakes become the limit.
+`experiments/tls-library/boringssl.patch` builds the other binary from commit e12f600.
 
 ## Wrong guesses
 
@@ -47,3 +47,38 @@ OpenSSL stays, although it is slower.
 - AWS-LC, which the links already use, would have removed a library, but it lacks `ECDHE-ECDSA-AES128-SHA256`.
 - Avoiding the extra `SSL_read` looked like a sure gain. The request path's profile is flat and sits in trivial accessors,
   which suggests cache misses on the library's objects. The second call finds them cached.
+
+## Second pass: OpenSSL's handshake on AWS-LC's primitives
+
+The first release measured 1.43x (1.25-1.48) on idle machines. AWS-LC lacks a cipher suite in its TLS stack, but its
+cryptographic library, which the binary already links under prefixed symbols, has all the parts that made BoringSSL faster.
+
+- **Client records.** A `split` connection frees its OpenSSL session after the handshake. `EVP_aead_aes_128_cbc_sha*_tls`,
+  the constant-time code of AWS-LC's own TLS stack, opens each record. Our part is the 5-byte header and the alerts.
+- **A provider.** OpenSSL fetches X25519 and the TLS 1.2 PRF from a built-in provider that calls `aws-lc-rs`. Each
+  handshake still generates its own key.
+
+`scripts/benchmark handshakes,4k --rounds 5 -- --threads 4 --duration 1500ms` on 8 reserved cores of a shared Zen 5 guest:
+
+| Build | Handshakes, to nginx | To the row above | `4k`, to the row above |
+|---|---|---|---|
+| First release | 1.44 (1.29-1.64) | | |
+| With AWS-LC opening records | 1.43 (1.35-1.82) | 1.11 (0.87-1.25) | 1.14 (1.07-1.77) |
+| And with the provider | **1.79** (1.63-1.90) | 1.21 (0.98-1.33) | 1.03 (0.81-1.06), a control |
+
+On an idle Zen 3 guest the two together took 1.43 (1.36-2.03) to 1.81 (1.39-2.31). Key generation fell from 14% of the
+profile to about 5%, and the PRF from 7% to about 2%. Key agreement stayed at 35 µs, although we had expected AWS-LC's
+assembly to halve it. What remains is that, the signature (10%), allocation (7%) and OpenSSL's state machine, in which no
+function has 2%.
+
+BoringSSL would still be about a tenth faster with ECDSA, and was 27% slower with RSA, which browsers need.
+
+Not built:
+
+- Signing in the provider, which needs EC key import and every signature scheme, for at most 4%.
+- Redirecting OpenSSL's internal X25519 symbols with the linker. It is shorter, but depends on private names.
+
+Two facts from OpenSSL's source shaped the provider. Its X25519MLKEM768 fetches "X25519" without the context's property
+query, so the process's default query names the default provider. And it does not read ahead, so the bytes after Finished
+start at a record boundary. A client that splits its 16-byte Finished over several records would now get `bad_record_mac`;
+none of the tested clients does.
