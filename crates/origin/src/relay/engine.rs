@@ -70,6 +70,8 @@ pub struct Engine {
     /// When the previous call of `run` began, if it left turns queued.
     saturated_at: Option<Instant>,
     backlog_sampled_at: Instant,
+    /// The last sample refuses some work, so an idle worker must wake for the next one.
+    is_shedding: bool,
     /// Links that may have new output.
     dirty_links: Vec<LinkIndex>,
     delayed_connections: Vec<ConnectionKey>,
@@ -104,6 +106,7 @@ impl Engine {
             scheduler: Scheduler::new(),
             saturated_at: None,
             backlog_sampled_at: now,
+            is_shedding: false,
             dirty_links: Vec::new(),
             delayed_connections: Vec::new(),
             delayed_links: Vec::new(),
@@ -432,8 +435,10 @@ impl Engine {
                 stream_count + link.handshake_queue.len().min(stream_count),
             )
         }));
+        self.is_shedding = false;
         for (_, link) in &mut self.links {
             link.peer.tag_shedding = backlog.get_shedding(link.get_edge_index());
+            self.is_shedding |= link.peer.tag_shedding > Shedding::None;
         }
     }
 
@@ -479,8 +484,13 @@ impl Engine {
 
     /// Returns when [`Self::handle_timeout`] next has work.
     pub fn get_deadline(&self) -> Instant {
+        let sample_at = self
+            .is_shedding
+            .then(|| self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL);
         self.retry_at
-            .map_or(self.tick_at, |retry_at| retry_at.min(self.tick_at))
+            .into_iter()
+            .chain(sample_at)
+            .fold(self.tick_at, Instant::min)
     }
 
     /// Applies the timers that are due, and returns the links that must be removed.

@@ -8,6 +8,7 @@
 mod cache;
 mod demand;
 mod executor;
+mod load_queue;
 mod mailbox;
 mod port;
 mod scheduler;

@@ -21,6 +21,7 @@ use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
     ContentError, Tagging, WINDOW_SIZE,
+    load_queue::LoadQueue,
     mailbox::{Mailbox, Message, StreamEvent},
     stream::{Chunk, Context, Output, Stream},
     task::{LoadTask, Requester},
@@ -88,6 +89,7 @@ struct Link {
 pub struct TagPort {
     tagging: Tagging,
     mailbox: Arc<Mailbox>,
+    load_queue: LoadQueue,
     links: Slab<Link>,
     /// The links with ready streams, which take turns so that no edge can delay the others.
     ready_links: VecDeque<LinkId>,
@@ -105,6 +107,7 @@ impl TagPort {
         Self {
             tagging,
             mailbox: Arc::new(Mailbox::new(waker)),
+            load_queue: LoadQueue::default(),
             links: Slab::new(),
             ready_links: VecDeque::new(),
             next_generation: 0,
@@ -261,6 +264,7 @@ impl TagPort {
                 offset,
                 mailbox: Arc::clone(&self.mailbox),
                 requester: Requester::Passthrough { token },
+                permit: None,
             });
         }
         content
@@ -292,6 +296,7 @@ impl TagPort {
                 .into_iter()
                 .for_each(|token| sink.on_idle(token));
         }
+        self.load_queue.submit_tasks(&self.tagging.shared);
         if tagged_length > 0 {
             TAGGED_BYTES.inc_by(tagged_length);
         }
@@ -350,6 +355,7 @@ impl TagPort {
             let context = Context {
                 shared: &self.tagging.shared,
                 mailbox: &self.mailbox,
+                load_queue: &self.load_queue,
                 link_index: link.scheduler_index,
                 now,
             };

@@ -14,6 +14,7 @@ use splitkey_store::{BlobPin, BlobRef};
 use super::{
     INLINE_LIMIT, Shared, StreamId, TagSink, WINDOW_SIZE,
     demand::DrainMeter,
+    load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
     scheduler::Download,
     task::{LoadTask, Requester},
@@ -47,6 +48,7 @@ pub(super) struct Chunk {
 pub(super) struct Context<'a> {
     pub shared: &'a Shared,
     pub mailbox: &'a Arc<Mailbox>,
+    pub load_queue: &'a LoadQueue,
     pub link_index: usize,
     pub now: Instant,
 }
@@ -166,11 +168,12 @@ impl Stream {
                     .take()
                     .or_else(|| context.shared.cache.get_content(blob, offset));
                 let Some(mut plaintext) = content else {
-                    context.shared.submit_load(LoadTask {
+                    context.load_queue.push_task(LoadTask {
                         pin: pin.clone(),
                         offset,
                         mailbox: Arc::clone(context.mailbox),
                         requester: Requester::Stream(self.id),
+                        permit: None,
                     });
                     self.state = State::Loading;
                     return None;

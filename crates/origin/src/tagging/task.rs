@@ -8,6 +8,7 @@ use splitkey_store::{BlobPin, BlobRef};
 use super::{
     StreamId,
     cache::WindowCache,
+    load_queue::LoadPermit,
     mailbox::{Mailbox, Message, Recipient, StreamEvent},
 };
 
@@ -33,6 +34,7 @@ pub(super) struct LoadTask {
     pub offset: u64,
     pub mailbox: Arc<Mailbox>,
     pub requester: Requester,
+    pub permit: Option<LoadPermit>,
 }
 
 pub(super) enum Requester {
@@ -45,6 +47,11 @@ impl LoadTask {
     pub fn execute(self, cache: &WindowCache) {
         let offset = self.offset;
         let result = cache.load_content(self.pin.blob(), offset);
+        // After an error the permit is dropped here, before the port wakes.
+        let result = result.map(|content| match self.permit {
+            Some(permit) => permit.attach_to(content),
+            None => content,
+        });
         self.mailbox.send_urgent(match (self.requester, result) {
             (Requester::Passthrough { token }, result) => Message::Content {
                 token,

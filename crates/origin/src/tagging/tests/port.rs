@@ -430,3 +430,26 @@ fn closing_a_link_cancels_its_work_and_releases_its_pins() {
     );
     assert!(!fixture.store.is_pinned(fixture.get_first_blob()));
 }
+
+#[test]
+fn loaders_run_at_most_64_windows_ahead_of_a_port() {
+    let fixture = Fixture::new(&[1000]);
+    let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
+    let (mut port, now) = (tagging.create_port(Waker::noop().clone()), Instant::now());
+    let (mut checker, link) = (Checker::new(&fixture), port.open_link("edge"));
+    let ids: Vec<_> = (0..200)
+        .map(|token| checker.open_client(&mut port, link, token))
+        .collect();
+    for token in 0..200 {
+        checker.push_range(&mut port, token, fixture.get_first_blob(), 0, 1000);
+    }
+    for expected_count in [64, 64, 64, 8, 0] {
+        while port.run(now, &mut checker) {}
+        // Closed streams return their permits too.
+        ids[..10].iter().for_each(|id| port.close_stream(*id));
+        let loads = std::iter::from_fn(|| tagging.run_background_work(now).then_some(()));
+        assert_eq!(loads.count(), expected_count);
+    }
+    assert!((10..200).all(|token| checker.get_client(token).received == 1000));
+    assert_eq!(port.count_queued_streams(link), 0);
+}
