@@ -1,11 +1,11 @@
-//! Bounds the responses that wait for one worker's tagging, and with them its delay and memory.
+//! Bounds the responses that wait for one worker's tagging, and with them its delay.
 
 use super::{
     Shedding,
     budget::{Budget, EdgeIndex},
 };
 
-/// Each response may hold a 256 KiB window, and needs at most about 1 ms. One edge alone reaches
+/// Each response needs at most about 1 ms. One edge alone reaches
 /// the three levels of [`Shedding`] at 1,024, 1,536 and 3,072 responses.
 const MAX_RESPONSE_COUNT: f64 = 3456.0;
 

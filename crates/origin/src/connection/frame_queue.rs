@@ -7,6 +7,10 @@ use crate::metrics::{METRICS, SentKind, add_link_overhead};
 /// An empty queue keeps at most this much capacity across a timer tick.
 const IDLE_CAPACITY: usize = 4096;
 
+/// Refusals pass at most this many bytes, which must be moved. Only an edge that does not read its
+/// link has a longer backlog, and it must not cause a large copy with each `Open` frame.
+const MAX_PASSED_LENGTH: usize = 256 << 10;
+
 #[derive(Default)]
 pub(crate) struct FrameQueue {
     buffer: Vec<u8>,
@@ -36,17 +40,18 @@ impl FrameQueue {
 
     /// Queues the pushed refusals ahead of the frames that wait for the uplink.
     pub fn insert_refusals(&mut self) {
-        let (offset, length) = (
-            self.sent_length + self.committed_length,
-            self.refusals.len(),
-        );
-        if length > 0 {
-            self.buffer
-                .splice(offset..offset, std::mem::take(&mut self.refusals));
-            self.committed_length += length;
-            self.urgent_length = self.committed_length;
-            self.unsent_lengths[SentKind::Control as usize] += length;
+        if self.refusals.is_empty() {
+            return;
         }
+        let refusals = std::mem::take(&mut self.refusals);
+        self.unsent_lengths[SentKind::Control as usize] += refusals.len();
+        let offset = self.sent_length + self.committed_length;
+        if self.buffer.len() - offset > MAX_PASSED_LENGTH {
+            return self.buffer.extend(refusals);
+        }
+        self.committed_length += refusals.len();
+        self.urgent_length = self.committed_length;
+        self.buffer.splice(offset..offset, refusals);
     }
 
     pub fn get_urgent_length(&self) -> usize {
@@ -100,6 +105,24 @@ impl FrameQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refusal_does_not_move_a_long_backlog() {
+        let mut queue = FrameQueue::default();
+        queue.push(
+            SentKind::Passthrough,
+            1,
+            OriginFrame::Raw(&vec![0; MAX_PASSED_LENGTH]),
+        );
+        let backlog = queue.get_unsent().to_vec();
+        queue.push_refusal(2);
+        queue.insert_refusals();
+        let mut rest = queue.get_unsent().strip_prefix(&backlog[..]).unwrap();
+        assert!(
+            OriginFrame::decode(&mut rest)
+                == Ok(Some((2, OriginFrame::Close(CloseReason::Refused))))
+        );
+    }
 
     #[test]
     fn refusals_pass_the_backlog_in_order_and_split_no_frame() {

@@ -158,7 +158,7 @@ impl TagPort {
         self.links[link_id.0].is_overloaded.load(Ordering::Relaxed)
     }
 
-    /// Counts the link's streams that wait for this port or for a load. Each may hold a window.
+    /// Counts the link's streams that wait for this port or for a load.
     pub fn count_queued_streams(&self, link_id: LinkId) -> usize {
         let link = &self.links[link_id.0];
         link.ready_streams.len() + link.loading_streams.len()
