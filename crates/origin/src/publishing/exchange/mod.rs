@@ -205,7 +205,7 @@ impl Exchange {
                 let request = client.call(peer, Role::Origin, AVAILABILITY_PATH, &incomplete);
                 let Ok(Ok::<Vec<_>, _>(reply)) = timeout(pack::STALL_TIMEOUT, request).await else {
                     return self.update_schedule(|schedule| {
-                        for blob in incomplete {
+                        for &blob in blobs {
                             schedule.record_failure(&peer.name, blob);
                         }
                     });
@@ -328,5 +328,66 @@ impl Exchange {
             .route(AVAILABILITY_PATH, post(report))
             .route(SEGMENT_PATH, post(send))
             .with_state(self.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use splitkey_link::{Authority, NodeListener};
+    use splitkey_store::BlobHash;
+
+    use super::*;
+
+    const BLOB_COUNT: usize = 16;
+
+    #[tokio::test]
+    async fn download_ends_when_its_only_holder_fails_a_later_poll() {
+        let authority = Authority::generate().unwrap();
+        let issue_credentials = |name| {
+            let issued = authority
+                .issue_credential(Role::Origin, name, Duration::from_hours(1))
+                .unwrap();
+            Credentials::from_pem(
+                authority.certificate_pem(),
+                &issued.certificate_pem,
+                &issued.private_key_pem,
+            )
+            .unwrap()
+        };
+        // `holder` lacks the first blob, and fails when it is asked again for that one. The
+        // segments in the share of `idle` have not been requested by then.
+        let peers = ["holder", "idle"].map(|name| {
+            let report = async move |Postcard(blobs): Postcard<Vec<BlobRef>>| {
+                let mut reply = vec![Availability::Absent; blobs.len()];
+                match (name, blobs.len()) {
+                    ("holder", BLOB_COUNT) => reply[1..].fill(Availability::Complete),
+                    ("holder", _) => return Err(StatusCode::SERVICE_UNAVAILABLE),
+                    _ => {}
+                }
+                Ok(Postcard(reply))
+            };
+            let listener =
+                NodeListener::bind(([127, 0, 0, 1], 0).into(), issue_credentials(name)).unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let router = Router::new().route(AVAILABILITY_PATH, post(report));
+            tokio::spawn(listener.serve(router, |_| false, |_, _, _| ()));
+            Endpoint {
+                name: name.into(),
+                address,
+            }
+        });
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let exchange = Exchange::new("own", &issue_credentials("own"), store.clone());
+        let blobs: [_; BLOB_COUNT] = std::array::from_fn(|index| BlobRef {
+            hash: BlobHash([index as u8; 32]),
+            size: SEGMENT_SIZE,
+        });
+        let download = exchange.download_blobs(&blobs, &peers, false);
+        timeout(pack::STALL_TIMEOUT, download)
+            .await
+            .expect("the download ends")
+            .unwrap();
+        assert_eq!(store.list().count(), 0);
     }
 }
