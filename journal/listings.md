@@ -26,3 +26,6 @@ Packages on the same worker had a p99 of 16 ms beside the largest listing, and t
 
 The first slice was originally measured on arrival. A pipeline of `HEAD` requests could then buy 60 KiB of rendering for
 each 30 bytes, outside the round robin, so every slice now waits for its link's turn.
+
+Three later runs on reserved cores gave the figures in docs/performance.md. Measuring costs 0.3 µs per entry, so a
+directory of 10,000 entries delays its head by 3 ms, and nothing more was built.
