@@ -82,3 +82,5 @@ Two facts from OpenSSL's source shaped the provider. Its X25519MLKEM768 fetches 
 query, so the process's default query names the default provider. And it does not read ahead, so the bytes after Finished
 start at a record boundary. A client that splits its 16-byte Finished over several records would now get `bad_record_mac`;
 none of the tested clients does.
+
+Freeing the session also cut an origin's memory per download from 25.9 to 3.6 KiB at 10,000 downloads (one run each).
