@@ -31,7 +31,38 @@ End-to-end tests with a retention of zero found two faults that reasoning had mi
   200 MiB download was reset at segment 84. Pins now last until the client has drained the bytes.
 - The sweep recorded missing blobs without waking the repair task, so they stayed missing until the next publish.
 
-Digest-mode downloads hold no pin at an origin. `minimum_retention` protects them instead.
+## Digest-mode downloads
+
+These held no pin, and only `minimum_retention` protected them, which `max_generations` overrides. With one
+retained generation, release 0.1.0 failed a 200 MiB download after 10 MiB.
+
+| Option | Result |
+|---|---|
+| The client keeps its manifest connection open | Not built: origin memory per download, and every client has to change |
+| Each fill request extends a pin | Not built: an edge with a partly cached blob may fill nothing for hours |
+| Edges name the blobs to keep | Not built: an edge could pin, and so read, a blob that was only uploaded |
+| A manifest grants a lease, and edges can only renew it | Chosen: one entry per blob, and a new path instead of a changed message |
+
+Leases have no per-edge share. Renewals end one hour plus a read at 4 kB/s after the last manifest, which precedes
+the withdrawal. They therefore outlast the default 48 h of retention only for blobs over 677 MB. In split mode an
+edge can already pin each of those without any time limit, with one byte of credit every 300 s.
+
+Still open: each read of a `multipart/byteranges` body must start within the token's 60 s, or the client needs a new
+manifest, which it cannot get for a replaced file.
+
+## Millions of blobs
+
+The catalog of 5 million paths had been measured with 1,000 blobs. With 1 and 2 million, the publish itself was no
+slower, but the new figures showed two faults:
+
+| Figure | Before | After | Cause |
+|---|---|---|---|
+| First request for a changed file | 526 and 615 ms at 1 million paths (2 of 5 publishes) | 5-28 ms at 5 million | Fill rebuilt its set of published blobs inside a lookup. It is now sharded and built in the background |
+| Empty disk until copying begins | 36 s (one run) | 6.6-10.1 s | One `stat` per path for blobs that a listing had just shown absent, and again for each promotion check |
+
+The old benchmark missed the first because its probe asked only for a cached file. An audit still grows with the catalog
+(1.0 s at 0.3 million paths, 4.9 s at 1 million, 12 s at 5 million), which is 2% of a core at the default interval.
+All of this is on tmpfs: listing a cold disk was not measured.
 
 ## Replication
 
@@ -44,9 +75,8 @@ A majority is enough for durability but not for serving. On eight machines, a pu
 confirmed after 114 s, and the origins outside the majority lacked its 4 GB image for another 40 s:
 5,376 requests were refused and clients stalled for 45 s. A publish now waits for every origin that
 still answers probes, for at most twice the duration of its upload. Probes are used instead of byte
-counts because the `fsync` of an image shows no progress for many seconds. Origins also pick a random
-holder of a large blob. Sending each image to one peer at a time would double the holders each round,
-but was not built: one slow voter could then occupy the only source. With eight origins on one
+counts because the `fsync` of an image shows no progress for many seconds. Large blobs travel in segments
+(journal/publish-speed.md). With eight origins on one
 machine and a 200 MB file, 5 and 6 origins held it at confirmation before the change (0.8 s) and all
 8 after it (1.0 and 1.2 s); with one origin paused, the other 7 held it after 1.9 s.
 
