@@ -68,9 +68,13 @@ The last three shared one build and a run of 8 faults.
 | Revocation is ignored | 1,287 of revocation |
 | `--delete-after` expires a minute early | 2 of durability, 42 of freshness |
 
+With 28 kinds of fault the first three still fail, with 81, 29 and 1 violations; the first two shared a build.
+
 ## What it found
 
-No run of the unmodified product had a wrong byte, a stale answer or a lost publish.
+No run of the unmodified product had a wrong byte, a stale answer or a lost publish. That includes 112 faults
+on clusters that mixed release 0.1.0 with a later build, and 60 s of `record` on ext4 while 2,348 files of the
+running edges' caches were damaged, which cut none of 74,452 responses.
 
 1. **A blob that stayed missing.** With five origins, after 85 faults, one origin logged "cannot repair
    blobs" for two minutes. It looked like data loss, but the blob's generations had expired. The loser
