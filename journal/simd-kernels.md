@@ -61,7 +61,7 @@ In an origin's profile, 21% of the unshared SHA-1 kernel's samples were on the 5
 Two connections gain 12%, and sixteen 2%. SHA-256, whose rounds take longer, gains at most 3%. With real clients (`large-files`, 5 alternating rounds), the origin gained 1.12x (1.05-1.29) alone and 1.19x (1.05-1.27) as one of three. So the earlier conclusion, that speed follows the instruction count, was incomplete.
 
 ## CPUs without AVX-512
-These had no shared schedule, so a hot image cost them as much as distinct files. The loops in `kernel.rs` are now generic over the register type, and both candidates were built from them. All figures are from Zen 5 with the backend chosen explicitly; no CPU that lacks AVX-512 was measured.
+These had no shared schedule, so a hot image cost them as much as distinct files. The loops in `kernel.rs` are now generic over the register type, and both candidates were built from them. All figures are from Zen 5 with the backend chosen explicitly. A whole origin on Zen 3 gained 1.5x (tag-scheduler.md).
 
 | GB/s of tags from memory, by connections | 1 | 2 | 3 | 8 | 16 | 48 |
 |---|---|---|---|---|---|---|

@@ -147,3 +147,19 @@ ms, median (range) of three; the rows are separate runs, whose unloaded values w
 | 9.0 (8.6-9.7) | 7.2 (6.9-7.7) | | | 10.0 (8.7-10.8) | 8.1 (6.1-8.2) |
 
 Nice 5 was chosen: the stronger settings gain no more, and would let a flood of handshakes starve admitted downloads.
+
+With it, six more intervals of 8 s at 73 to 83% gave 1.21 to 1.53 times the unloaded p99, which was 4.4 and 5.3 ms in
+their two runs. These and the table above come from a variant of `run-local` that repeats the measurement.
+
+## On an idle Zen 3
+
+This CPU has no AVX-512. Eight origin cores, 10,000 `tag-load` clients of 1.5 MB/s with both MACs, three alternating runs.
+
+| | e12f600 | ecf0f5e |
+|---|---|---|
+| Tagged GB per CPU-second | 2.24 (2.10-2.31) | 3.30 (3.26-3.51) |
+| Origin CPU | 85-93% | 59-62% |
+| Longest stall | 0.5-1.6 s | none |
+| Package p99, to its unloaded value | 1.80x (1.72-1.97) | 1.78x (1.48-1.79) |
+
+So the lower priority showed no gain here, and the new code was not measured at 80% on this machine.
