@@ -44,13 +44,13 @@ impl Workload {
             Self::HotImage => &[
                 STAGGERED,
                 "--images 1 --image-size 1GiB --clients 10000 --slow-rate 300kB",
-                "--threads 12 --ramp 12s --hold 15s --warmup 35s --duration 20s",
+                "--threads 12 --ramp 12s --hold 15s --warmup 55s --duration 20s",
             ],
             Self::LargeFiles | Self::EdgeDisk => {
                 &["--images 32 --image-size 32MiB --clients 32 --sequential"]
             }
             Self::UncachedFiles => &["--images 64 --image-size 32MiB --clients 16 --sequential"],
-            Self::Mixed => &[MIRROR, "--clients 160"],
+            Self::Mixed => &[MIRROR, "--clients 160 --warmup 12s --duration 15s"],
             Self::MixedLatency => &[MIRROR, "--rate 200 --duration 5s"],
             Self::Files64KiB => &["--packages 1000 --package-size 64KiB --clients 128"],
             Self::Files4KiB => &[
