@@ -78,4 +78,4 @@ Three more at load average 8 to 11:
 
 The guess that the count caused the low goodput was wrong, and the 90% target is still missed. Two unpaired runs of the
 delay limit gave 97% and 121%, so the capacity estimate is unstable. In the second the worker was about 90% busy during the
-overload, and `Engine::receive`, which refuses, had 1% of its samples. The cause was the load generator: see [overload](overload.md).
+overload, and `Engine::receive`, which refuses, had 1% of its samples. The load generator is at least part of the cause: see [overload](overload.md).

@@ -50,7 +50,7 @@ Each row adds to the previous one. Normal load is 53 MB/s at 1 Mbit/s. The runs 
 | A link that has waited for the uplink takes no connection; 100 ms of excess is remembered; refusals have a small allowance with priority (not measured separately) | 70-72, 52-53 | 9-15 ms | 68-156 |
 | Descriptor tables grow at the start | 71, 52 | 6 ms | 47, 260, 33, 35, 28 |
 
-The fourth row is the change that was reverted earlier, when the first cause hid its effect. In the run with 260 ms the
+Refusals pass at most 256 KiB, because the bytes behind them are copied. The fourth row is the change that was reverted earlier, when the first cause hid its effect. In the run with 260 ms the
 generator started only half of its requests for 150 ms, while other work filled the machine's disk.
 
 ## Where slow refusals spent their time
@@ -67,8 +67,9 @@ generator started only half of its requests for 150 ms, while other work filled 
 
 `cargo bench --workspace --bench origin -- RESOURCE-overload`. The limited node has one CPU of its own.
 
-**Handshakes.** The 80% was the generator, which needs about 450 microseconds per attempt and saturated 7 CPUs. With 15
-CPUs, goodput is 105-107% with no change to handshake admission.
+**Handshakes.** The generator needs about 450 microseconds per attempt, and saturated 7 CPUs at 77% goodput. With 15
+CPUs and no change to handshake admission, six runs gave 105, 107, 104, 81, 81 and 109%. Its threads still lag by 200 ms,
+and the two low runs were not profiled. A generator on another machine is next.
 
 **Tags of packages.** Responses of up to 2 MiB had no admission. At 5x they took 28 s, handshakes left them 14-18% of the
 capacity for three seconds, and an origin with a 16 MB cache grew to 1,661 MB, because each queued response holds a window.
@@ -77,13 +78,16 @@ capacity for three seconds, and an origin with a 16 MB cache grew to 1,661 MB, b
 |---|---|
 | Refuse connections above 1,024 queued responses and requests above 2,048; 2 handshake turns per batch of tags, not 8 | 413 MB and 1 s, but 35% goodput for 4 s, and 1,723 queued handshakes ended in a 503 after 3.6 s |
 | Slow the queued handshakes during a backlog, instead of fewer turns | 72-95% from the first second; 77-258 such 503s, after 2-7 s |
-| Also count queued handshakes, and refuse a connection's first request last (chosen) | None; 285-300 MB |
+| Also count queued handshakes, and refuse a connection's first request last (chosen) | None; 278-340 MB; goodput 72-109%; slowest refusal 39-98 ms on 16 CPUs |
+| Also let loaders run at most 64 windows ahead of a worker (chosen) | 113-117 MB; goodput 92-116%; slowest refusal 9-11 ms |
 
 **Edge CPU.** An edge refused nothing below `relay.max_connections`. It now resets new connections while 1,024 wait to be
-written. Goodput stays under the target, at 51-85% on a busy machine. Accepting and resetting four connections per 2 MB
+written. Goodput stays under the target, at 51-89% on a busy machine. Accepting and resetting four connections per 2 MB
 download takes 18% of the CPU, about 43 microseconds each, spread evenly over the kernel. Refusing after the ClientHello
 gave 72%, and at `accept` 73%. Accepting in batches every 20 ms (experiments/overload) gave 49, 73 and 62% against 51, 54
 and 65%.
+In some runs the edge's first 500 ms also overrun the origin's worker, whose 503s then wait 140-850 ms in the edge's write
+queue. The edge cannot tell them from other responses.
 
 **Tags of images** and **passthrough** needed no change. Image goodput exceeds 100% because more downloads share each read.
 
