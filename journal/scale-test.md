@@ -51,6 +51,28 @@ reset. The remaining 14% probably lost their reset, which TCP does not retransmi
 machine's 300 MB/s, and some had been stalled since before the kill. That cause is not confirmed. In a first attempt
 only 8,517 responses had started at the kill, so the scenario now holds its clients until all have one.
 
-## Left as it is
+## Lookahead
 
 Origins tagged 2.0 TB for 1.16 TB delivered on release day. Slow clients that stop after 200 s never use their lookahead.
+
+## Second and third runs
+
+journal/cold-fill-stalls.md has the profiles and changes that preceded these.
+
+| Release day | First run | Second | Third |
+|---|---|---|---|
+| Edge machines | 100 | 100 | 150 |
+| Longest stall; p99 | 22.5 s; 6.4 s | 14.4 s; 4.5 s | 6.6 s; 1.2 s |
+| Origin share | 0.82% | 0.76% | 0.75% |
+| Tagged, for 1.16 TB | 2.0 TB | 1.66 TB | 1.66 TB |
+| First publish | 300 s | 108 s | 50 s |
+
+The third run meets the 10 s limit because of its machines as much as the code: two edges share four cores, not three.
+
+The second run killed the edge 3 s after its 10,000 paused clients had begun to read, and 75% resumed within 5 s. Pausing
+them made the result depend on that timing, so the scenario now has them read throughout, at 25 or 10 kB/s: 60% and 100%.
+
+Two rehearsal runs measured the wrong binary, because a build had failed and the script went on. The history checker noticed:
+the old load generator recorded no `Content-Length`.
+
+Not examined: the 9.7 s stall in `peak`, and the reconnection of all of a dead leader's 25,000 downloads, whose tags outlasted the run.
