@@ -102,6 +102,10 @@ running edges' caches were damaged, which cut none of 74,452 responses.
 - The publish under 10,000 transfers first used 1 MiB files. An origin tags 4 MiB ahead, so it had
   finished every response before the publish. An assertion on tagged bytes showed that; the files now
   have 5 MiB.
+- The 10,000-transfer tests gave each download 8 retries, about 8 s. Once origins refused connections behind a tag backlog,
+  that was a speed target: two cores admitted 1,000 a second of the 2,000 offered, and in one run 38 downloads used up their
+  retries before the fault was injected. They now have 40, and the edge test requires exactly two responses per download,
+  so that a retry cannot hide a second cut.
 - An edge restarted with its clock three years ahead refused its "expired" credential, and the suite
   reported an outage. That exit is intended, and systemd retries. The suite now restarts a node after
   exactly that message.

@@ -21,10 +21,11 @@ impl HeldTransfers {
     fn start(cluster: &Cluster, file_size: u64) -> Result<Self> {
         cluster.publish_seeded_file(PATH, 1, file_size)?;
         let history_path = cluster.create_directory()?.join("history.jsonl");
+        // On two cores this load exceeds the origins' capacity, and they refuse the excess.
         let mut options: LoadOptions = format!(
             "--clients {TRANSFER_COUNT} --downloads {TRANSFER_COUNT} --mix image --image-size {file_size} \
              --slow 1 --slow-rate 256kB --hold 1h --duration 1h --ramp 5s --drain 10m --threads 8 \
-             --first-address {}",
+             --retries 40 --first-address {}",
             cluster.addresses[0]
         )
         .parse()?;
@@ -128,7 +129,11 @@ fn downloads_of_an_edge_killed_under_10000_responses_finish_on_fresh_sessions() 
         let session = entry.session.as_ref().expect("a response has a session");
         assert!(server_randoms.insert(session.server_random), "{entry:?}");
     }
-    assert!(server_randoms.len() >= 2 * TRANSFER_COUNT);
+    assert_eq!(
+        server_randoms.len(),
+        2 * TRANSFER_COUNT,
+        "expected one cut and one complete response for each download"
+    );
     wait_until(
         "the origins have dropped every connection and its keys",
         || {
