@@ -19,7 +19,7 @@ const MAX_WRITE_BACKLOG: usize = 1024;
 /// A shorter backlog is a burst, such as the readers of a block whose fill has just ended.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
 /// Descriptors kept for links, the cache and peers: up to four for each of 1,000 other edges.
-const RESERVED_DESCRIPTOR_COUNT: usize = 5120;
+pub const RESERVED_DESCRIPTOR_COUNT: usize = 5120;
 
 /// Detects that a worker lacks the CPU time for more connections.
 #[derive(Default)]

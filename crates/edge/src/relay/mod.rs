@@ -28,7 +28,7 @@ pub use self::{
     config::RelayConfig,
     engine::Engine,
     io::{ClientSocket, ContentSource},
-    limits::ClientPermit,
+    limits::{ClientPermit, RESERVED_DESCRIPTOR_COUNT},
     link::LinkHealth,
 };
 use self::{limits::ConnectionLimits, worker::WorkerHandle};

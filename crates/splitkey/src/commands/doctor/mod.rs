@@ -38,8 +38,8 @@ const CONCURRENT_EDGE_CHECKS: usize = 256;
 const CERTIFICATE_WARNING_TIME: Duration = Duration::from_hours(14 * 24);
 /// Links from 1,000 edges with 32 workers each, plus open blobs.
 const ORIGIN_DESCRIPTORS: u64 = 65_536;
-/// Descriptors for links, peers and cache files. No node should run with fewer.
-const RESERVED_DESCRIPTORS: u64 = 4096;
+/// No node should run with fewer.
+const MIN_DESCRIPTORS: u64 = 4096;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -84,7 +84,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             let max_connections = load_config::<EdgeConfig>(file)?.relay.max_connections as u64;
             check_descriptor_limit(
                 &mut findings,
-                max_connections.saturating_add(RESERVED_DESCRIPTORS),
+                max_connections
+                    .saturating_add(splitkey_edge::relay::RESERVED_DESCRIPTOR_COUNT as u64),
             );
         }
         Role::Publisher => drop(load_config::<AdminConfig>(file)?),
@@ -247,7 +248,7 @@ fn check_descriptor_limit(findings: &mut Findings, recommended_limit: u64) {
     if limit >= recommended_limit {
         return findings.report(Severity::Ok, "open files", message);
     }
-    let severity = if limit < RESERVED_DESCRIPTORS {
+    let severity = if limit < MIN_DESCRIPTORS {
         Severity::Failure
     } else {
         Severity::Warning
