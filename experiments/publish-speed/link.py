@@ -12,7 +12,12 @@ import sys
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
-name, delay, rate, port = sys.argv[1], float(sys.argv[2]) / 2000, float(sys.argv[3]) * 1e6, int(sys.argv[4])
+name, delay, rate, port = (
+    sys.argv[1],
+    float(sys.argv[2]) / 2000,
+    float(sys.argv[3]) * 1e6,
+    int(sys.argv[4]),
+)
 idle_times = [0.0, 0.0]
 
 
