@@ -23,11 +23,19 @@ use splitkey_tests::{
     Cluster, ClusterOptions, Load, LoadOptions, Mode, Node, RefusalTimes, classify_refusal,
 };
 
+/// With glibc's allocator, the generator spends a seventh of its time in allocation.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
 const PACKAGES: &str = "--packages 200 --indexes 0 --images 0 --package-size 59kB";
 /// The part of an overload that has a thread of its own. The other threads' refusal times include
 /// their wait behind thousands of downloads.
 const PROBE_RATE: u64 = 50;
+/// The duration averages over the 20% by which a shared CPU's speed varies between seconds. More
+/// downloads are in flight than a worker queues in a burst, so that it has to refuse the rest.
+const HANDSHAKE_OVERLOAD: &str =
+    "--package-size 1kB --new-connections 1 --duration 12s --max-in-flight 18000";
 
 fn main() -> Result<()> {
     for scenario in std::env::args()
@@ -37,9 +45,7 @@ fn main() -> Result<()> {
         match scenario.as_str() {
             "wide-area" => measure_wide_area_latency()?,
             "uplink-overload" => measure_uplink_overload()?,
-            "handshake-overload" => {
-                measure_origin_overload(&scenario, "--package-size 1kB --new-connections 1")?
-            }
+            "handshake-overload" => measure_origin_overload(&scenario, HANDSHAKE_OVERLOAD)?,
             "package-tag-overload" => {
                 measure_origin_overload(&scenario, "--package-size 1MB --zipf 0")?
             }
@@ -185,14 +191,14 @@ fn measure_wide_area_latency() -> Result<()> {
     Ok(())
 }
 
-/// Offers 5 times `capacity` downloads per second for 9 s. Goodput is that of the last 4 s.
+/// Offers 5 times `capacity` downloads per second and prints the goodput after a warmup of 5 s.
 fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> Result<()> {
     let origin = &cluster.origins[0];
     let directory = cluster.create_directory()?;
     let options = LoadOptions {
         rate: (capacity * 5.0) as u64 - PROBE_RATE,
         history: Some(directory.join("load")),
-        ..format!("{PACKAGES} {arguments} --warmup 5s --duration 4s --retries 0 --threads 12")
+        ..format!("{PACKAGES} --warmup 5s --duration 4s --retries 0 --threads 12 {arguments}")
             .parse()?
     };
     let probe_options = LoadOptions {
@@ -205,7 +211,7 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
     let loads =
         [&options, &probe_options].map(|options| Load::start(&cluster.get_target(), options));
     let mut samples = Vec::new();
-    for _ in 0..90 {
+    for _ in 0..10 * (options.warmup + options.duration).as_secs() {
         samples.push((
             Instant::now(),
             origin.read_metrics()?.sum(SENT_BYTES),
@@ -228,7 +234,8 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
     println!(
         "{name} at 5x of {capacity:.0}/s: goodput {:.1}%, by second {percent_by_second:?}\n  \
          {} did not finish; peak {:.2} Mbit/s; origin {} MB, edge {} MB; served {}",
-        report.measured.verified_bytes as f64 / 4.0 / byte_capacity * 100.0,
+        report.measured.verified_bytes as f64 / options.duration.as_secs_f64() / byte_capacity
+            * 100.0,
         report.interrupted_responses + report.unfinished_responses,
         peak_rate * 8e-6,
         origin_memory / 1_000_000,
@@ -310,12 +317,14 @@ fn overload_one_cpu(cluster: &Cluster, node: &Node, name: &str, arguments: &str)
         }
     }
     sched_setaffinity(None, &other_cpus)?;
-    let report = run_load(
-        cluster,
-        &format!("{arguments} --clients 64 --warmup 1s --duration 3s --threads 12"),
-    )?;
-    let capacity = report.measured.complete_responses as f64 / 3.0;
-    offer_load(cluster, name, capacity, arguments)?;
+    let closed_loop = format!("--clients 64 --warmup 1s --duration 3s --threads 12 {arguments}");
+    let seconds = closed_loop.parse::<LoadOptions>()?.duration.as_secs();
+    let measure_capacity = || {
+        let report = run_load(cluster, &closed_loop)?;
+        anyhow::Ok(report.measured.complete_responses as f64 / seconds as f64)
+    };
+    offer_load(cluster, name, measure_capacity()?, arguments)?;
+    println!(" capacity afterwards: {:.0}/s", measure_capacity()?);
     Ok(sched_setaffinity(None, &all_cpus)?)
 }
 

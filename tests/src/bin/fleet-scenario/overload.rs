@@ -127,6 +127,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
     }
     let cap = f64::from(arguments.uplink_cap) * 1e6 / 8.0;
     print_samples(&samples, cap);
+    print_fault_egress(&samples, cap, phase_duration);
     let history = read_history(&history_path)?;
     print_history(&history, &exit_times);
     if scenario == Scenario::RestartEmpty {
@@ -245,6 +246,20 @@ fn print_samples(samples: &Samples, cap: f64) {
         100.0 * peak_rate / cap
     );
     println!("peak memory: origin {origin_memory} MB, edge {edge_memory} MB");
+}
+
+/// Prints each origin's mean egress in the fault phase, as a percentage of `cap`.
+fn print_fault_egress(samples: &Samples, cap: f64, phase_duration: Duration) {
+    let percentages = samples.egress_by_origin.iter().filter_map(|egress| {
+        let [first, last] = [1, 2].map(|phase_count| {
+            let time = egress[0].requested_at + phase_count * phase_duration;
+            egress.iter().find(|sample| sample.requested_at >= time)
+        });
+        let seconds = (last?.requested_at - first?.requested_at).as_secs_f64();
+        Some(100.0 * (last?.sent_bytes - first?.sent_bytes) / seconds / cap)
+    });
+    let percentages: Vec<_> = percentages.collect();
+    println!("egress of each origin in the fault phase: {percentages:.1?}% of its cap");
 }
 
 /// `exit_times` holds when each killed edge was seen to have exited.
