@@ -68,8 +68,32 @@ generator started only half of its requests for 150 ms, while other work filled 
 `cargo bench --workspace --bench origin -- RESOURCE-overload`. The limited node has one CPU of its own.
 
 **Handshakes.** The generator needs about 450 microseconds per attempt, and saturated 7 CPUs at 77% goodput. With 15
-CPUs and no change to handshake admission, six runs gave 105, 107, 104, 81, 81 and 109%. Its threads still lag by 200 ms,
-and the two low runs were not profiled. A generator on another machine is next.
+CPUs and no change to handshake admission, six runs gave 105, 107, 104, 81, 81 and 109%. Four more gave 88, 90, 89 and 90%. These
+were then sampled each second and profiled (builds without LTO):
+
+| Seconds of capacity and of goodput | Goodput | Capacity per second | Goodput per second | Origin's refusals per second | Elliptic curves, % of the origin's samples in each phase | Allocation and copying, % |
+|---|---|---|---|---|---|---|
+| 3 and 4 | 103% | 3,881 | 3,986 | 3,700 | 22, 24 | 14, 17 |
+| | 88% | 4,276 | 3,746 | 3,300 | 22, 24 | 16, 22 |
+| | 86% | 4,767 | 4,090 | 3,200 | 29, 27 | 13, 19 |
+| 12 and 12 (chosen) | 94% | 4,762 | 4,472 | 3,700 | 24, 24 | 16, 19 |
+| | 101% | 4,665 | 4,688 | 3,700 | 25, 26 | 14, 18 |
+| | 99% | 4,731 | 4,679 | 3,900 | 27, 25 | 12, 19 |
+
+The origin's CPU was at most 1% idle in both measured intervals. Curve arithmetic is fixed work per handshake, and its share
+is about the same in both, so a handshake costs about as much under overload: more allocation, less kernel time. The low runs
+are those with a high capacity estimate. In one closed loop, the saturated CPU did between 3,594 and 5,578 handshakes per second.
+Edges refuse the other 14,000 connections per second. The generator uses 10 CPUs and the edges 3.
+
+The benchmark now measures both phases for 12 s and prints the capacity afterwards too. The generator's limit of 8,000
+downloads in flight was below what the origin queues in a burst, so arrivals waited 2-3 s in the generator; it is now 18,000.
+These two changes gave 91, 138 and 87% while a fleet ran on the other CPUs (capacity before and after: 4,579 and 4,020; 3,438
+and 4,011; 4,107 and 2,596). The chosen rows add mimalloc, because glibc's allocator took 14% of the samples, and had a quieter
+machine; the two were not separated. A fourth run gave 101%. The generator's median lag is still 110-410 ms.
+
+The higher limit exposed a transient: goodput is 3-38% in the first two or three Unix seconds (the first is partial), while the
+origin fills its 3 s burst queue, and 126-178% in the next. The likely cause is that a Finished message queues behind the
+ClientHellos that arrived meanwhile. Giving it priority was not tried.
 
 **Tags of packages.** Responses of up to 2 MiB had no admission. At 5x they took 28 s, handshakes left them 14-18% of the
 capacity for three seconds, and an origin with a 16 MB cache grew to 1,661 MB, because each queued response holds a window.
@@ -109,5 +133,24 @@ requests: all of the cap goes to the file with the most requests, future ones in
 | The same, with equal fill for each file | 185 |
 | Measured | 173 |
 
-Over 40 s the fleet delivered 99.5% of the bound, so ordering would deliver the same bytes earlier. It was not built. An
-origin sees only its own share of a file's downloads, and a weight that edges report would let one edge take the uplink.
+Over 40 s the fleet delivered 99.5% of the bound, so ordering would deliver the same bytes earlier.
+
+### Fill weighted by pin count
+
+A weight that edges report would let one edge take the uplink, so experiments/overload/weighted-fill.patch uses the blob's pin
+count at the origin, clamped to 1-32. The next chunk is the one with the largest product of weight and waiting time. The patch
+has no tests. The first two rows ran alternately.
+
+| Design | % of the bound over 20 s | Over 40 s | Refused or failed in 20 s | Egress, % of the cap |
+|---|---|---|---|---|
+| Round-robin (kept) | 80.4, 79.5, 80.1 | 95.6, 98.8, 97.1 | 37-43 | 86-92 |
+| The patch | 79.5, 80.1, 78.7 | 99.1, 98.4, 96.1 | 43-63 | 82-91 |
+| The patch without per-edge queues, and 64 transfers per edge | 73.6 | 94.3 | 56 | Not recorded |
+| Round-robin, edges with 512 MB of memory instead of 128 | 80.9 | 98.0 | 82 | 93-96 |
+| Weight 1 + 4 x pins, no per-edge queues, 512 MB (not measured separately) | 87.4 | 95.9 | 126 | 88-96 |
+
+One package of 200 MB with seven downloads is 31% of the demand. Its first download ends 28.9 s after the kill, 28.8 s with the
+patch, and 21.1 s in the last row. The simulation assumed one scheduler that sees every download and can send any byte at 94% of
+the cap. The likely reasons for the difference: each origin sees about two of the seven downloads, which is little more than the
+minimum weight, and it can only reorder the few segments that read-ahead has requested. The last row still misses 90%, and gives
+up equal shares for edges.
