@@ -83,3 +83,8 @@ That guess was wrong. With 15-record writes and a [cheaper client](benchmark-met
 - From one worker to five, pacing timers grow from nothing to 15% of the profile. The CBC kernel, which shares nothing, takes 42% longer per byte, and zeroing socket pages 61% longer. That points to memory bandwidth or to sibling hardware threads; the guest has no counters to distinguish them.
 - With eight workers, BBR and the cheaper client, 16, 15, 31 and 63 records per write give 10.8, 11.6, 11.9 and 12.3 GB/s. The last two need two and four times the kernel memory per fast client, and were not adopted (`PACKETS` in `experiments/edge-threading-and-io/product-variants.patch`).
 - The `fq` queueing discipline, which paces without a timer per socket, could not be tried: this kernel is built without it.
+
+## Eight workers on Zen 5
+
+On an idle 32-core Zen 5 guest, five rounds each, eight workers gave 5.5 times one worker with BBR (1.93 against 2.70 GB per
+CPU-second), and 6.9 times with CUBIC and the cheaper client (2.62 against 2.96). Those two changes were not timed apart there.

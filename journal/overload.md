@@ -92,8 +92,15 @@ and 4,011; 4,107 and 2,596). The chosen rows add mimalloc, because glibc's alloc
 machine; the two were not separated. A fourth run gave 101%. The generator's median lag is still 110-410 ms.
 
 The higher limit exposed a transient: goodput is 3-38% in the first two or three Unix seconds (the first is partial), while the
-origin fills its 3 s burst queue, and 126-178% in the next. The likely cause is that a Finished message queues behind the
-ClientHellos that arrived meanwhile. Giving it priority was not tried.
+origin fills its 3 s burst queue, and 126-178% in the next. The first guess, that a Finished message queues behind newer
+ClientHellos, does not hold for the handshake queue, where it already goes first. In one sampled run the origin was busy
+throughout, and its open connections grew from 2,900 to 10,300 in those two seconds. The cause is not established.
+
+The result also depends on the CPUs that the generator may use. With all 32 of an idle machine, one run without LTO gave 58%,
+and three of the release build gave 80, 82 and 77%. In those three the origin was fully busy, and curve arithmetic went from
+22, 21 and 22% of its samples to 20, 19 and 23%. So extra work per handshake explains at most a tenth. The rest is the same code
+running slower, probably because the guest's CPUs share physical cores with the generator's; that is not confirmed. A generator
+on another machine would settle it.
 
 **Tags of packages.** Responses of up to 2 MiB had no admission. At 5x they took 28 s, handshakes left them 14-18% of the
 capacity for three seconds, and an origin with a 16 MB cache grew to 1,661 MB, because each queued response holds a window.
