@@ -78,6 +78,21 @@ impl Authority {
         })
     }
 
+    /// Issues a credential for use in this process.
+    pub fn issue_parsed_credentials(
+        &self,
+        role: Role,
+        name: &str,
+        lifetime: Duration,
+    ) -> anyhow::Result<crate::Credentials> {
+        let issued = self.issue_credential(role, name, lifetime)?;
+        crate::Credentials::from_pem(
+            self.certificate_pem(),
+            &issued.certificate_pem,
+            &issued.private_key_pem,
+        )
+    }
+
     /// Returns a PEM certificate for `public_key`, a DER-encoded `SubjectPublicKeyInfo`.
     pub fn issue_certificate(
         &self,

@@ -14,12 +14,7 @@ use splitkey_store::BlobRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 fn issue_credentials(authority: &Authority, role: Role, name: &str) -> Result<Credentials> {
-    let issued = authority.issue_credential(role, name, Duration::from_hours(1))?;
-    Credentials::from_pem(
-        authority.certificate_pem(),
-        &issued.certificate_pem,
-        &issued.private_key_pem,
-    )
+    authority.issue_parsed_credentials(role, name, Duration::from_hours(1))
 }
 
 /// The server answers each request with the caller's name, and each stream with one byte.

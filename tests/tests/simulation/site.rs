@@ -73,14 +73,8 @@ impl Site {
         });
 
         let authority = Authority::generate()?;
-        let create_credentials = |role| {
-            let issued = authority.issue_credential(role, "node", TIMEOUT * 10)?;
-            Credentials::from_pem(
-                authority.certificate_pem(),
-                &issued.certificate_pem,
-                &issued.private_key_pem,
-            )
-        };
+        let create_credentials =
+            |role| authority.issue_parsed_credentials(role, "node", TIMEOUT * 10);
         Ok(Self {
             states: publish_versions(&blobs, create_credentials(Role::Origin)?, directory.path())?,
             blobs,

@@ -156,7 +156,7 @@ mod tests {
     use std::time::Duration;
 
     use openraft::EntryPayload;
-    use splitkey_link::{Authority, Credentials, Endpoint, Role};
+    use splitkey_link::{Authority, Endpoint, Role};
 
     use super::*;
     use crate::consensus::{Catalog, transport::retry_until, types::Entry};
@@ -184,12 +184,10 @@ mod tests {
     #[tokio::test]
     async fn snapshot_replaces_a_shorter_log_with_a_higher_term() -> anyhow::Result<()> {
         let (authority, directory) = (Authority::generate()?, tempfile::tempdir()?);
-        let issued =
-            authority.issue_credential(Role::Origin, "origin", Duration::from_secs(3600))?;
-        let credentials = Credentials::from_pem(
-            authority.certificate_pem(),
-            &issued.certificate_pem,
-            &issued.private_key_pem,
+        let credentials = authority.issue_parsed_credentials(
+            Role::Origin,
+            "origin",
+            Duration::from_secs(3600),
         )?;
         let catalog = Catalog::start(
             Default::default(),

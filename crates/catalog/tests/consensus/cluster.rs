@@ -302,15 +302,9 @@ impl Cluster {
 }
 
 fn issue_credentials(authority: &Authority, role: Role, name: &str) -> Credentials {
-    let issued = authority
-        .issue_credential(role, name, Duration::from_secs(86_400))
-        .unwrap();
-    Credentials::from_pem(
-        authority.certificate_pem(),
-        &issued.certificate_pem,
-        &issued.private_key_pem,
-    )
-    .unwrap()
+    authority
+        .issue_parsed_credentials(role, name, Duration::from_secs(86_400))
+        .unwrap()
 }
 
 fn replace_directory(source: &Path, target: &Path) {

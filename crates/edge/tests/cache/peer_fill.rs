@@ -72,16 +72,10 @@ impl Fleet {
     }
 
     fn bind_node(&self, role: Role, name: &str) -> (Credentials, NodeListener, Endpoint) {
-        let issued = self
+        let credentials = self
             .authority
-            .issue_credential(role, name, Duration::from_secs(3600))
+            .issue_parsed_credentials(role, name, Duration::from_secs(3600))
             .unwrap();
-        let credentials = Credentials::from_pem(
-            self.authority.certificate_pem(),
-            &issued.certificate_pem,
-            &issued.private_key_pem,
-        )
-        .unwrap();
         let listener = NodeListener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).unwrap();
         let address = listener.local_addr().unwrap().to_string();
         (

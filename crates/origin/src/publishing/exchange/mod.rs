@@ -344,15 +344,9 @@ mod tests {
     async fn download_ends_when_its_only_holder_fails_a_later_poll() {
         let authority = Authority::generate().unwrap();
         let issue_credentials = |name| {
-            let issued = authority
-                .issue_credential(Role::Origin, name, Duration::from_hours(1))
-                .unwrap();
-            Credentials::from_pem(
-                authority.certificate_pem(),
-                &issued.certificate_pem,
-                &issued.private_key_pem,
-            )
-            .unwrap()
+            authority
+                .issue_parsed_credentials(Role::Origin, name, Duration::from_hours(1))
+                .unwrap()
         };
         // `holder` lacks the first blob, and fails when it is asked again for that one. The
         // segments in the share of `idle` have not been requested by then.
