@@ -4,8 +4,8 @@
 use std::sync::LazyLock;
 
 use splitkey_catalog::CatalogState;
+use splitkey_http::{Body, Request, Site};
 use splitkey_link::digest::Part;
-use splitkey_origin::http::{Body, Request, Site};
 
 static STATE: LazyLock<CatalogState> = LazyLock::new(crate::catalog_snapshot::create_state);
 static SITE: LazyLock<Site> = LazyLock::new(|| Site::new(&Default::default()).unwrap());

@@ -10,7 +10,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use splitkey_tests::{Cluster, Load, LoadOptions, Mode};
+use splitkey_harness::{Cluster, Mode};
+use splitkey_load::generator::{Load, LoadOptions};
 
 const CONNECTION_COUNT: usize = 24;
 

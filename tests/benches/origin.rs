@@ -14,13 +14,15 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use splitkey_harness::corpus::FileKind;
+use splitkey_harness::{Cluster, ClusterOptions, Mode, Node};
 use splitkey_load::{
-    corpus::FileKind,
+    generator::{Load, LoadOptions},
+    refusals::{RefusalTimes, classify_refusal},
+};
+use splitkey_load::{
     history::read_history,
     report::{Histogram, Report},
-};
-use splitkey_tests::{
-    Cluster, ClusterOptions, Load, LoadOptions, Mode, Node, RefusalTimes, classify_refusal,
 };
 
 /// With glibc's allocator, the generator spends a seventh of its time in allocation.

@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, process::Command};
 
 use anyhow::Result;
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, ClusterOptions, Node, RunCommand, identify_version, wait_until, write_file,
 };
 

@@ -11,13 +11,13 @@ use std::{
 
 use anyhow::Result;
 use openssl::ssl::{SslConnector, SslMethod, SslVerifyMode};
-use splitkey_link::digest::{BLOB_ALPN, MANIFEST_ALPN, Manifest};
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, ClusterOptions, CommandOutput, Content, Direction, Mode, Proxy, RunCommand,
     identify_version,
     programs::{Apt, Dnf, write_apt_repository, write_dnf_repository},
     wait_until,
 };
+use splitkey_link::digest::{BLOB_ALPN, MANIFEST_ALPN, Manifest};
 
 const IMAGE: &str = "/image.iso";
 const IMAGE_SIZE: u64 = 12_345_678;

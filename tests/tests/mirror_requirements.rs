@@ -5,10 +5,14 @@ use std::io::Read;
 use std::os::unix::fs::{FileExt, symlink};
 
 use anyhow::{Context, Result};
-use splitkey_tests::programs::{Apt, write_apt_repository};
-use splitkey_tests::{
-    Client, Cluster, ClusterOptions, Content, Load, LoadOptions, Mode, Outcome, Response,
-    RunCommand, identify_version, write_file,
+use splitkey_harness::programs::{Apt, write_apt_repository};
+use splitkey_harness::{
+    Client, Cluster, ClusterOptions, Content, Mode, Response, RunCommand, identify_version,
+    write_file,
+};
+use splitkey_load::{
+    generator::{Load, LoadOptions},
+    history::Outcome,
 };
 
 const FILL_BYTES: &str = r#"splitkey_origin_sent_bytes_total{kind="fill"}"#;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, ClusterOptions, Mode, Signal, TIMEOUT, identify_version, wait_until,
 };
 

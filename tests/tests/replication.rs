@@ -4,7 +4,7 @@ use std::{fs, process::Command};
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use splitkey_tests::{Cluster, RunCommand, wait_until};
+use splitkey_harness::{Cluster, RunCommand, wait_until};
 
 fn list_origins(cluster: &Cluster) -> Result<Value> {
     let output = cluster

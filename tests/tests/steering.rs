@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, ClusterOptions, Direction, Proxy, RunCommand, fetch_plain_http, wait_until,
 };
 

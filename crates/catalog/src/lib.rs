@@ -1,5 +1,7 @@
 //! Replicated catalog of generations with a linearizable read barrier.
 
+#![forbid(unsafe_code)]
+
 mod consensus;
 pub mod state;
 

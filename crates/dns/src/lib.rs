@@ -1,5 +1,7 @@
 //! Authoritative DNS server that steers clients to healthy edges.
 
+#![forbid(unsafe_code)]
+
 pub mod cidr_map;
 mod config;
 mod health;

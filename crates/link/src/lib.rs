@@ -3,6 +3,8 @@
 //! Each node listens on one port. ALPN selects the [`Protocol`], and the peer's certificate
 //! gives its [`Role`] and name.
 
+#![forbid(unsafe_code)]
+
 mod authority;
 mod credentials;
 pub mod digest;

@@ -9,12 +9,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use splitkey_catalog::ConsensusConfig;
+use splitkey_http::HttpConfig;
 use splitkey_link::{CredentialFiles, Endpoint};
+use splitkey_replication::PublishingConfig;
+use splitkey_tls::TlsConfig;
 
-use crate::{
-    access_log::AccessLogConfig, admission::AdmissionConfig, http::HttpConfig,
-    publishing::PublishingConfig, tagging::TaggingConfig, tls::TlsConfig,
-};
+use crate::{access_log::AccessLogConfig, admission::AdmissionConfig, tagging::TaggingConfig};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

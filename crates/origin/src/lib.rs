@@ -1,16 +1,16 @@
-//! Origin node: handshakes, HTTP, tagging, admission and the admin API.
+//! Origin node: client connections, tag scheduling, admission and the fleet registry.
+
+#![forbid(unsafe_code)]
 
 pub mod access_log;
 pub mod admission;
 pub mod config;
-pub mod connection;
-pub mod fill;
-pub mod fleet;
-pub mod http;
-pub mod metrics;
+mod connection;
+mod fill;
+mod fleet;
+mod lease;
+mod metrics;
 pub mod node;
-pub mod operations;
-pub mod publishing;
+mod operations;
 pub mod relay;
 pub mod tagging;
-pub mod tls;

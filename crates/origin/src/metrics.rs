@@ -8,8 +8,9 @@ use prometheus::{
     register_int_counter_vec, register_int_gauge,
 };
 use rustc_hash::FxHashMap;
+use splitkey_tls::Mode;
 
-use crate::{admission::Refusal, tls::Mode};
+use crate::admission::Refusal;
 
 /// Largest payload of a link's TLS 1.3 record, and the bytes that each record adds.
 const LINK_RECORD_LENGTH: usize = 16_384;

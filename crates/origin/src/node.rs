@@ -5,7 +5,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use splitkey_catalog::Catalog;
 use splitkey_link::{Credentials, NodeListener, Protocol, Role, digest::TokenSigner, rpc};
+use splitkey_replication::Replicator;
 use splitkey_store::BlobStore;
+use splitkey_tls::SiteCertificates;
 
 use crate::{
     access_log::AccessLog,
@@ -13,11 +15,10 @@ use crate::{
     config::OriginConfig,
     fill,
     fleet::Fleet,
+    lease,
     operations::{self, Reporter},
-    publishing::{self, Replicator},
     relay::{self, Relay},
     tagging::Tagging,
-    tls::SiteCertificates,
 };
 
 /// A running origin. It serves until the process exits.
@@ -84,13 +85,25 @@ impl OriginNode {
             admission: admission.clone(),
             certificates: certificates.clone(),
         };
-        let edge_router = fill::router(store, admission, catalog.subscribe()).merge(fleet.router());
+        let prefetch = {
+            let (client, store, fleet) = (
+                rpc::Client::new(credentials.clone()),
+                store.clone(),
+                fleet.clone(),
+            );
+            async move |blobs, timeout| {
+                fill::prefetch(&client, &store, fleet.get_edges(), blobs, timeout).await
+            }
+        };
+        let edge_router =
+            fill::router(store.clone(), admission, catalog.subscribe()).merge(fleet.router());
         let router = catalog
             .router()
             .merge(reporter.start()?)
             .merge(operations::create_router(catalog.clone()))
             .merge(operations::create_renewal_router(config, catalog.clone())?)
-            .merge(publishing::router(replicator, fleet.clone()))
+            .merge(splitkey_replication::router(replicator, prefetch))
+            .merge(lease::build_router(store))
             .merge(operations::require_revocation_list(
                 edge_router,
                 catalog.clone(),

@@ -1,10 +1,14 @@
 //! Configuration of the commands that call the origins' admin API.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use serde::Deserialize;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, rpc};
+use splitkey_publisher::Session;
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, load_config, validate_origins},
@@ -36,6 +40,22 @@ pub struct AdminArguments {
     /// Admin configuration: the origins and a publisher credential
     #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
     pub config: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ConnectionOptions {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// Give up after requests to the origins have failed for this long
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl ConnectionOptions {
+    pub async fn connect(&self) -> anyhow::Result<Session> {
+        let admin = Admin::load(&self.admin.config).await?;
+        Ok(Session::connect(admin.origins, admin.credentials, self.timeout).await)
+    }
 }
 
 /// A loaded admin configuration.

@@ -1,7 +1,11 @@
 //! Errors that select the process's exit code.
 
+use splitkey_publisher::PublishError;
+
 /// Exit code of an error that selects none. Code 2 is a usage error.
 const GENERAL_FAILURE: u8 = 1;
+const PUBLISH_CONFLICT: u8 = 3;
+const UNKNOWN_PUBLISH_OUTCOME: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{error:#}")]
@@ -20,7 +24,11 @@ pub fn attach_exit_code(exit_code: u8, error: impl Into<anyhow::Error>) -> anyho
 }
 
 pub fn get_exit_code(error: &anyhow::Error) -> u8 {
-    error
-        .downcast_ref::<CodedError>()
-        .map_or(GENERAL_FAILURE, |coded| coded.exit_code)
+    match error.downcast_ref() {
+        Some(PublishError::Conflict(_)) => PUBLISH_CONFLICT,
+        Some(PublishError::UnknownOutcome { .. }) => UNKNOWN_PUBLISH_OUTCOME,
+        None => error
+            .downcast_ref::<CodedError>()
+            .map_or(GENERAL_FAILURE, |coded| coded.exit_code),
+    }
 }

@@ -1,5 +1,7 @@
 //! Subcommands and configuration files of the `splitkey` binary.
 
+#![forbid(unsafe_code)]
+
 /// Like `println!`, but ignores a closed standard output, so that the exit code still reports
 /// what the command did.
 macro_rules! print_outcome {
@@ -17,7 +19,6 @@ pub mod exit_code;
 mod files;
 mod issuance;
 mod logging;
-mod publisher;
 mod renewal;
 mod table;
 

@@ -1,5 +1,7 @@
 //! CDN whose edges serve HTTPS without the power to alter a response.
 
+#![forbid(unsafe_code)]
+
 use std::{
     io::{self, Write},
     process::ExitCode,

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use splitkey_admin_api::credentials::get_renewal_path;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Role, read_pem, rpc};
-use splitkey_origin::operations::get_renewal_path;
 
 use crate::files::{PUBLIC_MODE, write_file_durably};
 

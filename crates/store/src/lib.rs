@@ -1,5 +1,7 @@
 //! Content-addressed blobs, segments and verified streams.
 
+#![forbid(unsafe_code)]
+
 mod blob;
 mod blob_file;
 mod blob_store;

@@ -3,10 +3,12 @@
 use std::process::Command;
 
 use anyhow::Result;
+use splitkey_harness::{Cluster, Content, RunCommand, find_binary, wait_until};
 use splitkey_load::history::read_history;
 use splitkey_load::report::Report;
-use splitkey_tests::{
-    Cluster, Content, Load, LoadOptions, Outcome, RunCommand, find_binary, wait_until,
+use splitkey_load::{
+    generator::{Load, LoadOptions},
+    history::Outcome,
 };
 
 #[test]

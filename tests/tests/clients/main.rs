@@ -8,8 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
-use splitkey_tests::programs::{Apt, Dnf, Downloader, write_apt_repository, write_dnf_repository};
-use splitkey_tests::{Cluster, Mode, RunCommand, identify_version, wait_until};
+use splitkey_harness::programs::{
+    Apt, Dnf, Downloader, write_apt_repository, write_dnf_repository,
+};
+use splitkey_harness::{Cluster, Mode, RunCommand, identify_version, wait_until};
 
 const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
 const PASSTHROUGH_BYTES: &str = r#"splitkey_origin_sent_bytes_total{kind="passthrough"}"#;

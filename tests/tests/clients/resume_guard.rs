@@ -1,8 +1,8 @@
 //! Clients that resume without a validator cannot be made to join two versions of a file.
 
 use anyhow::Result;
-use splitkey_tests::programs::{Download, Downloader};
-use splitkey_tests::{Cluster, Direction, Proxy, identify_version, wait_until};
+use splitkey_harness::programs::{Download, Downloader};
+use splitkey_harness::{Cluster, Direction, Proxy, identify_version, wait_until};
 
 const PATH: &str = "/image.iso";
 const SIZE: u64 = 16 << 20;

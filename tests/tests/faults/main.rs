@@ -7,7 +7,7 @@ mod skewed_issuer;
 use std::process::Command;
 
 use anyhow::Result;
-use splitkey_tests::{RunCommand, find_binary};
+use splitkey_harness::{RunCommand, find_binary};
 
 #[test]
 fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {

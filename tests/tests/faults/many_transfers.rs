@@ -4,8 +4,12 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use splitkey_harness::{Cluster, Mode, identify_version, wait_until};
 use splitkey_load::history::{HistoryEntry, get_unix_microseconds, read_history};
-use splitkey_tests::{Cluster, Load, LoadOptions, Mode, Outcome, identify_version, wait_until};
+use splitkey_load::{
+    generator::{Load, LoadOptions},
+    history::Outcome,
+};
 
 const TRANSFER_COUNT: usize = 10_000;
 const PATH: &str = "/images/image-0.iso";

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, RunCommand, find_binary, identify_version};
+use splitkey_harness::{Cluster, RunCommand, find_binary, identify_version};
 
 #[test]
 fn two_publishers_keep_each_others_paths() -> Result<()> {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, RunCommand, create_faketime_command, remove_faketime_files, wait_until,
 };
 

@@ -18,9 +18,9 @@ use openssl::{pkey::PKey, ssl::SslRef};
 use parking_lot::Mutex;
 use splitkey::config::load_config;
 use splitkey_edge::config::EdgeConfig;
+use splitkey_harness::{Client, Cluster, Content, Mode, RunCommand, wait_until};
 use splitkey_link::{Credentials, Endpoint, Role, digest::MANIFEST_ALPN};
 use splitkey_origin::config::OriginConfig;
-use splitkey_tests::{Client, Cluster, Content, Mode, RunCommand, wait_until};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,

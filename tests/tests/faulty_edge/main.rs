@@ -9,7 +9,7 @@ use std::net::Ipv4Addr;
 use anyhow::Result;
 use splitkey::config::load_config;
 use splitkey_faulty_edge::FaultyEdge;
-use splitkey_tests::{Cluster, wait_until};
+use splitkey_harness::{Cluster, wait_until};
 
 /// Replaces edge 0 with a faulty edge that has its credential and addresses.
 fn start_faulty_edge(cluster: &Cluster) -> Result<FaultyEdge> {

@@ -9,8 +9,7 @@ use std::{
 
 use anyhow::Result;
 use splitkey_faulty_edge::Fault;
-use splitkey_store::BlobRef;
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, RunCommand,
     programs::{
         Apt, Dnf, Download, Downloader, create_isolated_command, write_apt_repository,
@@ -18,6 +17,7 @@ use splitkey_tests::{
     },
     wait_until, write_file,
 };
+use splitkey_store::BlobRef;
 
 use crate::start_faulty_edge;
 

@@ -13,15 +13,15 @@ use openssl::ssl::SslStream;
 use splitkey::config::load_config;
 use splitkey_edge::config::EdgeConfig;
 use splitkey_faulty_edge::{Fault, RawLink};
+use splitkey_harness::{
+    Cluster, ClusterOptions, Content, Mode, TIMEOUT, identify_version, wait_until,
+};
+use splitkey_harness::{http::format_request, tls::create_session};
 use splitkey_link::{
     Credentials,
     frame::{CloseReason, ConnectionId, EdgeFrame, LINK_ID, MAX_EDGE_PAYLOAD, OriginFrame},
 };
-use splitkey_load::{http::format_request, tls::create_session};
 use splitkey_store::BlobRef;
-use splitkey_tests::{
-    Cluster, ClusterOptions, Content, Mode, TIMEOUT, identify_version, wait_until,
-};
 
 use crate::start_faulty_edge;
 

@@ -3,8 +3,8 @@ use std::fs;
 use anyhow::Result;
 use serde_json::Value;
 use splitkey_edge::config::EdgeConfig;
+use splitkey_harness::Cluster;
 use splitkey_origin::config::OriginConfig;
-use splitkey_tests::Cluster;
 
 use crate::{assert_failure, create_command, create_site};
 

@@ -5,6 +5,7 @@ use openssl::{
     ssl::{SslConnector, SslMethod},
     x509::X509,
 };
+use splitkey_harness::{Cluster, Mode, Node, RunCommand, wait_until};
 use splitkey_link::{
     CredentialFiles, Credentials, Endpoint, PeerIdentity, Role,
     digest::BLOB_ALPN,
@@ -12,7 +13,6 @@ use splitkey_link::{
     rpc,
 };
 use splitkey_store::BlobRef;
-use splitkey_tests::{Cluster, Mode, Node, RunCommand, wait_until};
 
 use crate::{assert_contains, assert_failure, create_command, create_site};
 

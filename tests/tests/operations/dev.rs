@@ -2,7 +2,7 @@ use std::{fs, net::TcpListener, path::Path, process::Command};
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, Process, ProcessGroup, RunCommand, Signal, TIMEOUT, find_binary,
     programs::create_isolated_command, wait_until,
 };

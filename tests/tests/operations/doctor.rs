@@ -13,7 +13,7 @@ use hickory_resolver::proto::{
         rdata::{CAA, CNAME},
     },
 };
-use splitkey_tests::{Cluster, RunCommand};
+use splitkey_harness::{Cluster, RunCommand};
 
 use crate::{assert_contains, assert_failure, create_command};
 

@@ -11,7 +11,7 @@ mod upgrade;
 use std::{path::Path, process::Command};
 
 use anyhow::Result;
-use splitkey_tests::{RunCommand, find_binary, programs::create_isolated_command};
+use splitkey_harness::{RunCommand, find_binary, programs::create_isolated_command};
 use tempfile::TempDir;
 
 /// Returns `splitkey ARGUMENTS`, to run in `directory`.

@@ -2,7 +2,7 @@ use std::{fs, process::Command};
 
 use anyhow::Result;
 use serde_json::Value;
-use splitkey_tests::{
+use splitkey_harness::{
     Cluster, ClusterOptions, Mode, RunCommand, fetch_plain_http, programs::create_isolated_command,
     wait_until,
 };

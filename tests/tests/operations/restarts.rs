@@ -2,8 +2,10 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use rcgen::{CertificateParams, Issuer, KeyPair};
-use splitkey_tests::{
-    Cluster, ClusterOptions, Load, LoadOptions, Mode, Outcome, Signal, TIMEOUT, wait_until,
+use splitkey_harness::{Cluster, ClusterOptions, Mode, Signal, TIMEOUT, wait_until};
+use splitkey_load::{
+    generator::{Load, LoadOptions},
+    history::Outcome,
 };
 
 use crate::assert_contains;
@@ -160,7 +162,7 @@ fn a_starting_edge_serves_a_client_that_arrives_before_its_first_link() -> Resul
     })?;
     assert!(!cluster.edges[0].is_ready());
     cluster.origins[0].resume();
-    let session = splitkey_load::tls::create_session(&context, &cluster.hostname)?;
+    let session = splitkey_harness::tls::create_session(&context, &cluster.hostname)?;
     assert!(session.connect(socket.unwrap())?.ssl().is_init_finished());
     Ok(())
 }

@@ -1,7 +1,7 @@
 use std::{fs, process::Command};
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, Mode, RunCommand};
+use splitkey_harness::{Cluster, Mode, RunCommand};
 
 use crate::assert_contains;
 

@@ -5,8 +5,10 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_tests::{
-    Client, Cluster, Load, LoadOptions, Mode, Outcome, identify_version, wait_until,
+use splitkey_harness::{Client, Cluster, Mode, identify_version, wait_until};
+use splitkey_load::{
+    generator::{Load, LoadOptions},
+    history::Outcome,
 };
 
 use crate::start_cluster;

@@ -5,7 +5,7 @@ use std::{
 
 use anyhow::Result;
 use openssl::ssl::ShutdownState;
-use splitkey_tests::{Client, Cluster, Mode, TIMEOUT};
+use splitkey_harness::{Client, Cluster, Mode, TIMEOUT};
 
 use crate::start_cluster;
 

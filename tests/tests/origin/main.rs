@@ -6,7 +6,7 @@ mod serving;
 mod tls_options;
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, ClusterOptions};
+use splitkey_harness::{Cluster, ClusterOptions};
 
 /// Starts one origin with `settings`, each of the form `dotted.key=value`.
 fn start_cluster(edge_count: usize, settings: &[&str]) -> Result<Cluster> {

@@ -1,7 +1,7 @@
 use std::{fs, io::Read, net::Shutdown, thread};
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, Mode, Signal, identify_version, wait_until};
+use splitkey_harness::{Cluster, Mode, Signal, identify_version, wait_until};
 
 use crate::start_cluster;
 

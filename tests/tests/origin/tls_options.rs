@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, TIMEOUT};
+use splitkey_harness::{Cluster, TIMEOUT};
 
 use crate::start_cluster;
 
@@ -46,7 +46,7 @@ fn max_fragment_length_selects_passthrough() -> Result<()> {
             String::from_utf8_lossy(&output.stderr)
         );
     }
-    splitkey_tests::wait_until("both bodies are counted as passthrough", || {
+    splitkey_harness::wait_until("both bodies are counted as passthrough", || {
         read_passthrough_length() >= 2 * content.len()
     })
 }

@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::symlink};
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, Mode, Node, identify_version, wait_until, write_file};
+use splitkey_harness::{Cluster, Mode, Node, identify_version, wait_until, write_file};
 
 use crate::{Source, expect_failure, fetch_text, list_paths, run_admin};
 

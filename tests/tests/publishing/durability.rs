@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, ClusterOptions, Mode, Node, identify_version, wait_until};
+use splitkey_harness::{Cluster, ClusterOptions, Mode, Node, identify_version, wait_until};
 
 use crate::{Source, expect_failure, fetch_text, find_blob_file, list_blob_files, run_admin};
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use splitkey_tests::{Cluster, Node, RunCommand};
+use splitkey_harness::{Cluster, Node, RunCommand};
 
 /// A directory that is published repeatedly.
 struct Source<'a> {

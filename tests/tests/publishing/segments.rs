@@ -3,7 +3,9 @@
 use std::{fs, process::Command};
 
 use anyhow::{Context, Result};
-use splitkey_tests::{Cluster, Node, Proxy, RunCommand, identify_version, wait_until, write_file};
+use splitkey_harness::{
+    Cluster, Node, Proxy, RunCommand, identify_version, wait_until, write_file,
+};
 
 use crate::list_blob_files;
 
@@ -98,8 +100,8 @@ fn interrupted_upload_leaves_no_file_on_any_origin() -> Result<()> {
     let (mut command, proxies) = create_proxied_publish(&cluster)?;
     let publisher = cluster.group.spawn(&mut command, "publisher")?;
     wait_for_forwarding(&cluster, &proxies)?;
-    publisher.send_signal(splitkey_tests::Signal::KILL);
-    publisher.wait_for_exit(splitkey_tests::TIMEOUT)?;
+    publisher.send_signal(splitkey_harness::Signal::KILL);
+    publisher.wait_for_exit(splitkey_harness::TIMEOUT)?;
     proxies.iter().for_each(Proxy::cut_connections);
     for origin in &cluster.origins {
         wait_for_empty_staging(origin)?;

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_tests::{Cluster, RunCommand, write_file};
+use splitkey_harness::{Cluster, RunCommand, write_file};
 
 use crate::{Source, expect_failure, fetch_text, list_paths};
 

@@ -12,11 +12,11 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use openssl::ssl::{ErrorCode, SslStream};
 use splitkey_edge::relay::ClientSocket;
-use splitkey_load::{
+use splitkey_harness::Mode;
+use splitkey_harness::{
     http::{ResponseHead, format_request},
     tls::create_session,
 };
-use splitkey_tests::Mode;
 
 use crate::site::{FILE_SIZES, Site};
 

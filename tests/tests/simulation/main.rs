@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{RngExt, rngs::StdRng};
 use rayon::prelude::*;
 use splitkey_edge::relay::LinkHealth;
-use splitkey_tests::Mode;
+use splitkey_harness::Mode;
 
 use self::{
     client::{Client, Request},

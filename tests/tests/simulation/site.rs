@@ -9,6 +9,7 @@ use splitkey_catalog::{
     Catalog, Command, FreshState, admin,
     state::{self, CatalogPath, Change, PublicationId},
 };
+use splitkey_harness::{Content, Mode, TIMEOUT};
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, PeerIdentity, Role, digest::TokenSigner, rpc,
 };
@@ -17,10 +18,9 @@ use splitkey_origin::{
     admission::{Admission, AdmissionConfig},
     relay::Dependencies,
     tagging::{Tagging, TaggingConfig},
-    tls::{CertificateFiles, SiteCertificates, TlsConfig},
 };
 use splitkey_store::{BlobRef, BlobStore};
-use splitkey_tests::{Content, Mode, TIMEOUT};
+use splitkey_tls::{CertificateFiles, SiteCertificates, TlsConfig};
 use tempfile::TempDir;
 
 /// File `/N` has size `FILE_SIZES[N]`. The last one exceeds the initial lookahead.

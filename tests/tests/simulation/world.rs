@@ -15,12 +15,12 @@ use std::{
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use splitkey_edge::relay as edge;
+use splitkey_harness::Mode;
 use splitkey_origin::{
     admission::AdmissionConfig,
     relay::{self as origin, BarrierBatch},
     tagging::Tagging,
 };
-use splitkey_tests::Mode;
 
 use crate::{
     cache::{Cache, IndexWaker, Misses},

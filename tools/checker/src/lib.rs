@@ -1,5 +1,7 @@
 //! Checks a recorded history against the guarantees in docs/. It uses no code of the product.
 
+#![forbid(unsafe_code)]
+
 pub mod history;
 pub mod load;
 mod model;

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::prelude::*;
 use splitkey_checker::history::Event;
-use splitkey_tests::wait_until;
+use splitkey_harness::wait_until;
 
 use crate::machines::{Machines, clear_directory, corrupt_files, fill_disk, free_disk};
 use crate::recorder::Recorder;

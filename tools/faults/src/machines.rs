@@ -8,8 +8,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
-use splitkey_load::cluster::DevCluster;
-use splitkey_tests::{
+use splitkey_harness::dev_cluster::DevCluster;
+use splitkey_harness::{
     ClusterOptions, Direction, Node, ProcessGroup, Proxy, RunCommand, create_faketime_command,
     find_binary, remove_faketime_files,
 };
@@ -190,7 +190,7 @@ impl Machines {
             .args(arguments)
             .arg("--config")
             .arg(&self.cluster.admin_config);
-        splitkey_tests::wait_until(&format!("{arguments:?} succeeds"), || {
+        splitkey_harness::wait_until(&format!("{arguments:?} succeeds"), || {
             let Err(error) = command.run_checked() else {
                 return true;
             };
@@ -315,7 +315,7 @@ pub fn clear_directory(directory: &Path) -> Result<()> {
 /// Shrinks the node's file system to what it holds, so that writes fail with ENOSPC.
 pub fn fill_disk(node: &Node) -> Result<()> {
     // The remount fails if the node has allocated more since `df` ran.
-    splitkey_tests::wait_until("the disk is shrunk", || {
+    splitkey_harness::wait_until("the disk is shrunk", || {
         let output = Command::new("df")
             .args(["--output=used", "-B1"])
             .arg(&node.data_directory)

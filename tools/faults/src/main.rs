@@ -1,5 +1,7 @@
 //! Records a history of publishes and downloads while nodes fail, and checks it.
 
+#![forbid(unsafe_code)]
+
 mod injector;
 mod machines;
 mod recorder;
@@ -15,7 +17,7 @@ use injector::{Injector, InjectorOptions};
 use machines::Machines;
 use recorder::Recorder;
 use splitkey_checker::{check_history, history::read_history};
-use splitkey_tests::TIMEOUT;
+use splitkey_harness::TIMEOUT;
 use tokio::signal::unix::{SignalKind, signal};
 use workload::{Site, Workload, WorkloadOptions};
 

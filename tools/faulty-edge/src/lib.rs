@@ -3,6 +3,8 @@
 //! [`FaultyEdge`] runs the real relay and cache, and corrupts what they send to clients and peers.
 //! [`RawLink`] sends arbitrary frames to an origin.
 
+#![forbid(unsafe_code)]
+
 mod fault;
 mod raw_link;
 mod record_proxy;

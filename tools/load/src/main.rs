@@ -1,14 +1,16 @@
 //! The `splitkey-load` command.
 
+#![forbid(unsafe_code)]
+
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use splitkey_harness::{Target, corpus::Corpus};
 use splitkey_load::benchmark::digest::{DigestBenchmarkOptions, run_digest_benchmark};
 use splitkey_load::benchmark::{BenchmarkOptions, run_benchmark};
-use splitkey_load::corpus::Corpus;
-use splitkey_load::generator::{LoadOptions, LoadProcesses, Target, run_child_process};
+use splitkey_load::generator::{LoadOptions, LoadProcesses, run_child_process};
 use splitkey_load::report::Report;
 use tokio::signal::unix::{SignalKind, signal};
 

@@ -5,8 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use splitkey_harness::corpus::FileKind;
 
-use crate::corpus::FileKind;
 use crate::history::Outcome;
 
 pub trait Merge {

@@ -1,6 +1,8 @@
 //! Times publishing through the command line, on three origins and one edge. All files are written
 //! under `TMPDIR`.
 
+#![forbid(unsafe_code)]
+
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
@@ -12,7 +14,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
 use rayon::prelude::*;
-use splitkey_tests::{Cluster, Mode, RunCommand, identify_version, wait_until, write_file};
+use splitkey_harness::{Cluster, Mode, RunCommand, identify_version, wait_until, write_file};
 
 const RUN_COUNT: u32 = 5;
 const FILES_PER_PREFIX: usize = 100_000;

@@ -12,13 +12,13 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
 use openssl::ssl::{ErrorCode, SslStream};
 use splitkey_crypto::MasterSecret;
-use splitkey_link::frame::{EdgeFrame, OriginFrame, Splice};
-use splitkey_load::{
+use splitkey_harness::{
     content::Content,
     corpus::{CorpusFile, FileKind},
     http::{ResponseHead, format_request},
     tls::create_session,
 };
+use splitkey_link::frame::{EdgeFrame, OriginFrame, Splice};
 use splitkey_record::{ContentType, split_into_records};
 
 use crate::Run;

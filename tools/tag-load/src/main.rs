@@ -2,6 +2,8 @@
 //! responses at a set rate. It verifies a sample of the tags and moves no content, so it measures
 //! tag capacity, not delivered bytes.
 
+#![forbid(unsafe_code)]
+
 mod client;
 mod link;
 
@@ -19,12 +21,12 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
 use openssl::ssl::SslContext;
-use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role};
-use splitkey_load::{
-    cluster::{Metrics, Process},
+use splitkey_harness::{
     corpus::Corpus,
+    dev_cluster::{Metrics, Process},
     tls::Mode,
 };
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role};
 use tokio::task::JoinSet;
 
 /// Measures how fast origins tag the images of a corpus that `splitkey-load` generated.

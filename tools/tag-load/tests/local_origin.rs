@@ -3,10 +3,8 @@
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result};
-use splitkey_load::{
-    cluster::{ClusterOptions, DevCluster, ProcessGroup, find_binary},
-    generator::LoadOptions,
-};
+use splitkey_harness::dev_cluster::{ClusterOptions, DevCluster, ProcessGroup, find_binary};
+use splitkey_load::generator::LoadOptions;
 
 const CORPUS_ARGUMENTS: &str = "--packages 0 --indexes 0 --images 2 --image-size 16MiB";
 const LOAD_ARGUMENTS: &str =

@@ -16,6 +16,7 @@ use std::{
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use splitkey_admin_api::report::EdgeStatistics;
 
 use self::{budget::Budget, uplink::Uplink};
 pub(crate) use self::{budget::EdgeIndex, tag_backlog::TagBacklog};
@@ -113,20 +114,6 @@ pub(crate) enum Shedding {
     /// Requests other than a connection's first, which may have queued for its handshake.
     LaterRequests,
     AllRequests,
-}
-
-/// What this origin has seen of one edge. All counts but `open_connections` are cumulative.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EdgeStatistics {
-    pub name: String,
-    pub open_connections: u64,
-    pub split_connections: u64,
-    pub passthrough_connections: u64,
-    pub digest_connections: u64,
-    pub responses: u64,
-    pub refusals: u64,
-    /// Authenticated `bad_record_mac` alerts from clients of this edge.
-    pub mac_failures: u64,
 }
 
 /// First-in, first-out queues for the uplink: one for small fills and one for bulk fills.

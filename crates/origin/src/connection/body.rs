@@ -3,11 +3,12 @@
 use std::{collections::VecDeque, mem};
 
 use bytes::Bytes;
+use splitkey_http::ListingBody;
 use splitkey_link::digest::Part;
 use splitkey_store::BlobPin;
 
 use super::{Connection, Context, Phase, transport::Transport};
-use crate::{admission::BodyPermit, http::ListingBody, tagging::TagPort};
+use crate::{admission::BodyPermit, tagging::TagPort};
 
 const SLICE_LENGTH: u64 = 64 * 1024;
 

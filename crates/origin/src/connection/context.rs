@@ -3,17 +3,17 @@
 use std::{sync::Arc, time::Instant};
 
 use rustc_hash::FxHashSet;
+use splitkey_http::Site;
 use splitkey_link::{PeerIdentity, digest::TokenSigner};
 use splitkey_store::{BlobRef, BlobStore};
+use splitkey_tls::SiteCertificates;
 
 use super::{FrameQueue, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
     admission::{EdgeShare, Refusal, Shedding},
-    http::Site,
     metrics::{METRICS, ResponseCounts},
     tagging::{LinkId, TagPort},
-    tls::SiteCertificates,
 };
 
 /// Bounds `Environment::served_blobs` at about 5 MB.

@@ -12,7 +12,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use splitkey_http::{MAX_HEAD_LENGTH, Request, RequestError, Response};
 use splitkey_link::frame::{CloseReason, ConnectionId, INPUT_WINDOW, OriginFrame, PIPELINE_WINDOW};
+use splitkey_tls::ReadError;
 
 pub use self::sha256_cache::Sha256Cache;
 use self::{body::OriginBody, transport::Alert};
@@ -23,9 +25,7 @@ pub(crate) use self::{
 };
 use crate::{
     admission::ConnectionPermit,
-    http::{MAX_HEAD_LENGTH, Request, RequestError, Response},
     metrics::{METRICS, SentKind},
-    tls::ReadError,
 };
 
 /// The idle timeout during a drain. It lets a request that is already in flight arrive.

@@ -3,10 +3,12 @@
 use std::{mem, time::Duration};
 
 use splitkey_catalog::FreshState;
+use splitkey_http::{Body, Request, RequestError, Response};
 use splitkey_link::{
     digest::{BODY_HEADER, Part},
     fill::is_bulk,
 };
+use splitkey_tls::Mode;
 
 use splitkey_store::Segment;
 
@@ -14,9 +16,7 @@ use super::{Connection, Context, Environment, PIPELINE_WINDOW, Phase, Shutdown, 
 use crate::{
     access_log::Entry,
     admission::{BodyPermit, Refusal, Shedding},
-    http::{Body, Request, RequestError, Response},
     tagging::INLINE_LIMIT,
-    tls::Mode,
 };
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.

@@ -5,14 +5,14 @@ use std::collections::VecDeque;
 use splitkey_link::frame::{ConnectionId, OriginFrame, Splice};
 use splitkey_record::ContentType;
 use splitkey_store::{BlobPin, BlobRef};
+use splitkey_tls::{
+    Established, Handshake, HandshakeProgress, Mode, OrdinarySession, ReadError, RecordReader,
+};
 
 use super::{Context, Peer};
 use crate::{
     metrics::{METRICS, SentKind},
     tagging::{StreamId, TagPort},
-    tls::{
-        Established, Handshake, HandshakeProgress, Mode, OrdinarySession, ReadError, RecordReader,
-    },
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]

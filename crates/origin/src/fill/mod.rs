@@ -31,7 +31,7 @@ use splitkey_link::{
 use splitkey_store::{BlobStore, ReadError, Segment, stream::get_encoded_size};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-pub use self::prefetch::{PrefetchReport, prefetch};
+pub use self::prefetch::prefetch;
 use self::published::PublishedBlobs;
 use crate::{
     admission::{Admission, EdgeShare},

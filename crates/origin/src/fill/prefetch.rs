@@ -3,19 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
+use splitkey_admin_api::publishing::PrefetchReport;
 use splitkey_link::{Endpoint, Role, fill::PREFETCH_PATH, fleet::EdgeStatus, rpc};
 use splitkey_store::{BlobRef, BlobStore, RendezvousSeed, Segment};
 use tokio::time::{Instant, timeout_at};
 
 const SEGMENTS_PER_REQUEST: usize = 256;
-
-/// Counts segments once per region. The cached count is what edges claim.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PrefetchReport {
-    pub requested_segment_count: u64,
-    pub cached_segment_count: u64,
-}
 
 /// Asks each segment's owner in each region to fill it, and returns after `timeout` at the latest.
 /// The blobs must be in `store`. They are pinned meanwhile, which permits their fill.

@@ -4,12 +4,11 @@ mod page;
 mod renewal;
 mod report;
 mod revocation;
-pub mod status;
 mod traffic;
-pub mod view;
 
 use axum::{Router, extract::State, routing::post};
 use http::StatusCode;
+use splitkey_admin_api::credentials::{REVOKE_PATH, get_probe_path};
 use splitkey_catalog::{Catalog, Command};
 use splitkey_link::{Role, rpc::Postcard, validate_name};
 
@@ -18,29 +17,7 @@ pub(crate) use self::{
     revocation::require_revocation_list,
 };
 
-/// An edge's name to `()`.
-pub const REVOKE_PATH: &str = "/admin/revoke";
-
 type Rejection = (StatusCode, String);
-
-/// Returns the path that takes `()` and returns a new PEM certificate for a caller with `role`.
-pub fn get_renewal_path(role: Role) -> String {
-    format!("{}/renew", get_path_prefix(role))
-}
-
-/// Returns the path that takes and returns `()` if the origin has a quorum and accepts a caller with `role`.
-pub fn get_probe_path(role: Role) -> String {
-    format!("{}/probe", get_path_prefix(role))
-}
-
-fn get_path_prefix(role: Role) -> &'static str {
-    match role {
-        Role::Origin => "/origin",
-        Role::Edge => "/edge",
-        Role::Publisher => "/admin",
-        Role::Steering => "/steering",
-    }
-}
 
 pub(crate) fn create_router(catalog: Catalog) -> Router {
     let probe_quorum = async |State(catalog): State<Catalog>| {

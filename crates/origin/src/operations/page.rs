@@ -3,12 +3,11 @@
 use axum::{Router, response::Html, routing::get};
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use splitkey_link::{Endpoint, rpc};
-
-use super::{
+use splitkey_admin_api::{
     status::{EdgeStatus, OriginStatus, SiteStatus, collect_status},
     view::Row,
 };
+use splitkey_link::{Endpoint, rpc};
 
 const REFRESH_SECONDS: u32 = 10;
 

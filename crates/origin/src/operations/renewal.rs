@@ -5,10 +5,11 @@ use std::{sync::Arc, time::SystemTime};
 use anyhow::Context;
 use axum::{Extension, Router, extract::State, routing::post};
 use http::StatusCode;
+use splitkey_admin_api::credentials::get_renewal_path;
 use splitkey_catalog::Catalog;
 use splitkey_link::{Authority, PeerIdentity, Role, read_pem, rpc::Postcard};
 
-use super::{Rejection, get_renewal_path, reject_as_unavailable};
+use super::{Rejection, reject_as_unavailable};
 use crate::config::OriginConfig;
 
 struct Renewer {

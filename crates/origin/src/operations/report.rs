@@ -1,4 +1,4 @@
-//! What one origin reports about itself and the edges.
+//! Samples and serves this origin's report.
 
 use std::{
     sync::Arc,
@@ -8,41 +8,15 @@ use std::{
 use axum::{Router, routing::post};
 use parking_lot::Mutex;
 use prometheus::{register_int_gauge, register_int_gauge_vec};
-use serde::{Deserialize, Serialize};
-use splitkey_catalog::{Catalog, ClusterView};
-use splitkey_link::{fleet::EdgeStatus, rpc::Postcard};
+use splitkey_admin_api::report::{CatalogSummary, OriginReport, REPORT_PATH, TrafficRates};
+use splitkey_catalog::Catalog;
+use splitkey_link::rpc::Postcard;
+use splitkey_tls::SiteCertificates;
 
-use super::traffic::{TrafficRates, TrafficWindow};
-use crate::{
-    admission::{Admission, EdgeStatistics},
-    fleet::Fleet,
-    metrics::METRICS,
-    tls::{CertificateSummary, SiteCertificates},
-};
+use super::traffic::TrafficWindow;
+use crate::{admission::Admission, fleet::Fleet, metrics::METRICS};
 
-/// `()` to [`OriginReport`].
-pub const REPORT_PATH: &str = "/admin/report";
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Serialize, Deserialize)]
-pub struct OriginReport {
-    pub version: String,
-    /// Read after a barrier; the error says why there is no quorum.
-    pub catalog: Result<CatalogSummary, String>,
-    pub cluster: ClusterView,
-    pub rates: TrafficRates,
-    pub certificates: Vec<CertificateSummary>,
-    pub edges: Vec<EdgeStatus>,
-    pub edge_statistics: Vec<EdgeStatistics>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct CatalogSummary {
-    pub generation: u64,
-    pub file_count: u64,
-    pub byte_count: u64,
-    pub revoked_edges: Vec<String>,
-}
 
 #[derive(Clone)]
 pub struct Reporter {

@@ -5,15 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use serde::{Deserialize, Serialize};
+use splitkey_admin_api::report::TrafficRates;
 
 pub const WINDOW: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct TrafficRates {
-    pub sent_bytes_per_second: f64,
-    pub delivered_bytes_per_second: f64,
-}
 
 struct Interval {
     end: Instant,

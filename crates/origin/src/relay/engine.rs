@@ -10,6 +10,7 @@ use std::{
 use slab::Slab;
 use slotmap::{Key, SlotMap};
 use splitkey_catalog::FreshState;
+use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
     frame::{ConnectionId, EdgeFrame, LINK_ID, OriginFrame},
@@ -25,7 +26,6 @@ use crate::{
     access_log::LogBuffer,
     admission::{Admission, EdgeIndex, Refusal, Shedding, TagBacklog},
     connection::{Connection, Context, Environment, Need, Peer},
-    http::Site,
     metrics::{METRICS, SentKind, add_link_overhead},
 };
 
@@ -124,7 +124,7 @@ impl Engine {
             .unwrap_or_default()
             .as_secs();
         if mem::replace(&mut self.date_seconds, seconds) != seconds {
-            self.environment.date = crate::http::to_http_date(seconds).to_string();
+            self.environment.date = splitkey_http::to_http_date(seconds).to_string();
         }
     }
 

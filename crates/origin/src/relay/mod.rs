@@ -15,8 +15,10 @@ use std::{
 
 use parking_lot::Mutex;
 use splitkey_catalog::Catalog;
+use splitkey_http::HttpConfig;
 use splitkey_link::{PeerIdentity, RelayStream, ServerStream, digest::TokenSigner};
 use splitkey_store::BlobStore;
+use splitkey_tls::SiteCertificates;
 use tokio::sync::{Semaphore, oneshot};
 
 use self::worker::{Command, Worker};
@@ -25,8 +27,7 @@ pub use self::{
     link::LinkError,
 };
 use crate::{
-    access_log::AccessLog, admission::Admission, connection::Sha256Cache, http::HttpConfig,
-    tagging::Tagging, tls::SiteCertificates,
+    access_log::AccessLog, admission::Admission, connection::Sha256Cache, tagging::Tagging,
 };
 
 /// An edge needs at most one link per worker of its own.

@@ -12,15 +12,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
+use splitkey_admin_api::{
+    pack,
+    publishing::{DOWNLOAD_PATH, Scope},
+};
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_link::rpc;
-use splitkey_origin::publishing::{
-    pack,
-    protocol::{DOWNLOAD_PATH, Scope},
-};
+use splitkey_publisher::{build_path_parser, create_progress_bar};
 use splitkey_store::BlobRef;
 
-use crate::publisher::{ConnectionOptions, build_path_parser, create_progress_bar};
+use crate::admin::ConnectionOptions;
 
 const DOWNLOAD_CONCURRENCY: usize = 8;
 

@@ -3,9 +3,10 @@
 use std::io::Write;
 
 use bytesize::ByteSize;
-use splitkey_origin::publishing::protocol::GetHistory;
+use splitkey_admin_api::publishing::GetHistory;
+use splitkey_publisher::format_unix_time;
 
-use crate::publisher::{ConnectionOptions, format_unix_time};
+use crate::admin::ConnectionOptions;
 
 #[derive(clap::Args)]
 pub struct Arguments {

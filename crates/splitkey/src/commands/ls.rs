@@ -2,10 +2,11 @@
 
 use std::io::{BufWriter, Write};
 
+use splitkey_admin_api::publishing::Scope;
 use splitkey_catalog::state::{CatalogPath, Content, Escaped};
-use splitkey_origin::publishing::protocol::Scope;
+use splitkey_publisher::{build_path_parser, format_unix_time};
 
-use crate::publisher::{ConnectionOptions, build_path_parser, format_unix_time};
+use crate::admin::ConnectionOptions;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -8,13 +8,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use splitkey_admin_api::publishing::get_unix_time;
 use splitkey_catalog::state::{CatalogPath, Change};
-use splitkey_origin::publishing::get_unix_time;
-
-use crate::publisher::{
-    CommitOptions, ConnectionOptions, Deletion, Exclusions, Hasher, build_path_parser,
-    publish_plan, scan_source,
+use splitkey_publisher::{
+    CommitOptions, Deletion, Exclusions, Hasher, build_path_parser, publish_plan, scan_source,
 };
+
+use crate::admin::ConnectionOptions;
 
 #[derive(Parser)]
 pub struct Arguments {

@@ -1,8 +1,9 @@
 //! `splitkey remove`
 
 use splitkey_catalog::state::CatalogPath;
+use splitkey_publisher::{CommitOptions, build_path_parser, publish_plan};
 
-use crate::publisher::{CommitOptions, ConnectionOptions, build_path_parser, publish_plan};
+use crate::admin::ConnectionOptions;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -3,13 +3,11 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use splitkey_admin_api::{credentials::REVOKE_PATH, status::collect_status};
 use splitkey_link::{Role, validate_name};
-use splitkey_origin::operations::{REVOKE_PATH, status::collect_status};
+use splitkey_publisher::Session;
 
-use crate::{
-    admin::{Admin, AdminArguments},
-    publisher::Session,
-};
+use crate::admin::{Admin, AdminArguments};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -46,7 +44,7 @@ pub async fn run(
             "no running origin has heard from an edge named {edge_name}; pass --force to revoke the name anyway"
         );
     }
-    let session = Session::connect(admin, TIMEOUT).await;
+    let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
     let (client, edge_name) = (&session.client, &edge_name);
     session
         .run_with_failover(|origin| async move {

@@ -1,6 +1,7 @@
 //! `splitkey rollback`
 
-use crate::publisher::{CommitOptions, ConnectionOptions, publish_plan};
+use crate::admin::ConnectionOptions;
+use splitkey_publisher::{CommitOptions, publish_plan};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::ensure;
-use splitkey_origin::operations::{
+use splitkey_admin_api::{
     status::{EdgeStatus, OriginStatus, SiteStatus, collect_status},
     view::{Cell, Row},
 };

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
-use splitkey_tests::{Cluster, ClusterOptions, LoadOptions, Proxy};
+use splitkey_harness::{Cluster, ClusterOptions, Proxy};
+use splitkey_load::generator::LoadOptions;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Scenario {

@@ -7,12 +7,13 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_load::{
+use splitkey_harness::{Cluster, Metrics, write_file};
+use splitkey_harness::{
+    Target,
     corpus::{Corpus, FileKind},
-    generator::Target,
-    report::Report,
 };
-use splitkey_tests::{Cluster, Load, LoadOptions, Metrics, write_file};
+use splitkey_load::generator::{Load, LoadOptions};
+use splitkey_load::report::Report;
 
 use crate::Arguments;
 

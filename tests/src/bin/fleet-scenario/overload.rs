@@ -10,12 +10,15 @@ use std::{
 };
 
 use anyhow::Result;
+use splitkey_harness::{Cluster, Node, Signal};
+use splitkey_load::{
+    generator::{Load, LoadOptions},
+    history::Outcome,
+    refusals::{RefusalTimes, classify_refusal},
+};
 use splitkey_load::{
     history::{HistoryEntry, get_unix_microseconds, read_history},
     report::{Merge, Report},
-};
-use splitkey_tests::{
-    Cluster, Load, LoadOptions, Node, Outcome, RefusalTimes, Signal, classify_refusal,
 };
 
 use crate::{

@@ -11,7 +11,7 @@ use rand::prelude::*;
 use splitkey_checker::history::{
     Body, ClientKind, Condition, ConnectionState, Event, Exchange, Failure, Request, Response,
 };
-use splitkey_tests::{Mode, RunCommand, identify_version};
+use splitkey_harness::{Mode, RunCommand, identify_version};
 
 use super::Workload;
 use super::connection::{Connection, classify_error};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rand::prelude::*;
 use splitkey_checker::history::{Event, FileVersion, Write, WriteOutcome};
-use splitkey_tests::{RunCommand, wait_until};
+use splitkey_harness::{RunCommand, wait_until};
 
 use super::Workload;
 

@@ -9,10 +9,8 @@ use openssl::ssl::{ErrorCode, SslContext, SslStream};
 use splitkey_checker::history::{
     Body, ClientKind, Condition, Failure, Listing, Request, Response, Session,
 };
-use splitkey_load::content::Verifier;
-use splitkey_load::http::format_request;
-use splitkey_load::tls::create_session;
-use splitkey_tests::read_head;
+use splitkey_harness::read_head;
+use splitkey_harness::{content::Verifier, http::format_request, tls::create_session};
 
 use super::Site;
 use super::multipart::parse_multipart;

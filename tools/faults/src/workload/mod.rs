@@ -18,8 +18,8 @@ use client::Client;
 use publisher::Publisher;
 use rayon::prelude::*;
 use splitkey_checker::history::{ClientKind, Event, OriginSample};
-use splitkey_load::generator::Target;
-use splitkey_tests::{Metrics, ProcessGroup, find_binary, wait_until};
+use splitkey_harness::Target;
+use splitkey_harness::{Metrics, ProcessGroup, find_binary, wait_until};
 
 use crate::recorder::Recorder;
 
@@ -193,7 +193,7 @@ impl<'a> Workload<'a> {
         for &address in &self.site.origin_metrics {
             wait_until(&format!("the origin at {address} is ready"), || {
                 matches!(
-                    splitkey_tests::fetch_plain_http(address, "/ready"),
+                    splitkey_harness::fetch_plain_http(address, "/ready"),
                     Ok((200, _))
                 )
             })?;

@@ -1,7 +1,7 @@
 //! Describes a `multipart/byteranges` body, which may be cut anywhere.
 
 use splitkey_checker::history::Body;
-use splitkey_tests::identify_version;
+use splitkey_harness::identify_version;
 
 /// Every requested range has at least this many bytes, which reveal the version.
 pub const MIN_RANGE_LENGTH: u64 = 8;
@@ -51,7 +51,7 @@ fn parse_part_head<'a>(head: &'a [u8], boundary: &str) -> Option<(&'a str, u64, 
 
 #[cfg(test)]
 mod tests {
-    use splitkey_tests::Content;
+    use splitkey_harness::Content;
 
     use super::*;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use splitkey_checker::history::{Event, FileVersion};
-use splitkey_tests::Content;
+use splitkey_harness::Content;
 use tempfile::TempDir;
 
 use super::Workload;

@@ -7,13 +7,15 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use splitkey_harness::{
+    Target,
+    content::{identify_version, write_file},
+    dev_cluster::{ClusterOptions, DevCluster, Process, ProcessGroup, find_binary},
+};
 
 use super::measurement::Figures;
 use super::nginx::{Nginx, NginxSettings};
 use super::summary::{Series, print_summary};
-use crate::cluster::{ClusterOptions, DevCluster, Process, ProcessGroup, find_binary};
-use crate::content::{identify_version, write_file};
-use crate::generator::Target;
 
 #[derive(clap::Args)]
 pub struct DigestBenchmarkOptions {

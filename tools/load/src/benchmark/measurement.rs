@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Result, ensure};
+use splitkey_harness::{
+    Target,
+    corpus::FileKind,
+    dev_cluster::{DevCluster, Metrics, Node, Process},
+};
 
 use super::nginx::Nginx;
-use crate::cluster::{DevCluster, Metrics, Node, Process};
-use crate::corpus::FileKind;
-use crate::generator::{Load, LoadOptions, LoadProcesses, Target};
+use crate::generator::{Load, LoadOptions, LoadProcesses};
 use crate::history::Outcome;
 use crate::report::Report;
 

@@ -14,10 +14,10 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use measurement::{Backend, Server};
 use nginx::{Nginx, NginxSettings};
+use splitkey_harness::dev_cluster::{ClusterOptions, DevCluster, ProcessGroup, find_binary};
 use summary::Series;
 use workloads::Workload;
 
-use crate::cluster::{ClusterOptions, DevCluster, ProcessGroup, find_binary};
 use crate::generator::{LoadOptions, raise_descriptor_limit};
 
 #[derive(clap::Args)]

@@ -7,9 +7,12 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use splitkey_harness::{
+    Target,
+    dev_cluster::{Process, ProcessGroup, wait_until},
+};
 
-use crate::cluster::{Process, ProcessGroup, wait_until};
-use crate::generator::{Target, raise_descriptor_limit};
+use crate::generator::raise_descriptor_limit;
 
 pub struct NginxSettings {
     pub worker_count: usize,

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use splitkey_harness::tls::{Mode, create_session};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -17,7 +18,6 @@ use super::exchange::Exchange;
 use super::traffic::{DownloadPlan, create_rng};
 use super::worker::Worker;
 use crate::history::{HistoryEntry, Outcome, get_unix_microseconds};
-use crate::tls::{Mode, create_session};
 
 /// A paced client sleeps once it is this far ahead, and catches up at most this much after a stall.
 const PACING_SLACK: Duration = Duration::from_millis(100);

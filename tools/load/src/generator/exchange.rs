@@ -1,10 +1,11 @@
 //! One request and the checks on its response, without I/O.
 
 use anyhow::{Result, bail, ensure};
-
-use crate::content::Verifier;
-use crate::corpus::CorpusFile;
-use crate::http::{ResponseHead, format_request};
+use splitkey_harness::{
+    content::Verifier,
+    corpus::CorpusFile,
+    http::{ResponseHead, format_request},
+};
 
 /// A start at a random offset has no validator yet. Origins exempt this agent from the resume guard.
 const RANGE_USER_AGENT: &str = "zsync/splitkey-load";
@@ -180,8 +181,8 @@ impl<'a> Exchange<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::content::Content;
-    use crate::corpus::FileKind;
+    use splitkey_harness::content::Content;
+    use splitkey_harness::corpus::FileKind;
 
     const WHOLE: &str = "200 OK\r\nContent-Length: 100\r\nETag: \"one\"";
     const REST: &str =

@@ -16,9 +16,10 @@ use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, ensure};
-pub use options::{LoadOptions, Target, Weights};
+pub use options::{LoadOptions, Weights};
 pub use processes::{LoadProcesses, run_child_process};
 use serde::{Deserialize, Serialize};
+use splitkey_harness::Target;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use worker::{LoopKind, Worker};

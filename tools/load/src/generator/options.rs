@@ -9,22 +9,10 @@ use std::time::Duration;
 use clap::{Parser, ValueEnum};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
-
-use crate::corpus::{Corpus, FileKind, parse_size};
-use crate::tls::Mode;
-
-#[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
-pub struct Target {
-    /// Servers, as HOST:PORT. Each connection picks one at random
-    #[arg(required = true, value_delimiter = ',', value_parser = resolve_address)]
-    pub addresses: Vec<SocketAddr>,
-    /// Name for SNI, certificate verification and the Host header
-    #[arg(long, default_value = "localhost")]
-    pub hostname: String,
-    /// PEM file of the CA to trust
-    #[arg(long = "cacert")]
-    pub ca_certificate: PathBuf,
-}
+use splitkey_harness::{
+    corpus::{Corpus, FileKind, parse_size},
+    tls::Mode,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize, Parser)]
 #[command(args_override_self = true, next_help_heading = "Traffic")]
@@ -97,7 +85,7 @@ pub struct LoadOptions {
     #[arg(long, default_value_t = 8)]
     pub retries: u32,
     /// Make every first attempt at this server; only retries use the others
-    #[arg(long, value_parser = resolve_address)]
+    #[arg(long, value_parser = splitkey_harness::resolve_address)]
     pub first_address: Option<SocketAddr>,
     /// A connection attempt or read fails after this time
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
@@ -164,11 +152,4 @@ fn parse_fraction(text: &str) -> Result<f64, &'static str> {
         .ok()
         .filter(|value| (0.0..=1.0).contains(value))
         .ok_or("expected a number from 0 to 1")
-}
-
-fn resolve_address(text: &str) -> std::io::Result<SocketAddr> {
-    let addresses = std::net::ToSocketAddrs::to_socket_addrs(text)?;
-    addresses
-        .min_by_key(SocketAddr::is_ipv6)
-        .ok_or(std::io::ErrorKind::NotFound.into())
 }

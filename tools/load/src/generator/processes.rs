@@ -7,8 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use splitkey_harness::Target;
 
-use super::{Load, LoadOptions, Shard, Target, raise_descriptor_limit};
+use super::{Load, LoadOptions, Shard, raise_descriptor_limit};
 use crate::report::Report;
 
 /// Lets every child load its certificates before the first client is due.

@@ -7,11 +7,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use splitkey_harness::corpus::{CorpusFile, FileKind};
 use tokio::time::Instant;
 
 use super::Run;
 use super::exchange::Exchange;
-use crate::corpus::{CorpusFile, FileKind};
 use crate::history::{HistoryEntry, Outcome};
 use crate::report::{Report, Totals};
 

@@ -5,10 +5,12 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
+use splitkey_harness::{
+    corpus::{CorpusFile, FileKind},
+    tls::Mode,
+};
 
 use super::{LoadOptions, Weights};
-use crate::corpus::{CorpusFile, FileKind};
-use crate::tls::Mode;
 
 /// Returns an independent generator for each (`seed`, `purpose`, `index`).
 pub fn create_rng(seed: u64, purpose: &str, index: u64) -> SmallRng {

@@ -10,6 +10,7 @@ use anyhow::Result;
 use openssl::ssl::SslContext;
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use splitkey_harness::tls::Mode;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -20,7 +21,6 @@ use super::recorder::Recorder;
 use super::traffic::{Traffic, create_rng};
 use super::{Run, Shard};
 use crate::report::Report;
-use crate::tls::Mode;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum LoopKind {

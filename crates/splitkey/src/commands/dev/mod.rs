@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use splitkey_origin::operations::status::collect_status;
+use splitkey_admin_api::status::collect_status;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::processes::exit_with_parent;

@@ -11,7 +11,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_RSA_SHA256, SignatureAlgorithm,
 };
 use splitkey_link::read_pem;
-use splitkey_origin::tls::CertificateFiles;
+use splitkey_tls::CertificateFiles;
 use time::{Duration, OffsetDateTime};
 
 use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file};

@@ -14,16 +14,14 @@ use std::{
 use anyhow::Context;
 use futures::{StreamExt, future::join_all, stream};
 use rustix::process::{Resource, getrlimit};
+use splitkey_admin_api::{
+    credentials::get_probe_path,
+    status::{CertificateStatus, EdgeStatus, collect_status},
+};
 use splitkey_edge::config::EdgeConfig;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role, rpc};
-use splitkey_origin::{
-    config::OriginConfig,
-    operations::{
-        get_probe_path,
-        status::{CertificateStatus, EdgeStatus, collect_status},
-    },
-    tls::{KeyType, SiteCertificates},
-};
+use splitkey_origin::config::OriginConfig;
+use splitkey_tls::{KeyType, SiteCertificates};
 use tokio::{net::TcpStream, time::timeout};
 
 use self::findings::{Findings, Severity};

@@ -1,0 +1,161 @@
+//! A pack carries several blobs in one HTTP body: the size of a header, the header, which lists
+//! the blobs, and their contents. Receivers verify each content against its hash.
+
+use std::{
+    io::{self, BufRead, BufWriter, Read, Write},
+    time::Duration,
+};
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use serde::{Serialize, de::DeserializeOwned};
+use splitkey_link::{Endpoint, Role, rpc};
+use splitkey_store::BlobRef;
+use tokio::{sync::mpsc, task::JoinHandle};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use crate::publishing::split_by_size;
+
+pub const CHUNK_SIZE: usize = 256 << 10;
+/// A pack is the unit of retry and of `fsync`.
+const MAX_PACK_LENGTH: usize = 4096;
+pub const MAX_PACK_SIZE: u64 = 64 << 20;
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn split_into_packs<T>(items: &[T], get_blob: impl Fn(&T) -> BlobRef) -> Vec<&[T]> {
+    split_by_size(items, MAX_PACK_LENGTH, MAX_PACK_SIZE, |item| {
+        get_blob(item).size
+    })
+}
+
+/// Posts `message` to `origin`, and returns the response's body unread.
+pub async fn request_body(
+    client: &rpc::Client,
+    origin: &Endpoint,
+    path: &str,
+    message: &(impl Serialize + ?Sized),
+) -> Result<Body, rpc::Error> {
+    let request = http::Request::post(path)
+        .body(encode_message(message).into())
+        .expect("path is a valid URI");
+    Ok(client
+        .send(origin, Role::Origin, request)
+        .await?
+        .into_body())
+}
+
+fn encode_message(message: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_vec(message).expect("messages have a postcard encoding")
+}
+
+struct BodyWriter(mpsc::Sender<io::Result<Bytes>>);
+
+impl Write for BodyWriter {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let data = &data[..data.len().min(CHUNK_SIZE)];
+        let result = self.0.blocking_send(Ok(Bytes::copy_from_slice(data)));
+        result
+            .map(|()| data.len())
+            .map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A body and the task that writes it.
+pub type EncodedBody = (Body, JoinHandle<anyhow::Result<()>>);
+
+/// Runs [`encode_body`], calling `write_content` with each index of `blobs`.
+pub fn encode_pack(
+    blobs: &[BlobRef],
+    mut write_content: impl FnMut(usize, &mut dyn Write) -> anyhow::Result<()> + Send + 'static,
+) -> EncodedBody {
+    let mut indexes = 0..blobs.len();
+    encode_body(blobs, move |output| {
+        indexes.try_for_each(|index| write_content(index, output))
+    })
+}
+
+/// Writes `header` and calls `write_content`, on a blocking thread. If that fails, the body ends
+/// early and the task returns the error. Dropping the body ends the task without an error.
+pub fn encode_body(
+    header: &(impl Serialize + ?Sized),
+    write_content: impl FnOnce(&mut dyn Write) -> anyhow::Result<()> + Send + 'static,
+) -> EncodedBody {
+    let (sender, mut receiver) = mpsc::channel(8);
+    let header = encode_message(header);
+    let task = tokio::task::spawn_blocking(move || {
+        let mut output = BufWriter::with_capacity(CHUNK_SIZE, BodyWriter(sender.clone()));
+        let write_body = || {
+            output.write_all(&(header.len() as u32).to_le_bytes())?;
+            output.write_all(&header)?;
+            write_content(&mut output)?;
+            Ok(output.flush()?)
+        };
+        write_body().or_else(|error| {
+            if sender.is_closed() {
+                Ok(())
+            } else {
+                Err(error)
+            }
+        })
+    });
+    let chunks = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+    (Body::from_stream(chunks), task)
+}
+
+/// Calls `read_content` with each blob and its unverified content. Blocks; call it from
+/// `spawn_blocking`.
+pub fn decode_pack(
+    body: Body,
+    mut read_content: impl FnMut(BlobRef, &mut dyn BufRead) -> io::Result<()>,
+) -> io::Result<()> {
+    let (blobs, mut input) = decode_body::<Vec<BlobRef>>(body)?;
+    blobs
+        .into_iter()
+        .try_for_each(|blob| read_content(blob, &mut input.by_ref().take(blob.size)))
+}
+
+/// Returns the header of `body` and a reader of the rest. Both block.
+pub fn decode_body<Header: DeserializeOwned>(body: Body) -> io::Result<(Header, impl BufRead)> {
+    let chunks = futures::stream::try_unfold(body.into_data_stream(), |mut chunks| async {
+        let chunk = tokio::time::timeout(STALL_TIMEOUT, chunks.try_next()).await?;
+        io::Result::Ok(
+            chunk
+                .map_err(io::Error::other)?
+                .map(|chunk| (chunk, chunks)),
+        )
+    });
+    let mut input = SyncIoBridge::new(StreamReader::new(Box::pin(chunks)));
+    let (mut header_size, mut header) = ([0; 4], Vec::new());
+    input.read_exact(&mut header_size)?;
+    input
+        .by_ref()
+        .take(u32::from_le_bytes(header_size).into())
+        .read_to_end(&mut header)?;
+    let header = postcard::from_bytes_exact(&header)
+        .map_err(|error| io::Error::other(format!("malformed pack header: {error}")))?;
+    Ok((header, input))
+}
+
+/// Passes exactly `size` bytes of `input` to `consume`, without copying them.
+pub fn read_chunks(
+    input: &mut dyn BufRead,
+    size: u64,
+    mut consume: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut input = input.take(size);
+    while input.limit() > 0 {
+        let chunk = input.fill_buf()?;
+        let length = chunk.len();
+        if length == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        consume(chunk)?;
+        input.consume(length);
+    }
+    Ok(())
+}

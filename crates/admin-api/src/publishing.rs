@@ -1,0 +1,171 @@
+//! Messages between a publisher and an origin. Any origin answers any request, and every request
+//! may be repeated. Status 503 means that another attempt may succeed.
+
+use std::{
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use splitkey_catalog::state::{
+    CatalogPath, Change, Content, Entry, GenerationSummary, PublicationId,
+};
+use splitkey_store::{BlobRef, Segment};
+
+/// Takes a [pack](super::pack), and answers once a majority of the voters has stored it.
+pub const UPLOAD_PATH: &str = "/admin/publishing/upload";
+/// Takes a [`Stripe`] as its header, then the verified stream of each of its segments. It answers
+/// once the origin has every stripe, and for stripe 0 once a majority of the voters has the blob.
+pub const UPLOAD_STRIPE_PATH: &str = "/admin/publishing/upload-stripe";
+/// Takes a list of blobs and returns their pack.
+pub const DOWNLOAD_PATH: &str = "/admin/publishing/download";
+/// Paths or blobs in one request, reply or log entry.
+pub const BATCH_LENGTH: usize = 4096;
+const MAX_BATCH_SIZE: usize = 1 << 20;
+
+/// Linux's default send buffer limits one connection to about 30 MB/s at a round trip of 100 ms.
+pub const CONNECTIONS_PER_PEER: usize = 4;
+
+/// Tells whether `blob` travels in segments. A smaller one is not worth a request and a descriptor
+/// of its own, and the upper limit bounds the memory that a download's tables take.
+pub fn is_segmented(blob: &BlobRef) -> bool {
+    (256 << 10..=1 << 40).contains(&blob.size)
+}
+
+/// Counts segments once per region. The cached count is what edges claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchReport {
+    pub requested_segment_count: u64,
+    pub cached_segment_count: u64,
+}
+
+/// Every `count`-th segment of `blob`, from segment `index`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stripe {
+    pub blob: BlobRef,
+    pub index: usize,
+    count: NonZeroUsize,
+}
+
+impl Stripe {
+    pub fn list(blob: BlobRef) -> impl Iterator<Item = Self> {
+        let count = const { NonZeroUsize::new(CONNECTIONS_PER_PEER).unwrap() };
+        (0..count.get()).map(move |index| Self { blob, index, count })
+    }
+
+    pub fn list_segments(self) -> impl Iterator<Item = Segment> {
+        Segment::list(self.blob)
+            .skip(self.index)
+            .step_by(self.count.get())
+    }
+}
+
+/// The response body is a `Result<Reply, Rejection>`.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const PATH: &str;
+    type Reply: Serialize + DeserializeOwned + Send;
+}
+
+macro_rules! define_requests {
+    ($($(#[$documentation:meta])* $path:literal: $name:ident { $($field:ident: $type:ty),* } -> $reply:ty;)*) => {$(
+        $(#[$documentation])*
+        #[derive(Serialize, Deserialize)]
+        pub struct $name { $(pub $field: $type),* }
+
+        impl Request for $name {
+            const PATH: &str = concat!("/admin/publishing/", $path);
+            type Reply = $reply;
+        }
+    )*};
+}
+
+define_requests! {
+    "generation": GetGeneration {} -> u64;
+    /// Returns the retained generations, oldest first, and the immutable prefixes.
+    "history": GetHistory {} -> (Vec<GenerationSummary>, Vec<CatalogPath>);
+    /// Returns the digest of each path that is a directory.
+    "digests": GetDigests { generation: u64, paths: Vec<CatalogPath> } -> Vec<Option<[u8; 32]>>;
+    "entries": GetEntries { generation: u64, paths: Vec<CatalogPath> } -> Vec<Option<Entry>>;
+    /// Lists below directory `prefix`, parents first, after path `after`. Only a page shorter than
+    /// [`BATCH_LENGTH`] is the last. An entry is `None` only for [`Scope::ChangedSince`].
+    "list": List { generation: u64, prefix: CatalogPath, scope: Scope, after: CatalogPath }
+        -> Vec<(CatalogPath, Option<Entry>)>;
+    /// Opens or renews a publication. `time` is the publisher's Unix time.
+    "begin": Begin { id: PublicationId, time: u64 } -> u64;
+    "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
+    /// Returns the blobs that this origin lacks.
+    "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
+    /// Returns the retained blobs that this origin lacks and could not get from any other.
+    "lost": GetLostBlobs {} -> Vec<BlobRef>;
+    /// Waits until every responsive origin has stored the blobs of an open publication, or has failed to.
+    "replicate": Replicate { id: PublicationId, timeout: Duration } -> ();
+    /// Has the edges fetch the blobs of an open publication.
+    "prefetch": Prefetch { id: PublicationId, timeout: Duration } -> PrefetchReport;
+    /// Returns the new generation, once its blobs and its log entry are durable on a majority.
+    "commit": Commit { id: PublicationId, batch_count: usize, description: String } -> u64;
+    /// Settles a publication: returns its generation if it had been committed.
+    "abort": Abort { id: PublicationId } -> Option<u64>;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Scope {
+    Children,
+    Descendants,
+    /// The descendants that differ in the given generation, which may be the later one.
+    ChangedSince(u64),
+}
+
+/// Hashes a directory's direct children, given in name order.
+pub fn compute_digest<'a>(children: impl Iterator<Item = (&'a [u8], Entry)>) -> [u8; 32] {
+    let mut encoded = Vec::new();
+    for child in children {
+        postcard::to_extend(&child, &mut encoded).expect("entries have a postcard encoding");
+    }
+    BlobRef::from_content(&encoded).hash.0
+}
+
+/// Splits `items` into runs of at most `max_length` items and, unless one item exceeds it alone,
+/// `max_size` bytes.
+pub(super) fn split_by_size<T>(
+    items: &[T],
+    max_length: usize,
+    max_size: u64,
+    get_size: impl Fn(&T) -> u64,
+) -> Vec<&[T]> {
+    let (mut length, mut size) = (0, 0u64);
+    let runs = items.chunk_by(|item, next| {
+        (length, size) = (length + 1, size.saturating_add(get_size(item)));
+        let has_room = length < max_length && size.saturating_add(get_size(next)) <= max_size;
+        if !has_room {
+            (length, size) = (0, 0);
+        }
+        has_room
+    });
+    runs.collect()
+}
+
+/// Splits `changes` into log entries that apply within milliseconds.
+pub fn split_changes(changes: &[Change]) -> Vec<&[Change]> {
+    split_by_size(changes, BATCH_LENGTH, MAX_BATCH_SIZE as u64, |change| {
+        let (Change::Put(path, _) | Change::Remove(path) | Change::SetImmutable(path, _)) = change;
+        let target_length = match change {
+            Change::Put(
+                _,
+                Entry {
+                    content: Content::Symlink(target),
+                    ..
+                },
+            ) => target.len(),
+            _ => 0,
+        };
+        (path.as_bytes().len() + target_length) as u64
+    })
+}
+
+pub fn get_unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs()
+}

@@ -1,0 +1,61 @@
+//! The publisher's side of publishing: scans a directory, compares it with a generation, uploads
+//! missing blobs and commits the difference.
+
+#![forbid(unsafe_code)]
+
+mod exclude;
+mod hashing;
+mod plan;
+mod publication;
+mod session;
+mod source;
+mod upload;
+
+use std::{
+    os::unix::ffi::OsStrExt,
+    time::{Duration, SystemTime},
+};
+
+use clap::builder::{OsStringValueParser, TypedValueParser};
+pub use exclude::Exclusions;
+pub use hashing::Hasher;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+pub use plan::{Deletion, Plan, Planner};
+pub use publication::{CommitOptions, publish_plan};
+pub use session::Session;
+pub use source::scan_source;
+use splitkey_catalog::state::CatalogPath;
+
+/// Failures of a publish that a caller may handle.
+#[derive(Debug, thiserror::Error)]
+pub enum PublishError {
+    #[error("nothing was changed: {0:#}")]
+    Conflict(anyhow::Error),
+    #[error(
+        "the outcome is unknown; repeat the command with --if-generation {base_generation}: {error:#}"
+    )]
+    UnknownOutcome {
+        base_generation: u64,
+        error: anyhow::Error,
+    },
+}
+
+/// The bar is drawn only when standard error is a terminal.
+pub fn create_progress_bar(activity: &'static str, byte_count: u64) -> ProgressBar {
+    let template = "{msg:11} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}";
+    let progress = ProgressBar::new(byte_count)
+        .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+        .with_message(activity)
+        .with_finish(ProgressFinish::AndClear);
+    progress.enable_steady_tick(Duration::from_millis(200));
+    progress
+}
+
+/// Parses a command-line argument, which need not be UTF-8, as a path of the site.
+pub fn build_path_parser() -> impl TypedValueParser<Value = CatalogPath> {
+    OsStringValueParser::new().try_map(|path| CatalogPath::parse(path.as_bytes()))
+}
+
+pub fn format_unix_time(seconds: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+}

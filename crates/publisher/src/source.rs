@@ -1,0 +1,261 @@
+//! Reads the directory that is being published.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, DirEntry, File, Metadata},
+    io::Write,
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        fs::{FileExt, MetadataExt},
+    },
+    path::{Component, Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use rustix::fs::{Mode, OFlags};
+use splitkey_admin_api::pack::CHUNK_SIZE;
+use splitkey_catalog::state::{CatalogPath, Content};
+use splitkey_store::{BlobHash, BlobRef};
+
+use super::Exclusions;
+
+/// Where `rsync --delay-updates` keeps files until its transfer ends.
+const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
+
+/// Changes whenever a file is written or replaced. Programs can restore the size and the
+/// modification time, but not the status change time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FileVersion {
+    pub device: u64,
+    pub inode: u64,
+    pub size: u64,
+    /// Seconds and nanoseconds.
+    pub modified: [i64; 2],
+    pub status_changed: [i64; 2],
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        Self {
+            device: metadata.dev(),
+            inode: metadata.ino(),
+            size: metadata.size(),
+            modified: [metadata.mtime(), metadata.mtime_nsec()],
+            status_changed: [metadata.ctime(), metadata.ctime_nsec()],
+        }
+    }
+}
+
+/// A file as the scan found it.
+#[derive(Clone)]
+pub(super) struct SourceFile {
+    pub path: PathBuf,
+    pub version: FileVersion,
+}
+
+impl SourceFile {
+    /// Calls `read`, and fails if the file has changed since the scan.
+    pub fn read_unchanged<T>(&self, read: impl FnOnce(&File) -> std::io::Result<T>) -> Result<T> {
+        let describe_failure = || format!("cannot read {:?}", self.path);
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+        let file = File::from(
+            rustix::fs::open(&self.path, flags, Mode::empty()).with_context(describe_failure)?,
+        );
+        let result = read(&file);
+        let version = FileVersion::from(&file.metadata().with_context(describe_failure)?);
+        ensure!(
+            version == self.version,
+            "{:?} changed while it was read; publish again once it is complete",
+            self.path
+        );
+        result.with_context(describe_failure)
+    }
+
+    pub fn copy_content(
+        &self,
+        output: &mut dyn Write,
+        mut report_progress: impl FnMut(u64),
+    ) -> Result<()> {
+        let size = self.version.size;
+        let mut chunk = vec![0; size.min(CHUNK_SIZE as u64) as usize];
+        self.read_unchanged(|file| {
+            for offset in (0..size).step_by(CHUNK_SIZE) {
+                chunk.truncate((size - offset) as usize);
+                file.read_exact_at(&mut chunk, offset)?;
+                output.write_all(&chunk)?;
+                report_progress(chunk.len() as u64);
+            }
+            Ok(())
+        })
+    }
+}
+
+pub(super) struct SourceEntry {
+    pub name: Box<[u8]>,
+    /// A file's hash is zero until the [`Hasher`](super::Hasher) has run.
+    pub content: Content,
+    pub version: FileVersion,
+}
+
+pub struct SourceDirectory {
+    pub(super) catalog_path: CatalogPath,
+    pub(super) disk_path: PathBuf,
+    /// In name order.
+    pub(super) children: Vec<SourceEntry>,
+}
+
+impl SourceDirectory {
+    pub(super) fn get_file(&self, child: &SourceEntry) -> SourceFile {
+        SourceFile {
+            path: self.disk_path.join(OsStr::from_bytes(&child.name)),
+            version: child.version,
+        }
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.children
+            .iter()
+            .any(|child| matches!(child.content, Content::File(_)))
+    }
+}
+
+/// Lists the directories below the canonical path `root`, parents first, without following symlinks.
+pub fn scan_source(
+    root: &Path,
+    prefix: &CatalogPath,
+    exclusions: &Exclusions,
+) -> Result<Vec<SourceDirectory>> {
+    Scanner {
+        root,
+        prefix,
+        exclusions,
+    }
+    .scan_directory(root.into(), prefix.clone())
+}
+
+struct Scanner<'a> {
+    root: &'a Path,
+    prefix: &'a CatalogPath,
+    exclusions: &'a Exclusions,
+}
+
+impl Scanner<'_> {
+    fn scan_directory(
+        &self,
+        disk_path: PathBuf,
+        catalog_path: CatalogPath,
+    ) -> Result<Vec<SourceDirectory>> {
+        let entries: Vec<DirEntry> = fs::read_dir(&disk_path)
+            .and_then(Iterator::collect)
+            .with_context(|| format!("cannot read directory {disk_path:?}"))?;
+        let mut children: Vec<SourceEntry> = entries
+            .into_par_iter()
+            .with_min_len(1024)
+            .filter_map(|entry| {
+                self.scan_entry(&entry, &catalog_path)
+                    .with_context(|| format!("cannot read {:?}", entry.path()))
+                    .transpose()
+            })
+            .collect::<Result<_>>()?;
+        children.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        let subdirectories = Vec::from_iter(
+            children
+                .iter()
+                .filter(|child| child.content == Content::Directory),
+        );
+        let descendants: Vec<_> = subdirectories
+            .into_par_iter()
+            .map(|child| {
+                self.scan_directory(
+                    disk_path.join(OsStr::from_bytes(&child.name)),
+                    catalog_path.join(&child.name)?,
+                )
+            })
+            .collect::<Result<_>>()?;
+        let directory = SourceDirectory {
+            catalog_path,
+            disk_path,
+            children,
+        };
+        Ok(std::iter::once(directory)
+            .chain(descendants.into_iter().flatten())
+            .collect())
+    }
+
+    fn scan_entry(&self, entry: &DirEntry, parent: &CatalogPath) -> Result<Option<SourceEntry>> {
+        let name = entry.file_name().into_vec().into_boxed_slice();
+        let path = parent.join(&name)?;
+        let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
+        if *name == *RSYNC_STAGING_DIRECTORY
+            || self
+                .exclusions
+                .is_excluded(relative_path, entry.file_type()?.is_dir())
+        {
+            return Ok(None);
+        }
+        let metadata = entry.metadata()?;
+        let content = if metadata.is_file() {
+            Content::File(BlobRef {
+                hash: BlobHash([0; 32]),
+                size: metadata.size(),
+            })
+        } else if metadata.is_dir() {
+            Content::Directory
+        } else if !metadata.is_symlink() {
+            eprintln!(
+                "warning: skipped {:?}: not a regular file, directory or symlink",
+                entry.path()
+            );
+            return Ok(None);
+        } else if let Some(target) = self.read_symlink(&entry.path())? {
+            Content::Symlink(target.into_os_string().into_vec().into())
+        } else {
+            eprintln!(
+                "warning: skipped {:?}: the symlink leaves the published directory",
+                entry.path()
+            );
+            return Ok(None);
+        };
+        Ok(Some(SourceEntry {
+            name,
+            content,
+            version: (&metadata).into(),
+        }))
+    }
+
+    /// Returns the symlink's target as a relative path, or `None` if it is outside the root.
+    fn read_symlink(&self, path: &Path) -> Result<Option<PathBuf>> {
+        let depth = path.strip_prefix(self.root)?.components().count() - 1;
+        let mut target = fs::read_link(path)?;
+        // An absolute target may reach the root through symlinks, as the command's argument may.
+        let root_alias = (target.ancestors())
+            .filter(|ancestor| {
+                ancestor.is_absolute()
+                    && ancestor.canonicalize().is_ok_and(|path| path == self.root)
+            })
+            .last();
+        if let Some(root_alias) = root_alias {
+            let below_root = target.strip_prefix(root_alias)?;
+            let to_root = if depth == 0 {
+                ".".into()
+            } else {
+                "../".repeat(depth)
+            };
+            target = Path::new(&to_root).join(below_root);
+        }
+        let final_depth = target
+            .components()
+            .try_fold(depth, |depth, component| match component {
+                Component::Normal(_) => Some(depth + 1),
+                Component::CurDir => Some(depth),
+                Component::ParentDir => depth.checked_sub(1),
+                Component::RootDir | Component::Prefix(_) => None,
+            });
+        let leaves_indirectly = || {
+            path.canonicalize()
+                .is_ok_and(|resolved| !resolved.starts_with(self.root))
+        };
+        Ok((final_depth.is_some() && !leaves_indirectly()).then_some(target))
+    }
+}

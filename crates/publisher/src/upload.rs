@@ -1,0 +1,131 @@
+//! Sends blobs to an origin.
+
+use std::{
+    io,
+    os::unix::fs::FileExt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use anyhow::Result;
+use http::StatusCode;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use splitkey_admin_api::{
+    pack,
+    publishing::{Stripe, UPLOAD_PATH, UPLOAD_STRIPE_PATH, is_segmented},
+};
+use splitkey_link::{Endpoint, Role, rpc};
+use splitkey_store::{BlobRef, BlobTree, Segment};
+
+use super::{Session, source::SourceFile};
+
+/// Returns once the blobs of one pack are durable on a majority of the voters.
+pub(super) async fn upload_blobs(
+    session: &Session,
+    origin: &Endpoint,
+    sources: &[&(BlobRef, SourceFile)],
+    progress: &ProgressBar,
+) -> Result<()> {
+    let sent_size = Arc::new(AtomicU64::new(0));
+    let report_progress = {
+        let (sent_size, progress) = (sent_size.clone(), progress.clone());
+        move |size| {
+            sent_size.fetch_add(size, Ordering::Relaxed);
+            progress.inc(size);
+        }
+    };
+    let revert_progress = |_: &anyhow::Error| progress.dec(sent_size.swap(0, Ordering::Relaxed));
+    if let [(blob, file)] = sources
+        && blob.size > pack::MAX_PACK_SIZE
+        && is_segmented(blob)
+    {
+        let result = upload_stripes(session, origin, *blob, file, report_progress.clone()).await;
+        match result.inspect_err(revert_progress) {
+            // An origin of release 0.1.0 takes only packs.
+            Err(error) if is_not_found(&error) => {}
+            result => return result,
+        }
+    }
+    let (blobs, files): (Vec<_>, Vec<_>) = sources.iter().copied().cloned().unzip();
+    let body = pack::encode_pack(&blobs, move |index, output| {
+        files[index].copy_content(output, &report_progress)
+    });
+    send_body(session.get_upload_client(), origin, UPLOAD_PATH, body)
+        .await
+        .inspect_err(revert_progress)
+}
+
+fn is_not_found(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(rpc::Error::Status { status, .. }) if *status == StatusCode::NOT_FOUND)
+}
+
+/// Sends each segment with its proof, so that the origin can verify and forward it at once.
+async fn upload_stripes(
+    session: &Session,
+    origin: &Endpoint,
+    blob: BlobRef,
+    source: &SourceFile,
+    report_progress: impl Fn(u64) + Clone + Send + 'static,
+) -> Result<()> {
+    let owned_source = source.clone();
+    let tree = tokio::task::spawn_blocking(move || compute_tree(blob, &owned_source)).await??;
+    let tree = Arc::new(tree);
+    let uploads = Stripe::list(blob).map(|stripe| {
+        let (source, tree, report_progress) =
+            (source.clone(), tree.clone(), report_progress.clone());
+        let body = pack::encode_body(&stripe, move |output| {
+            let mut content = Vec::new();
+            source.read_unchanged(|file| {
+                for segment in stripe.list_segments() {
+                    read_segment(file, segment, &mut content)?;
+                    output.write_all(&tree.encode_proof(segment))?;
+                    output.write_all(&content)?;
+                    report_progress(segment.size());
+                }
+                Ok(())
+            })
+        });
+        send_body(
+            session.get_upload_client(),
+            origin,
+            UPLOAD_STRIPE_PATH,
+            body,
+        )
+    });
+    futures::future::try_join_all(uploads).await.map(drop)
+}
+
+fn compute_tree(blob: BlobRef, source: &SourceFile) -> Result<BlobTree> {
+    let leaves: Vec<_> = source.read_unchanged(|file| {
+        Vec::from_iter(Segment::list(blob))
+            .into_par_iter()
+            .map_init(Vec::new, |content, segment| {
+                read_segment(file, segment, content)?;
+                Ok(BlobTree::compute_leaves(segment, content))
+            })
+            .collect()
+    })?;
+    Ok(BlobTree::from_leaves(blob, leaves.concat()))
+}
+
+fn read_segment(file: &std::fs::File, segment: Segment, content: &mut Vec<u8>) -> io::Result<()> {
+    content.resize(segment.size() as usize, 0);
+    file.read_exact_at(content, segment.range().start)
+}
+
+async fn send_body(
+    client: &rpc::Client,
+    origin: &Endpoint,
+    path: &str,
+    (body, reader): pack::EncodedBody,
+) -> Result<()> {
+    let request = http::Request::post(path).body(body)?;
+    // An unread response would keep the stream open, and with it the reader.
+    let response = client.send(origin, Role::Origin, request).await.map(drop);
+    // A local failure is the cause of the origin's, and another attempt would not help.
+    reader.await??;
+    Ok(response?)
+}

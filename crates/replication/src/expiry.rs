@@ -1,0 +1,171 @@
+//! The leader's expiry of generations, abandoned publications and paths kept by `--delete-after`.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use splitkey_admin_api::publishing::{Commit, get_unix_time, split_changes};
+use splitkey_catalog::{
+    CatalogState, Command,
+    state::{Change, PublicationId},
+};
+
+use super::{PublishingConfig, Replicator, admin};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Expirer {
+    /// When this origin first saw each renewal. Comparing the renewal's own time with this
+    /// origin's clock would let a skewed clock abort every publish.
+    renewals: BTreeMap<(PublicationId, u64), Instant>,
+    /// A generation and the Unix time at which its next path expires.
+    next_path_expiry: (u64, u64),
+}
+
+pub(super) async fn expire_periodically(replicator: Replicator) {
+    let mut expirer = Expirer::default();
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        if let Err(error) = expirer.expire_due_items(&replicator).await {
+            tracing::info!("expiry is postponed: {error:#}");
+        }
+    }
+}
+
+fn find_oldest_retained(state: &CatalogState, config: &PublishingConfig, now: u64) -> u64 {
+    let summaries = Vec::from_iter(state.iter_generations());
+    let mut changed_count = 0;
+    let oldest = summaries.into_iter().rev().find(|summary| {
+        changed_count += usize::from(summary.change_count > 0);
+        // The previous generation was superseded when this one was published.
+        changed_count >= config.retained_generations
+            && now.saturating_sub(summary.published_at) >= config.minimum_retention.as_secs()
+    });
+    let oldest_allowed = (state.generation() + 1).saturating_sub(config.max_generations);
+    oldest
+        .map_or(0, |summary| summary.generation)
+        .max(oldest_allowed)
+}
+
+impl Expirer {
+    async fn expire_due_items(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
+        let (catalog, config, now) = (&replicator.0.catalog, &replicator.0.config, get_unix_time());
+        let state = catalog.subscribe().borrow().clone();
+        self.renewals = BTreeMap::from_iter(state.iter_publications().map(|renewal| {
+            (
+                renewal,
+                self.renewals
+                    .get(&renewal)
+                    .copied()
+                    .unwrap_or_else(Instant::now),
+            )
+        }));
+        if replicator.get_cluster_view().leader.as_ref() != Some(&replicator.0.name) {
+            return Ok(());
+        }
+        for (&(id, _), first_seen) in &self.renewals {
+            if first_seen.elapsed() > config.publication_timeout {
+                catalog.propose(Command::Abort { id }).await??;
+            }
+        }
+        let oldest_retained = find_oldest_retained(&state, config, now);
+        if state
+            .iter_generations()
+            .next()
+            .is_some_and(|oldest| oldest.generation < oldest_retained)
+        {
+            catalog
+                .propose(Command::ExpireGenerations { oldest_retained })
+                .await??;
+        }
+
+        let base_generation = state.generation();
+        if self.next_path_expiry.0 == base_generation && now < self.next_path_expiry.1 {
+            return Ok(());
+        }
+        let expired = replicator
+            .run_blocking(move |_| state.get_current_tree().find_expired_paths(now))
+            .await;
+        if expired.paths.is_empty() {
+            self.next_path_expiry = (base_generation, expired.next_expiry);
+            return Ok(());
+        }
+        let changes = Vec::from_iter(expired.paths.into_iter().map(Change::Remove));
+        let batches = split_changes(&changes);
+        let id = PublicationId {
+            base_generation,
+            nonce: rand::random(),
+        };
+        catalog.propose(Command::Begin { id, time: now }).await??;
+        for (batch_index, &batch) in batches.iter().enumerate() {
+            catalog
+                .propose(Command::Stage {
+                    id,
+                    batch_index,
+                    changes: batch.into(),
+                })
+                .await??;
+        }
+        let description = "remove paths whose --delete-after period has ended".into();
+        admin::commit(
+            replicator.clone(),
+            Commit {
+                id,
+                batch_count: batches.len(),
+                description,
+            },
+        )
+        .await
+        .map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use splitkey_catalog::state::{CatalogPath, Content};
+
+    use super::*;
+
+    #[test]
+    fn generations_are_retained_by_count_and_age_up_to_a_limit() {
+        // Generation N is published at time N; only the odd ones have a change.
+        let mut state = CatalogState::default();
+        for time in 1..=10 {
+            let id = PublicationId {
+                base_generation: time - 1,
+                nonce: 0,
+            };
+            let change = Change::Put(CatalogPath::parse("a").unwrap(), Content::Directory.into());
+            for command in [
+                Command::Begin { id, time },
+                Command::Stage {
+                    id,
+                    batch_index: 0,
+                    changes: vec![change; time as usize % 2].into(),
+                },
+                Command::Commit {
+                    id,
+                    batch_count: 1,
+                    durability_epoch: 0,
+                    time,
+                    description: String::new(),
+                },
+            ] {
+                state.apply(command).unwrap();
+            }
+        }
+        for (retained_generations, seconds, max_generations, expected) in
+            [(2, 0, 99, 7), (2, 6, 99, 4), (9, 0, 99, 0), (9, 99, 3, 8)]
+        {
+            let config = PublishingConfig {
+                retained_generations,
+                minimum_retention: Duration::from_secs(seconds),
+                max_generations,
+                ..PublishingConfig::default()
+            };
+            assert_eq!(find_oldest_retained(&state, &config, 10), expected);
+        }
+    }
+}

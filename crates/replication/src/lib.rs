@@ -1,0 +1,52 @@
+//! An origin's side of publishing: uploads, commits, and the exchange, repair and collection of blobs.
+
+#![forbid(unsafe_code)]
+
+mod admin;
+mod exchange;
+mod expiry;
+mod inventory;
+mod repair;
+mod replicator;
+
+use std::time::Duration;
+
+pub use admin::router;
+use bytesize::ByteSize;
+pub use replicator::Replicator;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PublishingConfig {
+    /// Newest generations that are kept for `rollback`, whatever their age. Generations that
+    /// changed nothing do not count.
+    pub retained_generations: usize,
+    /// Time for which every generation is kept after it was superseded.
+    #[serde(with = "humantime_serde")]
+    pub minimum_retention: Duration,
+    /// Generations beyond this count expire despite the two settings above, which bounds memory.
+    pub max_generations: u64,
+    /// Time for which the uploads of an interrupted publish are kept for its retry.
+    #[serde(with = "humantime_serde")]
+    pub publication_timeout: Duration,
+    /// Pause between audits, which delete unreferenced blobs and find missing ones, and between
+    /// scrub passes.
+    #[serde(with = "humantime_serde")]
+    pub audit_interval: Duration,
+    /// Bytes per second that scrubbing reads to find corrupt blobs. Zero disables scrubbing.
+    pub scrub_rate: ByteSize,
+}
+
+impl Default for PublishingConfig {
+    fn default() -> Self {
+        Self {
+            retained_generations: 16,
+            minimum_retention: Duration::from_hours(48),
+            max_generations: 1000,
+            publication_timeout: Duration::from_hours(24),
+            audit_interval: Duration::from_mins(10),
+            scrub_rate: ByteSize::mib(16),
+        }
+    }
+}

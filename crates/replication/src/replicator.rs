@@ -1,0 +1,451 @@
+//! Copies blobs between origins. An origin always pulls what it lacks, so uploads, repair and the
+//! catch-up of a new origin share one path.
+
+use std::{
+    collections::hash_map::Entry,
+    io::{self, Write},
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use anyhow::{bail, ensure};
+use axum::{Router, body::Body, extract::State, routing::post};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use prometheus::{IntCounter, register_int_counter};
+use rustc_hash::{FxHashMap, FxHashSet};
+use splitkey_admin_api::{
+    pack,
+    publishing::{FindMissing, Request, is_segmented},
+};
+use splitkey_catalog::{Catalog, ClusterView, state::Rejection};
+use splitkey_link::{
+    Credentials, Endpoint, Role,
+    rpc::{self, Postcard},
+};
+use splitkey_store::{BlobRef, BlobStore};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{PublishingConfig, exchange::Exchange, expiry, inventory::Inventory, repair};
+
+const STORE_PATH: &str = "/origin/publishing/store";
+const PACK_PATH: &str = "/origin/publishing/pack";
+/// Packs that an origin pulls at once for publishes and background repair.
+const MAX_BULK_TRANSFERS: usize = 8;
+/// A transfer that could not write lasts this much longer, so that requests do not repeat it at once.
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register_int_counter!(
+        "splitkey_origin_replication_bytes_total",
+        "Blob bytes sent to other origins"
+    )
+    .expect("the metric is registered once")
+});
+
+#[derive(Clone)]
+pub struct Replicator(pub(super) Arc<Shared>);
+
+pub(super) struct Shared {
+    pub name: String,
+    pub config: PublishingConfig,
+    pub store: BlobStore,
+    pub catalog: Catalog,
+    pub inventory: Inventory,
+    pub exchange: Arc<Exchange>,
+    /// The blobs that the last round of repair could not fetch.
+    pub lost_blobs: Mutex<Vec<BlobRef>>,
+    /// Signals that `inventory` has new missing blobs.
+    pub repair_signal: Notify,
+    pub control_client: rpc::Client,
+    /// Store requests wait for packs, so they must not be able to use up the streams of packs.
+    store_client: rpc::Client,
+    pack_client: rpc::Client,
+    bulk_permits: Semaphore,
+    /// Blobs being pulled. The token is cancelled when the transfer ends.
+    transfers: Mutex<FxHashMap<BlobRef, CancellationToken>>,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Replicator {
+    /// Starts repair, garbage collection and expiry on the current runtime.
+    pub fn start(
+        config: PublishingConfig,
+        name: String,
+        credentials: &Credentials,
+        store: BlobStore,
+        catalog: Catalog,
+    ) -> Self {
+        LazyLock::force(&SENT_BYTES);
+        let replicator = Self(Arc::new(Shared {
+            exchange: Exchange::new(&name, credentials, store.clone()),
+            name,
+            config,
+            inventory: Inventory::new(store.clone()),
+            store,
+            catalog,
+            control_client: rpc::Client::new(credentials.clone()),
+            store_client: rpc::Client::new(credentials.clone()),
+            pack_client: rpc::Client::new(credentials.clone()),
+            bulk_permits: Semaphore::new(MAX_BULK_TRANSFERS),
+            transfers: Mutex::default(),
+            repair_signal: Notify::new(),
+            lost_blobs: Mutex::default(),
+            runtime: tokio::runtime::Handle::current(),
+        }));
+        let checker = replicator.clone();
+        replicator
+            .0
+            .catalog
+            .set_blob_check(move |voters| repair::check_voters(checker.clone(), voters).boxed());
+        tokio::spawn(repair::repair_missing_blobs(replicator.clone()));
+        tokio::spawn(repair::audit_periodically(replicator.clone()));
+        tokio::spawn(repair::scrub_periodically(replicator.clone()));
+        tokio::spawn(expiry::expire_periodically(replicator.clone()));
+        replicator
+    }
+
+    /// Fetches `blob` from another origin if it is missing or corrupt here. It never queues behind
+    /// bulk transfers of other blobs.
+    pub(super) async fn ensure_blob(&self, blob: BlobRef) -> anyhow::Result<()> {
+        // The first transfer may be another caller's, begun before any peer held the blob.
+        for _ in 0..2 {
+            if self
+                .run_blocking(move |shared| shared.store.contains(blob))
+                .await
+            {
+                return Ok(());
+            }
+            self.fetch_once(vec![blob], true).await;
+        }
+        let is_stored = self
+            .run_blocking(move |shared| shared.store.contains(blob))
+            .await;
+        ensure!(is_stored, "no reachable origin holds blob {}", blob.hash);
+        Ok(())
+    }
+
+    pub(super) async fn run_blocking<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Shared) -> T + Send + 'static,
+    ) -> T {
+        let shared = self.0.clone();
+        match self
+            .0
+            .runtime
+            .spawn_blocking(move || function(&shared))
+            .await
+        {
+            Ok(value) => value,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub(super) fn get_cluster_view(&self) -> ClusterView {
+        self.0.catalog.subscribe_cluster().borrow().clone()
+    }
+
+    pub(super) fn list_peers(&self) -> Vec<Endpoint> {
+        let members = self.get_cluster_view().members.into_iter();
+        let endpoints = members.map(|member| member.endpoint);
+        endpoints.filter(|peer| peer.name != self.0.name).collect()
+    }
+
+    pub(super) async fn find_missing(&self, blobs: Vec<BlobRef>) -> Vec<BlobRef> {
+        self.run_blocking(|shared| shared.inventory.find_missing(blobs))
+            .await
+    }
+
+    /// Pulls those of `blobs` that this origin lacks, and returns the ones that it still lacks.
+    pub(super) async fn store_locally(&self, blobs: Vec<BlobRef>) -> Vec<BlobRef> {
+        let missing = self.find_missing(blobs).await;
+        let packs = Vec::from_iter(
+            pack::split_into_packs(&missing, |blob| *blob)
+                .into_iter()
+                .map(<[_]>::to_vec),
+        );
+        let results = futures::stream::iter(packs).map(|blobs| async move {
+            let _permit = self.0.bulk_permits.acquire().await;
+            self.fetch_once(blobs.clone(), false).await;
+            self.find_missing(blobs).await
+        });
+        // Half of the permits, so that a publish never waits for the whole of a catch-up.
+        results
+            .buffer_unordered(MAX_BULK_TRANSFERS / 2)
+            .concat()
+            .await
+    }
+
+    /// Returns once `blobs` are durable on a majority of the voters of `view`. The other origins
+    /// continue in the background. The blobs must already be reserved in the log.
+    pub(super) async fn store_on_majority(
+        &self,
+        view: &ClusterView,
+        blobs: Arc<[BlobRef]>,
+    ) -> anyhow::Result<()> {
+        if blobs.is_empty() {
+            return Ok(());
+        }
+        let list_members = |is_voter| {
+            let members = view.members.iter();
+            members
+                .filter(move |member| member.is_voter == is_voter)
+                .map(|member| member.endpoint.clone())
+        };
+        let mut requests = FuturesUnordered::from_iter(list_members(true).map(|voter| {
+            let name = voter.name.clone();
+            let request = self.clone().store_on_member(voter, blobs.clone());
+            tokio::spawn(request.map(|result| (name, result)))
+        }));
+        let (segmented, packed): (Vec<_>, Vec<_>) = blobs.iter().copied().partition(is_segmented);
+        self.start_storing_on(list_members(false), segmented.into());
+        let (mut holders, mut failures) = (Vec::new(), Vec::new());
+        while let Some(reply) = requests.next().await {
+            match reply? {
+                (name, Ok(())) => holders.push(name),
+                (name, Err(error)) => failures.push(format!("{name}: {error:#}")),
+            }
+            if view.is_quorum(|name| holders.iter().any(|holder| holder == name)) {
+                // Learners pull packs only now, and so spread them over several sources.
+                self.start_storing_on(list_members(false), packed.into());
+                return Ok(());
+            }
+        }
+        bail!(
+            "cannot store the blobs on a majority of the voters ({})",
+            failures.join("; ")
+        )
+    }
+
+    /// Has `members` pull `blobs` in the background.
+    pub(super) fn start_storing_on(
+        &self,
+        members: impl IntoIterator<Item = Endpoint>,
+        blobs: Arc<[BlobRef]>,
+    ) {
+        for member in members.into_iter().filter(|_| !blobs.is_empty()) {
+            let request = self.clone().store_on_member(member, blobs.clone());
+            self.0.runtime.spawn(request);
+        }
+    }
+
+    /// Returns once every origin has stored `blobs`, has failed to, or has stopped responding.
+    pub(super) async fn store_on_all(&self, blobs: Arc<[BlobRef]>) {
+        let view = self.get_cluster_view();
+        let requests = view.members.iter().map(|member| async {
+            let probe = FindMissing { blobs: Vec::new() };
+            let wait_until_unresponsive = async {
+                loop {
+                    sleep(PROBE_TIMEOUT / 2).await;
+                    let reply = timeout(
+                        PROBE_TIMEOUT,
+                        self.find_missing_at_peer(&member.endpoint, &probe),
+                    );
+                    if member.endpoint.name != self.0.name && reply.await.is_err() {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                _ = self.clone().store_on_member(member.endpoint.clone(), blobs.clone()) => {}
+                () = wait_until_unresponsive => {}
+            }
+        });
+        futures::future::join_all(requests).await;
+    }
+
+    async fn find_missing_at_peer(
+        &self,
+        peer: &Endpoint,
+        request: &FindMissing,
+    ) -> Option<Vec<BlobRef>> {
+        let reply = self.0.control_client.call::<Result<_, Rejection>>(
+            peer,
+            Role::Origin,
+            FindMissing::PATH,
+            request,
+        );
+        reply.await.ok()?.ok()
+    }
+
+    async fn store_on_member(self, member: Endpoint, blobs: Arc<[BlobRef]>) -> anyhow::Result<()> {
+        let missing = if member.name == self.0.name {
+            self.store_locally(blobs.to_vec()).await
+        } else {
+            self.0
+                .store_client
+                .call(&member, Role::Origin, STORE_PATH, &blobs)
+                .await?
+        };
+        match missing.first() {
+            Some(blob) => bail!(
+                "cannot fetch or write {} blobs, such as {}",
+                missing.len(),
+                blob.hash
+            ),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn is_fetching(&self, blob: BlobRef) -> bool {
+        self.0.transfers.lock().contains_key(&blob)
+    }
+
+    /// Waits for one attempt to pull each of `blobs`, sharing attempts in progress.
+    async fn fetch_once(&self, mut blobs: Vec<BlobRef>, is_urgent: bool) {
+        let own_token = CancellationToken::new();
+        let mut tokens = vec![own_token.clone()];
+        {
+            let mut transfers = self.0.transfers.lock();
+            blobs.retain(|blob| match transfers.entry(*blob) {
+                Entry::Occupied(transfer) => {
+                    tokens.push(transfer.get().clone());
+                    false
+                }
+                Entry::Vacant(transfer) => {
+                    transfer.insert(own_token.clone());
+                    true
+                }
+            });
+        }
+        let replicator = self.clone();
+        self.0.runtime.spawn(async move {
+            replicator.pull_from_peers(blobs.clone(), is_urgent).await;
+            let mut transfers = replicator.0.transfers.lock();
+            for blob in &blobs {
+                transfers.remove(blob);
+            }
+            own_token.cancel();
+        });
+        for token in tokens {
+            token.cancelled().await;
+        }
+    }
+
+    async fn pull_from_peers(&self, blobs: Vec<BlobRef>, is_urgent: bool) {
+        let missing = self.find_missing(blobs).await;
+        let (segmented, packed): (Vec<_>, _) = missing.into_iter().partition(is_segmented);
+        let pull_segments = async {
+            if segmented.is_empty() {
+                return;
+            }
+            let (exchange, peers) = (&self.0.exchange, self.list_peers());
+            if let Err(error) = exchange.download_blobs(&segmented, &peers, is_urgent).await {
+                tracing::warn!("cannot store blobs: {error}");
+                return sleep(WRITE_RETRY_DELAY).await;
+            }
+            // Origins of release 0.1.0 serve only packs.
+            self.pull_packs(self.find_missing(segmented).await).await;
+        };
+        tokio::join!(pull_segments, self.pull_packs(packed));
+    }
+
+    /// Asks all peers at once and pulls in the order of their replies, so that a dead or distant
+    /// peer costs no time while another one holds the blobs.
+    async fn pull_packs(&self, mut missing: Vec<BlobRef>) {
+        let request = &FindMissing {
+            blobs: missing.clone(),
+        };
+        let mut replies =
+            FuturesUnordered::from_iter(self.list_peers().into_iter().map(|peer| async move {
+                let missing_at_peer = self.find_missing_at_peer(&peer, request).await?;
+                Some((peer, FxHashSet::from_iter(missing_at_peer)))
+            }));
+        while !missing.is_empty()
+            && let Some(reply) = replies.next().await
+        {
+            let Some((peer, missing_at_peer)) = reply else {
+                continue;
+            };
+            let available = Vec::from_iter(
+                missing
+                    .iter()
+                    .copied()
+                    .filter(|blob| !missing_at_peer.contains(blob)),
+            );
+            if available.is_empty() {
+                continue;
+            }
+            let transfer = async {
+                let body =
+                    pack::request_body(&self.0.pack_client, &peer, PACK_PATH, &available).await?;
+                anyhow::Ok(self.receive_pack(body).await?)
+            };
+            if let Err(error) = transfer.await {
+                tracing::warn!(%peer, "cannot copy blobs from a peer: {error:#}");
+                if let Some(
+                    io::ErrorKind::StorageFull
+                    | io::ErrorKind::QuotaExceeded
+                    | io::ErrorKind::ReadOnlyFilesystem,
+                ) = error.downcast_ref().map(io::Error::kind)
+                {
+                    return sleep(WRITE_RETRY_DELAY).await;
+                }
+            }
+            missing = self.find_missing(missing).await;
+        }
+    }
+
+    /// Stores a pack durably and returns its blobs. After a failure, the complete ones are kept.
+    pub(super) async fn receive_pack(&self, body: Body) -> io::Result<Arc<[BlobRef]>> {
+        self.run_blocking(|shared| {
+            let mut staged = Vec::new();
+            let result = pack::decode_pack(body, |blob, content| {
+                let mut writer = shared.store.create_writer(blob)?;
+                pack::read_chunks(content, blob.size, |chunk| writer.write_all(chunk))?;
+                staged.push(writer.finish()?);
+                Ok(())
+            });
+            let blobs = staged.iter().map(|staged| staged.blob()).collect();
+            shared.store.commit(staged).and(result).map(|()| blobs)
+        })
+        .await
+    }
+
+    /// The pack ends early at a blob that is missing or corrupt, which the store then reports.
+    pub(super) fn send_pack(
+        &self,
+        blobs: Vec<BlobRef>,
+        sent_bytes: Option<&'static IntCounter>,
+    ) -> Body {
+        let store = self.0.store.clone();
+        let pins = Vec::from_iter(blobs.iter().map(|blob| store.pin(*blob)));
+        let mut buffer = vec![0; pack::CHUNK_SIZE];
+        let write_content = move |index: usize, output: &mut dyn Write| {
+            let blob = pins[index].blob();
+            for offset in (0..blob.size).step_by(pack::CHUNK_SIZE) {
+                let chunk =
+                    &mut buffer[..(blob.size - offset).min(pack::CHUNK_SIZE as u64) as usize];
+                store.read_verified(blob, offset, chunk)?;
+                output.write_all(chunk)?;
+                sent_bytes.inspect(|counter| counter.inc_by(chunk.len() as u64));
+            }
+            Ok(())
+        };
+        pack::encode_pack(&blobs, write_content).0
+    }
+
+    /// Routes for the other origins.
+    pub(super) fn build_peer_router() -> Router<Self> {
+        let store = |State(replicator): State<Self>, Postcard(blobs)| async move {
+            Postcard(replicator.store_locally(blobs).await)
+        };
+        let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
+            replicator.send_pack(blobs, Some(&SENT_BYTES))
+        };
+        let report = |State(replicator), Postcard(generation)| async move {
+            Postcard(repair::report_missing(&replicator, generation).await)
+        };
+        Router::new()
+            .route(STORE_PATH, post(store))
+            .route(PACK_PATH, post(send))
+            .route(repair::REPORT_PATH, post(report))
+    }
+}
