@@ -102,7 +102,7 @@ impl Monitor {
                     .entry((edge.name.clone(), address))
                     .or_insert_with(|| {
                         let health = Arc::default();
-                        let task = tokio::spawn(run_probes(
+                        let task = splitkey_link::spawn_supervised(run_probes(
                             self.shared.clone(),
                             edge.name.clone(),
                             address,

@@ -87,13 +87,13 @@ impl DnsServer {
             register_sockets(&mut server, *address)
                 .with_context(|| format!("key `listen_addresses`: cannot listen on {address}"))?;
         }
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             server
                 .block_until_done()
                 .await
                 .expect("the DNS sockets stay open")
         });
-        tokio::spawn(Monitor::run(
+        splitkey_link::spawn_supervised(Monitor::run(
             handler.0.clone(),
             rpc::Client::new(credentials),
         ));

@@ -143,7 +143,7 @@ impl Control {
         });
         let mut origins = self.subscribe_origins();
         origins.mark_changed();
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             let mut tasks = HashMap::new();
             while origins.changed().await.is_ok() {
                 let mut current = origins.borrow_and_update().clone();
@@ -151,7 +151,7 @@ impl Control {
                 tasks.retain(|origin, _| current.contains(origin));
                 for origin in current {
                     tasks.entry(origin).or_insert_with_key(|origin| {
-                        AbortOnDropHandle::new(tokio::spawn(
+                        AbortOnDropHandle::new(splitkey_link::spawn_supervised(
                             sender.clone().send_heartbeats(origin.clone()),
                         ))
                     });

@@ -23,7 +23,7 @@ impl LeaseRenewer {
     pub fn start(credentials: &Credentials, origins: watch::Receiver<Vec<Endpoint>>) -> Self {
         let (renewer, client) = (Self::default(), rpc::Client::new(credentials.clone()));
         let handle = renewer.clone();
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             loop {
                 sleep(RENEWAL_INTERVAL).await;
                 let (blobs, origins) = (renewer.list_active_blobs(), origins.borrow().clone());

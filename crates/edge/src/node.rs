@@ -73,7 +73,7 @@ impl EdgeNode {
             |_, _, _| (),
         );
         let mut members = control.subscribe_members();
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             // The revoked names arrive with the first membership snapshot.
             if members.changed().await.is_ok() {
                 serving.await;

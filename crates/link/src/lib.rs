@@ -15,6 +15,7 @@ mod identity;
 mod listener;
 mod relay_stream;
 pub mod rpc;
+mod supervision;
 
 pub use authority::{Authority, IssuedCredential};
 pub use credentials::{
@@ -24,3 +25,4 @@ pub use credentials::{
 pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
 pub use listener::NodeListener;
 pub use relay_stream::RelayStream;
+pub use supervision::spawn_supervised;

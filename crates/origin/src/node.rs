@@ -110,7 +110,7 @@ impl OriginNode {
             ));
         let state = catalog.subscribe();
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
-        tokio::spawn(listener.serve(
+        splitkey_link::spawn_supervised(listener.serve(
             router,
             move |peer| peer.role == Role::Edge && state.borrow().is_revoked(&peer.name),
             move |protocol, peer, stream| match protocol {

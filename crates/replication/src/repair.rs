@@ -68,7 +68,7 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     let mut states = replicator.0.catalog.subscribe();
     let mut views = replicator.0.catalog.subscribe_cluster();
 
-    tokio::spawn(repair_reported_blobs(replicator.clone()));
+    splitkey_link::spawn_supervised(repair_reported_blobs(replicator.clone()));
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {
         let generation = states.borrow().generation();

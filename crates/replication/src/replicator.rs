@@ -103,10 +103,10 @@ impl Replicator {
             .0
             .catalog
             .set_blob_check(move |voters| repair::check_voters(checker.clone(), voters).boxed());
-        tokio::spawn(repair::repair_missing_blobs(replicator.clone()));
-        tokio::spawn(repair::audit_periodically(replicator.clone()));
-        tokio::spawn(repair::scrub_periodically(replicator.clone()));
-        tokio::spawn(expiry::expire_periodically(replicator.clone()));
+        splitkey_link::spawn_supervised(repair::repair_missing_blobs(replicator.clone()));
+        splitkey_link::spawn_supervised(repair::audit_periodically(replicator.clone()));
+        splitkey_link::spawn_supervised(repair::scrub_periodically(replicator.clone()));
+        splitkey_link::spawn_supervised(expiry::expire_periodically(replicator.clone()));
         replicator
     }
 

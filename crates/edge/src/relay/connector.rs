@@ -37,7 +37,7 @@ pub(super) async fn maintain_links(
                 .or_insert_with_key(|(worker_index, origin)| {
                     let (sender, receiver) = watch::channel(true);
                     let worker = Arc::clone(&workers[*worker_index]);
-                    tokio::spawn(maintain_link(
+                    splitkey_link::spawn_supervised(maintain_link(
                         worker,
                         credentials.clone(),
                         origin.clone(),

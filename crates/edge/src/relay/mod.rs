@@ -82,13 +82,13 @@ pub fn start(
         limits: Arc::new(ConnectionLimits::new(&config)),
         drain_signal: CancellationToken::new(),
     };
-    tokio::spawn(connector::maintain_links(
+    splitkey_link::spawn_supervised(connector::maintain_links(
         Arc::clone(&relay.workers),
         inputs.credentials,
         inputs.origins,
     ));
     let task_relay = relay.clone();
-    tokio::spawn(async move {
+    splitkey_link::spawn_supervised(async move {
         listener::accept_clients(listener, &task_relay).await;
         task_relay
             .workers

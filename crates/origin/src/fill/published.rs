@@ -61,7 +61,7 @@ impl PublishedBlobs {
             indexed_state: Arc::default(),
         });
         let blobs = Self(index.clone());
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             let mut rebuild_at_count = 0;
             while states.changed().await.is_ok() {
                 index.add_new_generations().await;

@@ -41,7 +41,7 @@ impl Fleet {
             state: catalog.subscribe(),
         };
         let (state, cluster) = (catalog.subscribe(), catalog.subscribe_cluster());
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             loop {
                 tokio::time::sleep(UPDATE_INTERVAL).await;
                 let mut registry = registry.lock();

@@ -40,7 +40,7 @@ impl Reporter {
         )?;
         let traffic = Arc::new(Mutex::new(TrafficWindow::default()));
         let (reporter, reported_traffic) = (self.clone(), traffic.clone());
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             loop {
                 let edges = self.fleet.get_edges();
                 for (state, is_live) in [("up", true), ("down", false)] {

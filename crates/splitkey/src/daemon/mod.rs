@@ -211,7 +211,8 @@ impl ConfigFile for toml::Table {
 }
 
 /// A node that has lost a data-path thread would stall that thread's clients while it reports
-/// itself healthy. On the control runtime, a panic ends only its task.
+/// itself healthy. On the control runtime, a panic ends only its task, unless that was started with
+/// `spawn_supervised`.
 fn abort_on_data_path_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {

@@ -73,6 +73,10 @@ pub fn start_server<D: Daemon>(
                 ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
             }),
         );
-    tokio::spawn(axum::serve(listener, router).into_future());
+    splitkey_link::spawn_supervised(async {
+        axum::serve(listener, router)
+            .await
+            .expect("`serve` retries after errors")
+    });
     Ok(())
 }
