@@ -67,8 +67,10 @@ impl OriginNode {
         let admission = Admission::new(&config.admission);
         let token_signer = Arc::new(TokenSigner::generate());
         let fleet = Fleet::start(catalog.clone(), token_signer.clone());
+        let (sha256_cache, hashing) = relay::Sha256Cache::new(store.clone());
+        splitkey_link::spawn_supervised(hashing);
         let dependencies = relay::Dependencies {
-            sha256_cache: Default::default(),
+            sha256_cache,
             certificates: certificates.clone(),
             http: config.http.clone(),
             admission: admission.clone(),

@@ -16,7 +16,7 @@ use splitkey_link::{
 use splitkey_origin::{
     access_log::AccessLog,
     admission::{Admission, AdmissionConfig},
-    relay::Dependencies,
+    relay::{Dependencies, Sha256Cache},
     tagging::{Tagging, TaggingConfig},
 };
 use splitkey_store::{BlobRef, BlobStore};
@@ -29,7 +29,7 @@ pub const VERSION_COUNT: usize = 4;
 
 pub struct Site {
     /// Indexed by version.
-    pub states: Vec<FreshState>,
+    pub states: Vec<Arc<FreshState>>,
     /// Indexed by version and file.
     pub blobs: Vec<Vec<BlobRef>>,
     pub contents: HashMap<BlobRef, Bytes>,
@@ -96,7 +96,7 @@ impl Site {
             ..TaggingConfig::default()
         };
         Ok(Dependencies {
-            sha256_cache: Default::default(),
+            sha256_cache: Sha256Cache::new(self.store.clone()).0,
             certificates: self.certificates.clone(),
             http: Default::default(),
             admission: Admission::new(admission),
@@ -114,7 +114,7 @@ async fn publish_versions(
     blobs: &[Vec<BlobRef>],
     credentials: Credentials,
     directory: &Path,
-) -> Result<Vec<FreshState>> {
+) -> Result<Vec<Arc<FreshState>>> {
     let listener = NodeListener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
     let origins = vec![Endpoint {
         name: "node".into(),
@@ -165,7 +165,7 @@ async fn publish_versions(
                 description: String::new(),
             })
             .await??;
-        states.push(catalog.read_barrier().await?);
+        states.push(Arc::new(catalog.read_barrier().await?));
     }
     Ok(states)
 }

@@ -291,6 +291,11 @@ impl<'a> World<'a> {
         if let Some((batch, version)) = barriers.pop_front_if(|_| random.random_bool(0.5)) {
             engine.complete_barrier(batch, Some(&self.site.states[version]), now);
         }
+        while random.random_bool(0.8)
+            && let Some(batch) = engine.take_lookup_batch()
+        {
+            engine.complete_lookups(batch.run(), now);
+        }
         while !*is_tagging_paused && random.random_bool(0.8) && tagging.run_background_work(now) {}
         engine.run(now);
         while engine.pop_dirty_link().is_some() {}

@@ -7,7 +7,11 @@ use splitkey_http::ListingBody;
 use splitkey_link::digest::Part;
 use splitkey_store::BlobPin;
 
-use super::{Connection, Context, Phase, transport::Transport};
+use super::{
+    Context, Established, Transition,
+    established::Phase,
+    transport::{Alert, Transport},
+};
 use crate::{admission::BodyPermit, tagging::TagPort};
 
 const SLICE_LENGTH: u64 = 64 * 1024;
@@ -30,6 +34,8 @@ pub(super) struct OriginBody {
     source: Source,
     is_loading: bool,
     permit: Option<BodyPermit>,
+    /// The connection closes after this body.
+    pub is_last: bool,
 }
 
 impl OriginBody {
@@ -43,6 +49,7 @@ impl OriginBody {
             source,
             is_loading: false,
             permit,
+            is_last: false,
         }
     }
 
@@ -51,6 +58,7 @@ impl OriginBody {
             source: Source::Listing(listing),
             is_loading: false,
             permit,
+            is_last: false,
         }
     }
 
@@ -103,25 +111,19 @@ impl OriginBody {
     }
 }
 
-impl Connection {
-    /// Measures or sends one slice, or resumes a pipeline, and returns the length that it sent.
-    pub fn run_body(&mut self, token: u64, context: &mut Context) -> usize {
-        self.is_scheduled = false;
-        match mem::replace(&mut self.phase, Phase::Reading) {
-            Phase::Measuring(response) => self.continue_measuring(*response, context),
-            Phase::Sending(body) => return self.send_slice(body, token, context),
+impl Established {
+    /// Measures or sends one slice, or resumes a pipeline.
+    pub fn run_body(&mut self, token: u64, context: &mut Context) -> Transition {
+        match mem::replace(&mut self.phase, Phase::IDLE) {
+            Phase::Measuring(response) => self.continue_measuring(*response, context)?,
+            Phase::Sending(body) => self.send_slice(body, token, context),
             Phase::Backlogged => {}
             phase => self.phase = phase,
         }
-        0
+        Ok(())
     }
 
-    fn send_slice(
-        &mut self,
-        mut body: Box<OriginBody>,
-        token: u64,
-        context: &mut Context,
-    ) -> usize {
+    fn send_slice(&mut self, mut body: Box<OriginBody>, token: u64, context: &mut Context) {
         let slice = body.take_slice(token, &mut context.environment.port);
         let length = slice.as_ref().map_or(0, Bytes::len);
         match slice {
@@ -137,8 +139,10 @@ impl Connection {
         }
         if !body.is_finished() {
             self.phase = Phase::Sending(body);
+        } else if body.is_last {
+            self.start_closing(Alert::CloseNotify, context);
         }
-        length
+        context.peer.share.charge_body(length);
     }
 
     /// Receives the content that `run_body` found missing from memory.

@@ -1,8 +1,10 @@
 //! What the connections of one link, and of one worker, share.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use rustc_hash::FxHashSet;
 use splitkey_http::Site;
 use splitkey_link::{PeerIdentity, digest::TokenSigner};
 use splitkey_store::{BlobRef, BlobStore};
@@ -15,9 +17,6 @@ use crate::{
     metrics::{METRICS, ResponseCounts},
     tagging::{LinkId, TagPort},
 };
-
-/// Bounds `Environment::served_blobs` at about 5 MB.
-const MAX_SERVED_BLOB_COUNT: usize = 100_000;
 
 /// The edge at the other end of a link.
 pub(crate) struct Peer {
@@ -66,7 +65,7 @@ pub(crate) struct Environment {
     pub response_counts: ResponseCounts,
     /// Blobs served since the last new link or read error. They are known to be in the store, and
     /// serving them again probably causes no more fill.
-    pub served_blobs: FxHashSet<BlobRef>,
+    pub served_blobs: quick_cache::unsync::Cache<BlobRef, ()>,
     /// This origin is shutting down.
     pub is_draining: bool,
     /// The value of the `Date` field.
@@ -74,12 +73,8 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    pub fn record_served_blob(&mut self, blob: BlobRef) {
-        if self.served_blobs.len() == MAX_SERVED_BLOB_COUNT {
-            self.served_blobs.clear();
-        }
-        self.served_blobs.insert(blob);
-    }
+    /// Bounds `served_blobs` at about 8 MB.
+    pub const MAX_SERVED_BLOB_COUNT: usize = 100_000;
 }
 
 /// The arguments of every transition of a connection.
@@ -87,4 +82,10 @@ pub(crate) struct Context<'a> {
     pub now: Instant,
     pub peer: &'a mut Peer,
     pub environment: &'a mut Environment,
+}
+
+impl Context<'_> {
+    pub fn has_elapsed(&self, start: Instant, timeout: Duration) -> bool {
+        self.now.saturating_duration_since(start) >= timeout
+    }
 }

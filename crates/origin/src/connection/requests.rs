@@ -1,6 +1,6 @@
 //! Starting responses: the read barrier, admission and the choice of how a body travels.
 
-use std::{mem, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use splitkey_catalog::FreshState;
 use splitkey_http::{Body, Request, RequestError, Response};
@@ -8,11 +8,13 @@ use splitkey_link::{
     digest::{BODY_HEADER, Part},
     fill::is_bulk,
 };
+use splitkey_store::{BlobRef, Segment};
 use splitkey_tls::Mode;
 
-use splitkey_store::Segment;
-
-use super::{Connection, Context, Environment, PIPELINE_WINDOW, Phase, Shutdown, body::OriginBody};
+use super::{
+    Context, Established, InputOffset, Transition, abort, body::OriginBody, established::Phase,
+    transport::Alert,
+};
 use crate::{
     access_log::Entry,
     admission::{BodyPermit, Refusal, Shedding},
@@ -25,14 +27,68 @@ const MAX_RESPONSES_PER_BARRIER: usize = 32;
 /// A listing up to this length is not charged to the passthrough budget.
 const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
 
-impl Connection {
-    /// Answers the requests that arrived before the barrier began. `None` is a failed barrier.
-    pub fn complete_barrier(&mut self, state: Option<&FreshState>, context: &mut Context) {
-        let Phase::AwaitingBarrier { covered_length } = self.phase else {
-            return;
-        };
-        self.phase = Phase::Reading;
-        let input = mem::take(&mut self.input);
+/// The store's answer to a lookup.
+#[derive(Clone, Copy)]
+struct Lookup {
+    blob: BlobRef,
+    is_present: bool,
+}
+
+/// Why a response cannot start now.
+enum Obstacle {
+    Refusal(Refusal),
+    /// The store must be asked whether it has the blob.
+    UnknownBlob(BlobRef),
+}
+
+impl From<Refusal> for Obstacle {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refusal(refusal)
+    }
+}
+
+impl Established {
+    /// Answers the requests before `end`, which arrived before the barrier began. A `state` of `None`
+    /// is a failed barrier.
+    pub fn complete_barrier(
+        &mut self,
+        end: InputOffset,
+        state: Option<&Arc<FreshState>>,
+        context: &mut Context,
+    ) -> Transition {
+        if matches!(self.phase, Phase::AwaitingBarrier) {
+            self.answer_requests(end, state, None, context);
+        }
+        Ok(())
+    }
+
+    /// Continues with the requests of the barrier that the lookup interrupted.
+    pub fn complete_lookup(
+        &mut self,
+        blob: BlobRef,
+        is_present: bool,
+        context: &mut Context,
+    ) -> Transition {
+        match mem::replace(&mut self.phase, Phase::IDLE) {
+            Phase::AwaitingLookup { state, end, .. } => {
+                let lookup = Lookup { blob, is_present };
+                self.answer_requests(end, Some(&state), Some(lookup), context);
+            }
+            phase => self.phase = phase,
+        }
+        Ok(())
+    }
+
+    fn answer_requests(
+        &mut self,
+        end: InputOffset,
+        state: Option<&Arc<FreshState>>,
+        lookup: Option<Lookup>,
+        context: &mut Context,
+    ) {
+        self.phase = Phase::IDLE;
+        let covered_length = self.requests.get_length_before(end);
+        let input = mem::take(&mut self.requests.bytes);
         let mut offset = 0;
         for _ in 0..MAX_RESPONSES_PER_BARRIER {
             let mut request = match Request::parse(&input[offset..covered_length]) {
@@ -48,80 +104,102 @@ impl Connection {
             if is_last_request && (context.peer.is_draining || state.is_none()) {
                 request.keep_alive = false;
             }
-            let response = match state {
-                Some(state) => context.environment.site.create_response(&request, state),
-                None => refuse(Refusal::NoQuorum, context),
+            let Some(state) = state else {
+                let response = refuse(Refusal::NoQuorum, context);
+                self.start_response(&request, response, None, context);
+                offset += request.length;
+                if self.can_start_response() {
+                    continue;
+                }
+                break;
             };
-            offset += self.try_start_response(request, response, context);
-            if offset == covered_length
-                || !matches!(self.phase, Phase::Reading)
-                || self.shutdown >= Shutdown::LastResponse
-                || self.transport.get_undrained_length() >= PIPELINE_WINDOW
-            {
+            let response = context.environment.site.create_response(&request, state);
+            match self.try_start_response(request, response, lookup, context) {
+                Ok(consumed_length) => offset += consumed_length,
+                Err(blob) => {
+                    let state = state.clone();
+                    self.phase = Phase::AwaitingLookup { blob, state, end };
+                }
+            }
+            if offset == covered_length || !self.can_start_response() {
                 break;
             }
         }
-        self.input = input;
-        self.input.drain(..offset);
-        if offset < covered_length
-            && self.shutdown < Shutdown::LastResponse
-            && matches!(self.phase, Phase::Reading)
-        {
+        self.requests.bytes = input;
+        self.requests.consume(offset);
+        if offset < covered_length && matches!(self.phase, Phase::Reading { .. }) {
             self.phase = Phase::Backlogged;
         }
     }
 
+    fn can_start_response(&self) -> bool {
+        matches!(self.phase, Phase::Reading { .. }) && self.has_pipeline_room()
+    }
+
     /// Measures one more slice of the listing that answers the first request.
-    pub(super) fn continue_measuring(&mut self, mut response: Response, context: &mut Context) {
+    pub(super) fn continue_measuring(
+        &mut self,
+        mut response: Response,
+        context: &mut Context,
+    ) -> Transition {
         if let Body::Listing(listing) = &mut response.body {
             listing.measure_slice();
         }
-        let input = mem::take(&mut self.input);
-        let Some(Ok(request)) = Request::parse(&input) else {
-            unreachable!("the request stays in the input until its response starts");
+        // The request stays in the input until its response starts, and a listing needs no lookup.
+        let input = mem::take(&mut self.requests.bytes);
+        let consumed_length = (Request::parse(&input).and_then(Result::ok)).and_then(|request| {
+            self.try_start_response(request, response, None, context)
+                .ok()
+        });
+        let Some(consumed_length) = consumed_length else {
+            return abort("internal_error");
         };
-        let consumed_length = self.try_start_response(request, response, context);
-        self.input = input;
-        self.input.drain(..consumed_length);
+        self.requests.bytes = input;
+        self.requests.consume(consumed_length);
+        Ok(())
     }
 
     pub(super) fn reject_request(&mut self, error: RequestError, context: &mut Context) {
-        self.head_started_at = None;
         let response = Response::with_message(error.status, error.message);
         self.start_response(&Request::default(), response, None, context);
     }
 
-    /// Returns the length of input that was consumed, which is 0 if the response has to wait.
+    /// Returns the length of input that was consumed, which is 0 if the response has to wait, or the
+    /// blob that needs a lookup first.
     fn try_start_response(
         &mut self,
         mut request: Request,
         mut response: Response,
+        lookup: Option<Lookup>,
         context: &mut Context,
-    ) -> usize {
+    ) -> Result<usize, BlobRef> {
         if let Body::Listing(listing) = &mut response.body
             && !listing.is_measured()
         {
             self.phase = Phase::Measuring(Box::new(response));
-            return 0;
+            return Ok(0);
         }
         let admission = if request.method == "HEAD" {
             Ok(None)
         } else {
-            self.admit_body(&response.body, context)
+            self.admit_body(&response.body, lookup, context)
         };
-        let admission =
-            admission.and_then(|permit| add_digest(&mut response, context).map(|()| permit));
+        let admission = admission.and_then(|permit| {
+            add_digest(&mut response, context)?;
+            Ok(permit)
+        });
         let permit = match admission {
             Ok(permit) => permit,
-            Err(refusal)
+            Err(Obstacle::UnknownBlob(blob)) => return Err(blob),
+            Err(Obstacle::Refusal(refusal))
                 if context.now
                     < *self.deferred_since.get_or_insert(context.now)
                         + get_deferral_timeout(refusal) =>
             {
                 self.phase = Phase::Deferred;
-                return 0;
+                return Ok(0);
             }
-            Err(refusal) => {
+            Err(Obstacle::Refusal(refusal)) => {
                 // Refusing the client's next connection takes a twentieth of the bytes of a 503.
                 request.keep_alive &= refusal != Refusal::BlobUnavailable
                     && context.peer.uplink_shedding < Shedding::LaterRequests;
@@ -141,14 +219,15 @@ impl Connection {
             response.add_field(BODY_HEADER, &[b"manifest"]);
         }
         self.start_response(&request, response, permit, context);
-        request.length
+        Ok(request.length)
     }
 
     fn admit_body(
         &self,
         body: &Body,
+        lookup: Option<Lookup>,
         context: &mut Context,
-    ) -> Result<Option<BodyPermit>, Refusal> {
+    ) -> Result<Option<BodyPermit>, Obstacle> {
         let Context {
             peer,
             environment,
@@ -162,33 +241,33 @@ impl Connection {
         };
         let blob = match body {
             Body::None | Body::Text(_) => return Ok(None),
-            _ if peer.uplink_shedding >= min_refusing_level => return Err(Refusal::Uplink),
+            _ if peer.uplink_shedding >= min_refusing_level => return Err(Refusal::Uplink.into()),
             Body::Listing(_) if length <= SMALL_LISTING_LENGTH => return Ok(None),
-            Body::Listing(_) => return peer.share.admit_body(length, *now).map(Some),
+            Body::Listing(_) => return Ok(Some(peer.share.admit_body(length, *now)?)),
             Body::Blob(blob, _) => *blob,
         };
-        if !environment.served_blobs.contains(&blob) {
+        if environment.served_blobs.get(&blob).is_none() {
             if peer
                 .share
                 .has_delayed_fill(is_bulk(&Segment { blob, index: 0 }))
             {
-                return Err(Refusal::Uplink);
+                return Err(Refusal::Uplink.into());
             }
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
-            if !environment.store.contains(blob) {
-                environment.store.report_damage(blob);
-                return Err(Refusal::BlobUnavailable);
+            match lookup.filter(|lookup| lookup.blob == blob) {
+                None => return Err(Obstacle::UnknownBlob(blob)),
+                Some(lookup) if !lookup.is_present => return Err(Refusal::BlobUnavailable.into()),
+                Some(_) => environment.served_blobs.insert(blob, ()),
             }
-            environment.record_served_blob(blob);
         }
         match self.transport.get_mode() {
-            Mode::Passthrough => peer.share.admit_body(length, *now).map(Some),
+            Mode::Passthrough => Ok(Some(peer.share.admit_body(length, *now)?)),
             Mode::Split
                 if length > INLINE_LIMIT && environment.port.is_overloaded(peer.tag_link) =>
             {
-                Err(Refusal::TagWork)
+                Err(Refusal::TagWork.into())
             }
-            Mode::Split if peer.tag_shedding >= min_refusing_level => Err(Refusal::TagWork),
+            Mode::Split if peer.tag_shedding >= min_refusing_level => Err(Refusal::TagWork.into()),
             Mode::Split | Mode::Digest => Ok(None),
         }
     }
@@ -225,9 +304,6 @@ impl Connection {
             });
         }
         (self.progressed_at, self.deferred_since) = (context.now, None);
-        if !request.keep_alive {
-            self.shutdown = Shutdown::LastResponse;
-        }
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
         let (head, body) = response.finish(request, &context.environment.date);
         self.transport.write(head.into(), context);
@@ -235,41 +311,42 @@ impl Connection {
             self.transport
                 .prioritize_output(&mut context.environment.port);
         }
-        match body {
-            Body::Blob(blob, parts) if mode == Mode::Split => {
+        let origin_body = match (body, self.transport.get_stream()) {
+            (Body::Blob(blob, parts), Some(stream)) => {
                 for part in parts {
                     match part {
                         Part::Text { text } => self.transport.write(text.into(), context),
                         Part::Range { offset, length } => {
                             let pin = context.environment.store.pin(blob);
-                            self.transport.splice(pin, offset, length, context);
+                            self.transport.splice(stream, pin, offset, length, context);
                         }
                     }
                 }
+                None
             }
-            Body::Blob(blob, parts) => {
+            (Body::Blob(blob, parts), None) => {
                 let pin = context.environment.store.pin(blob);
-                self.phase = Phase::Sending(Box::new(OriginBody::from_blob(pin, parts, permit)));
+                Some(OriginBody::from_blob(pin, parts, permit))
             }
-            Body::Listing(listing) => {
-                self.phase = Phase::Sending(Box::new(OriginBody::from_listing(listing, permit)))
-            }
-            Body::None | Body::Text(_) => {}
+            (Body::Listing(listing), _) => Some(OriginBody::from_listing(listing, permit)),
+            (Body::None | Body::Text(_), _) => None,
+        };
+        if let Some(mut body) = origin_body {
+            body.is_last = !request.keep_alive;
+            self.phase = Phase::Sending(Box::new(body));
+        } else if !request.keep_alive {
+            self.start_closing(Alert::CloseNotify, context);
         }
     }
 }
 
 fn add_digest(response: &mut Response, context: &Context) -> Result<(), Refusal> {
     if let (true, Body::Blob(blob, _)) = (response.needs_digest, &response.body) {
-        let Environment {
-            sha256_cache,
-            store,
-            ..
-        } = &*context.environment;
-        let digest = sha256_cache
-            .get_or_start(*blob, store)
+        let sha256_cache = &context.environment.sha256_cache;
+        let hash = sha256_cache
+            .get_or_request(*blob)
             .ok_or(Refusal::DigestPending)?;
-        response.add_field("Digest", &[b"SHA-256=", digest.as_bytes()]);
+        response.add_field("Digest", &[b"SHA-256=", hash.as_bytes()]);
     }
     Ok(())
 }

@@ -1,15 +1,12 @@
-//! A connection's record layer in each mode, and its flow-control counters.
+//! An established connection's record layer in each mode, and its flow-control counters.
 
 use std::collections::VecDeque;
 
 use splitkey_link::frame::{ConnectionId, OriginFrame, Splice};
-use splitkey_record::ContentType;
 use splitkey_store::{BlobPin, BlobRef};
-use splitkey_tls::{
-    Established, Handshake, HandshakeProgress, Mode, OrdinarySession, ReadError, RecordReader,
-};
+use splitkey_tls::{Mode, OrdinarySession, ReadError, RecordReader};
 
-use super::{Context, Peer};
+use super::{Context, Peer, Transition, abort};
 use crate::{
     metrics::{METRICS, SentKind},
     tagging::{StreamId, TagPort},
@@ -23,65 +20,115 @@ pub(super) enum Alert {
     HandshakeFailure = 40,
 }
 
-enum Session {
-    NotStarted,
-    Handshaking(Handshake),
-    Split(RecordReader, StreamId),
-    Ordinary(OrdinarySession, Mode),
-    Failed,
+impl Alert {
+    /// Returns the level and the description.
+    pub fn to_bytes(self) -> [u8; 2] {
+        [if self == Self::CloseNotify { 1 } else { 2 }, self as u8]
+    }
 }
 
-/// All lengths count `Raw` bytes and the plaintext of tagged records, as credits do.
+/// Counts `Raw` bytes and the plaintext of tagged records, as credits do.
+#[derive(Clone, Copy, Default)]
+pub(super) struct OutputLengths {
+    /// Given to the link or to the tag port.
+    queued: u64,
+    /// Given to the link.
+    emitted: u64,
+    /// Written to the client, according to the edge.
+    drained: u64,
+}
+
+impl OutputLengths {
+    /// Counts bytes that go straight to the link.
+    pub fn add_raw(&mut self, length: usize) {
+        self.queued += length as u64;
+        self.emitted += length as u64;
+    }
+
+    /// Returns the progress. Fails if the credit goes backwards or exceeds what was emitted.
+    pub fn apply_credit(&mut self, drained_length: u64) -> Transition<u64> {
+        if !(self.drained..=self.emitted).contains(&drained_length) {
+            return abort("false_credit");
+        }
+        Ok(drained_length - std::mem::replace(&mut self.drained, drained_length))
+    }
+}
+
+enum Session {
+    Split(RecordReader, StreamId),
+    Ordinary(OrdinarySession, Mode),
+}
+
 pub(crate) struct Transport {
     pub id: ConnectionId,
     session: Session,
-    /// Given to the link or to the tag port.
-    queued_length: u64,
-    /// Given to the link.
-    emitted_length: u64,
-    /// Written to the client, according to the edge.
-    drained_length: u64,
-    /// The part of the other lengths that the tag port does not know of.
+    lengths: OutputLengths,
+    /// The part of `lengths` that the tag port does not know of.
     handshake_length: u64,
     /// The end offsets of the blob ranges that are queued and not yet fully emitted.
     range_ends: VecDeque<u64>,
 }
 
 impl Transport {
-    pub(super) fn new(id: ConnectionId) -> Self {
-        Self {
+    /// In `split` mode, grants the encryption key to the edge and gives the tagger to the tag port.
+    pub(super) fn open(
+        id: ConnectionId,
+        session: splitkey_tls::Established,
+        lengths: OutputLengths,
+        token: u64,
+        context: &mut Context,
+    ) -> Self {
+        let peer = &mut *context.peer;
+        let session = match session {
+            splitkey_tls::Established::Ordinary(session, mode) => Session::Ordinary(session, mode),
+            splitkey_tls::Established::Split(reader, tagger, key) => {
+                let frame = OriginFrame::KeyGrant {
+                    key: &key.into_bytes(),
+                    tag_length: tagger.algorithm().tag_length() as u8,
+                };
+                peer.output.push(SentKind::Handshake, id, frame);
+                let port = &mut context.environment.port;
+                Session::Split(reader, port.open_stream(tagger, peer.tag_link, token))
+            }
+        };
+        let transport = Self {
             id,
-            session: Session::NotStarted,
-            queued_length: 0,
-            emitted_length: 0,
-            drained_length: 0,
-            handshake_length: 0,
+            session,
+            lengths,
+            handshake_length: lengths.emitted,
             range_ends: VecDeque::new(),
-        }
-    }
-
-    pub(super) fn has_started(&self) -> bool {
-        !matches!(self.session, Session::NotStarted)
-    }
-
-    pub(super) fn is_established(&self) -> bool {
-        matches!(self.session, Session::Split(..) | Session::Ordinary(..))
+        };
+        let mode = transport.get_mode();
+        METRICS.handshakes[mode as usize].inc();
+        peer.share.update_statistics(|statistics| match mode {
+            Mode::Split => statistics.split_connections += 1,
+            Mode::Passthrough => statistics.passthrough_connections += 1,
+            Mode::Digest => statistics.digest_connections += 1,
+        });
+        transport
     }
 
     pub(super) fn get_mode(&self) -> Mode {
         match self.session {
             Session::Split(..) => Mode::Split,
             Session::Ordinary(_, mode) => mode,
-            _ => unreachable!("requests are read only after the handshake"),
+        }
+    }
+
+    /// Returns the stream that [`Self::splice`] needs, which only `split` mode has.
+    pub(super) fn get_stream(&self) -> Option<StreamId> {
+        match self.session {
+            Session::Split(_, stream) => Some(stream),
+            Session::Ordinary(..) => None,
         }
     }
 
     pub(super) fn has_responded(&self) -> bool {
-        self.queued_length > self.handshake_length
+        self.lengths.queued > self.handshake_length
     }
 
     pub(super) fn is_flushed(&self) -> bool {
-        self.emitted_length == self.queued_length
+        self.lengths.emitted == self.lengths.queued
     }
 
     /// Whether the edge may still have to fetch a blob that this connection pins.
@@ -90,22 +137,20 @@ impl Transport {
     }
 
     pub(super) fn get_drained_length(&self) -> u64 {
-        self.drained_length
+        self.lengths.drained
     }
 
     pub(super) fn get_undrained_length(&self) -> u64 {
-        self.queued_length - self.drained_length
+        self.lengths.queued - self.lengths.drained
     }
 
-    /// Returns the progress, or `None` if the credit goes backwards or exceeds what was emitted.
+    /// Returns the progress.
     pub(super) fn apply_credit(
         &mut self,
         drained_length: u64,
         context: &mut Context,
-    ) -> Option<u64> {
-        let progress = drained_length.checked_sub(self.drained_length)?;
-        self.emitted_length.checked_sub(drained_length)?;
-        self.drained_length = drained_length;
+    ) -> Transition<u64> {
+        let progress = self.lengths.apply_credit(drained_length)?;
         if let Session::Split(_, stream) = self.session {
             context.environment.port.report_drained(
                 stream,
@@ -113,60 +158,7 @@ impl Transport {
                 context.now,
             );
         }
-        Some(progress)
-    }
-
-    pub(super) fn advance_handshake(
-        &mut self,
-        ciphertext: &[u8],
-        token: u64,
-        context: &mut Context,
-    ) -> Result<(), String> {
-        let handshake = match std::mem::replace(&mut self.session, Session::Failed) {
-            Session::NotStarted => Handshake::new(&context.environment.certificates),
-            Session::Handshaking(handshake) => handshake,
-            _ => unreachable!("a handshake that has ended gets no turn"),
-        };
-        let (output, progress) = handshake.advance(ciphertext);
-        self.write_raw(SentKind::Handshake, &output, context.peer);
-        self.handshake_length = self.emitted_length;
-        self.session = match progress {
-            HandshakeProgress::Failed(error) => return Err(error),
-            HandshakeProgress::Incomplete(handshake) => Session::Handshaking(handshake),
-            HandshakeProgress::Complete(Established::Ordinary(session, mode)) => {
-                Session::Ordinary(session, mode)
-            }
-            HandshakeProgress::Complete(Established::Split(reader, tagger, key)) => {
-                let frame = OriginFrame::KeyGrant {
-                    key: &key.into_bytes(),
-                    tag_length: tagger.algorithm().tag_length() as u8,
-                };
-                context
-                    .peer
-                    .output
-                    .push(SentKind::Handshake, self.id, frame);
-                Session::Split(
-                    reader,
-                    context
-                        .environment
-                        .port
-                        .open_stream(tagger, context.peer.tag_link, token),
-                )
-            }
-        };
-        if self.is_established() {
-            let mode = self.get_mode();
-            METRICS.handshakes[mode as usize].inc();
-            context
-                .peer
-                .share
-                .update_statistics(|statistics| match mode {
-                    Mode::Split => statistics.split_connections += 1,
-                    Mode::Passthrough => statistics.passthrough_connections += 1,
-                    Mode::Digest => statistics.digest_connections += 1,
-                });
-        }
-        Ok(())
+        Ok(progress)
     }
 
     pub(super) fn read(
@@ -178,7 +170,6 @@ impl Transport {
         let result = match &mut self.session {
             Session::Split(reader, _) => return reader.read(ciphertext, plaintext),
             Session::Ordinary(session, _) => session.read(ciphertext, plaintext),
-            _ => unreachable!("records are read only after the handshake"),
         };
         self.flush_library_output(context.peer);
         result
@@ -188,14 +179,13 @@ impl Transport {
     pub(super) fn write(&mut self, plaintext: bytes::Bytes, context: &mut Context) {
         match &mut self.session {
             Session::Split(_, stream) => {
-                self.queued_length += plaintext.len() as u64;
+                self.lengths.queued += plaintext.len() as u64;
                 context.environment.port.push_literal(*stream, plaintext);
             }
             Session::Ordinary(session, _) => {
                 session.write(&plaintext);
                 self.flush_library_output(context.peer);
             }
-            _ => unreachable!("responses are written only after the handshake"),
         }
     }
 
@@ -207,11 +197,15 @@ impl Transport {
     }
 
     /// Has the edge send a range of a blob.
-    pub(super) fn splice(&mut self, pin: BlobPin, offset: u64, length: u64, context: &mut Context) {
-        let Session::Split(_, stream) = self.session else {
-            unreachable!("only split mode splices");
-        };
-        self.queued_length += length;
+    pub(super) fn splice(
+        &mut self,
+        stream: StreamId,
+        pin: BlobPin,
+        offset: u64,
+        length: u64,
+        context: &mut Context,
+    ) {
+        self.lengths.queued += length;
         self.range_ends.push_back(offset + length);
         context
             .environment
@@ -220,26 +214,20 @@ impl Transport {
     }
 
     pub(super) fn write_alert(&mut self, alert: Alert, context: &mut Context) {
-        let level = if alert == Alert::CloseNotify { 1 } else { 2 };
         match &mut self.session {
             Session::Split(_, stream) => {
-                self.queued_length += 2;
+                self.lengths.queued += 2;
                 context
                     .environment
                     .port
-                    .push_alert(*stream, [level, alert as u8]);
+                    .push_alert(*stream, alert.to_bytes());
             }
             Session::Ordinary(session, _) if alert == Alert::CloseNotify => {
                 session.write_close_notify();
                 self.flush_library_output(context.peer);
             }
             // The library has sent its own fatal alert.
-            Session::Ordinary(..) | Session::Failed => {}
-            Session::NotStarted | Session::Handshaking(_) => {
-                self.session = Session::Failed;
-                let record = [ContentType::Alert as u8, 3, 3, 0, 2, level, alert as u8];
-                self.write_raw(SentKind::Handshake, &record, context.peer);
-            }
+            Session::Ordinary(..) => {}
         }
     }
 
@@ -251,14 +239,10 @@ impl Transport {
                 SentKind::Passthrough
             };
             let output = session.take_output();
-            self.write_raw(kind, &output, peer);
-        }
-    }
-
-    fn write_raw(&mut self, kind: SentKind, bytes: &[u8], peer: &mut Peer) {
-        if !bytes.is_empty() {
-            self.queued_length += bytes.len() as u64;
-            self.emit(kind, OriginFrame::Raw(bytes), bytes.len(), peer);
+            if !output.is_empty() {
+                self.lengths.add_raw(output.len());
+                peer.output.push(kind, self.id, OriginFrame::Raw(&output));
+            }
         }
     }
 
@@ -288,7 +272,7 @@ impl Transport {
     /// Gives the link a frame that stands for `length` of the queued bytes.
     #[inline]
     pub fn emit(&mut self, kind: SentKind, frame: OriginFrame, length: usize, peer: &mut Peer) {
-        self.emitted_length += length as u64;
+        self.lengths.emitted += length as u64;
         peer.output.push(kind, self.id, frame);
     }
 

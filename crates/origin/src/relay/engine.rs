@@ -3,6 +3,7 @@
 use std::{
     mem,
     net::SocketAddr,
+    sync::Arc,
     task::Waker,
     time::{Duration, Instant, SystemTime},
 };
@@ -15,17 +16,21 @@ use splitkey_link::{
     PeerIdentity,
     frame::{ConnectionId, EdgeFrame, LINK_ID, OriginFrame},
 };
+use splitkey_store::BlobRef;
 
 use super::{
     Dependencies,
     link::{Link, LinkError},
+    lookup::{LookupBatch, LookupResults},
     scheduler::Scheduler,
     sink::FrameSink,
 };
 use crate::{
     access_log::LogBuffer,
     admission::{Admission, EdgeIndex, Refusal, Shedding, TagBacklog},
-    connection::{Connection, Context, Environment, Need, Peer},
+    connection::{
+        Connection, Context, Environment, Established, InputOffset, Need, Peer, Transition,
+    },
     metrics::{METRICS, SentKind, add_link_overhead},
 };
 
@@ -48,9 +53,9 @@ slotmap::new_key_type! {
 /// Valid from [`Engine::add_link`] until [`Engine::remove_link`].
 pub type LinkIndex = usize;
 
-/// The connections that wait for one read barrier.
+/// The connections that wait for one read barrier, each with the end of the input that it covers.
 #[must_use]
-pub struct BarrierBatch(Vec<ConnectionKey>);
+pub struct BarrierBatch(Vec<(ConnectionKey, InputOffset)>);
 
 impl BarrierBatch {
     pub fn get_connection_count(&self) -> usize {
@@ -64,7 +69,8 @@ pub struct Engine {
     admission: Admission,
     links: Slab<Link>,
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
-    next_batch: Vec<ConnectionKey>,
+    next_batch: Vec<(ConnectionKey, InputOffset)>,
+    next_lookups: Vec<(ConnectionKey, BlobRef)>,
     /// Links with queued handshakes or bodies, which take turns.
     scheduler: Scheduler,
     /// When the previous call of `run` began, if it left turns queued.
@@ -95,7 +101,7 @@ impl Engine {
                 token_signer: dependencies.token_signer.clone(),
                 log: LogBuffer::new(&dependencies.access_log),
                 response_counts: Default::default(),
-                served_blobs: Default::default(),
+                served_blobs: quick_cache::unsync::Cache::new(Environment::MAX_SERVED_BLOB_COUNT),
                 is_draining: false,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
@@ -103,6 +109,7 @@ impl Engine {
             links: Slab::new(),
             connections: SlotMap::with_key(),
             next_batch: Vec::new(),
+            next_lookups: Vec::new(),
             scheduler: Scheduler::new(),
             saturated_at: None,
             backlog_sampled_at: now,
@@ -261,10 +268,8 @@ impl Engine {
 
     fn remove_connection(&mut self, key: ConnectionKey) {
         if let Some((index, connection)) = self.connections.remove(key) {
-            self.links[index]
-                .connections
-                .remove(&connection.transport.id);
-            connection.transport.close(&mut self.environment.port);
+            self.links[index].connections.remove(&connection.id);
+            connection.close(&mut self.environment.port);
             METRICS.open_connections.dec();
         }
     }
@@ -275,25 +280,25 @@ impl Engine {
         &mut self,
         key: ConnectionKey,
         now: Instant,
-        transition: impl FnOnce(&mut Connection, &mut Context),
+        transition: impl FnOnce(&mut Connection, &mut Context) -> Transition,
     ) {
         let Some((index, connection)) = self.connections.get_mut(key) else {
             return;
         };
-        let (index, id) = (*index, connection.transport.id);
+        let (index, id) = (*index, connection.id);
         let context = &mut Context {
             now,
             peer: &mut self.links[index].peer,
             environment: &mut self.environment,
         };
-        transition(connection, context);
-        let need = connection.poll_need(context);
+        let need = transition(connection, context).and_then(|()| connection.poll_need(context));
         self.mark_dirty(index);
         let link = &mut self.links[index];
         match need {
-            Need::Event => {}
-            Need::Barrier => self.next_batch.push(key),
-            Need::HandshakeTurn { is_first } => {
+            Ok(Need::Event) => {}
+            Ok(Need::Barrier(end)) => self.next_batch.push((key, end)),
+            Ok(Need::Lookup(blob)) => self.next_lookups.push((key, blob)),
+            Ok(Need::HandshakeTurn { is_first }) => {
                 self.scheduler.add_handshake(link.get_edge_index(), now);
                 if is_first {
                     link.handshake_queue.push_back(key)
@@ -302,15 +307,15 @@ impl Engine {
                 }
                 self.mark_runnable(index);
             }
-            Need::BodyTurn => {
+            Ok(Need::BodyTurn) => {
                 link.body_queue.push_back(key);
                 self.mark_runnable(index);
             }
-            Need::Delay => {
+            Ok(Need::Delay) => {
                 self.delayed_connections.push(key);
                 self.retry_at.get_or_insert(now + RETRY_DELAY);
             }
-            Need::Close(reason) => {
+            Err(reason) => {
                 link.peer
                     .output
                     .push(SentKind::Control, id, OriginFrame::Close(reason));
@@ -340,12 +345,33 @@ impl Engine {
     pub fn complete_barrier(
         &mut self,
         batch: BarrierBatch,
-        state: Option<&FreshState>,
+        state: Option<&Arc<FreshState>>,
         now: Instant,
     ) {
-        for key in batch.0 {
+        for (key, end) in batch.0 {
             self.update(key, now, |connection, context| {
-                connection.complete_barrier(state, context)
+                connection.update_established(|established| {
+                    established.complete_barrier(end, state, context)
+                })
+            });
+        }
+        self.environment.response_counts.flush();
+    }
+
+    /// Takes the requests that wait to learn whether the store has their blob.
+    pub fn take_lookup_batch(&mut self) -> Option<LookupBatch> {
+        (!self.next_lookups.is_empty()).then(|| LookupBatch {
+            store: self.environment.store.clone(),
+            lookups: mem::take(&mut self.next_lookups),
+        })
+    }
+
+    pub fn complete_lookups(&mut self, results: LookupResults, now: Instant) {
+        for (key, blob, is_present) in results.0 {
+            self.update(key, now, |connection, context| {
+                connection.run_scheduled(|established| {
+                    established.complete_lookup(blob, is_present, context)
+                })
             });
         }
         self.environment.response_counts.flush();
@@ -408,15 +434,15 @@ impl Engine {
             links: &mut self.links,
             connections: &mut self.connections,
             dirty_links: &mut self.dirty_links,
-            changed_connections: Vec::new(),
+            transitions: Vec::new(),
             has_failure: false,
         };
         let has_tag_work = self.environment.port.run(now, &mut sink);
         if sink.has_failure {
             self.environment.served_blobs.clear();
         }
-        for key in sink.changed_connections {
-            self.update(key, now, |_, _| {});
+        for (key, transition) in sink.transitions {
+            self.update(key, now, |_, _| transition);
         }
         if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL {
             self.backlog_sampled_at = now;
@@ -467,8 +493,8 @@ impl Engine {
             link.body_queue.pop_front();
             self.mark_runnable(index);
             self.update(key, now, |connection, context| {
-                let length = connection.run_body(key.data().as_ffi(), context);
-                context.peer.share.charge_body(length);
+                connection
+                    .run_scheduled(|established| established.run_body(key.data().as_ffi(), context))
             });
         } else {
             self.delay_link(index, now);
@@ -497,7 +523,9 @@ impl Engine {
     pub fn handle_timeout(&mut self, now: Instant) -> Vec<(LinkIndex, LinkError)> {
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             for key in mem::take(&mut self.delayed_connections) {
-                self.update(key, now, |connection, _| connection.resume());
+                self.update(key, now, |connection, _| {
+                    connection.run_scheduled(Established::resume)
+                });
             }
             for index in mem::take(&mut self.delayed_links) {
                 self.mark_runnable(index);
@@ -511,8 +539,9 @@ impl Engine {
         for key in self.connections.keys().collect::<Vec<_>>() {
             let index = self.connections[key].0;
             self.update(key, now, |connection, context| {
-                connection.handle_tick(context);
+                connection.handle_tick(context)?;
                 buffered_lengths[index] += connection.get_buffered_length();
+                Ok(())
             });
         }
         self.environment.response_counts.flush();

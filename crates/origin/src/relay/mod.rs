@@ -2,6 +2,7 @@
 
 mod engine;
 mod link;
+mod lookup;
 mod poller;
 mod scheduler;
 mod sink;
@@ -25,10 +26,10 @@ use self::worker::{Command, Worker};
 pub use self::{
     engine::{BarrierBatch, Engine, LinkIndex},
     link::LinkError,
+    lookup::{LookupBatch, LookupResults},
 };
-use crate::{
-    access_log::AccessLog, admission::Admission, connection::Sha256Cache, tagging::Tagging,
-};
+pub use crate::connection::Sha256Cache;
+use crate::{access_log::AccessLog, admission::Admission, tagging::Tagging};
 
 /// An edge needs at most one link per worker of its own.
 const MAX_LINKS_PER_EDGE: usize = 256;
@@ -62,7 +63,7 @@ struct EdgeLinks {
     permits: Arc<Semaphore>,
 }
 
-/// Starts `worker_count` threads.
+/// Starts `worker_count` threads. Must be called on a tokio runtime.
 pub fn start(
     dependencies: Dependencies,
     catalog: Catalog,

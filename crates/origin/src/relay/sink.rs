@@ -12,7 +12,7 @@ use super::{
     link::Link,
 };
 use crate::{
-    connection::{Connection, Peer, Transport},
+    connection::{Connection, Peer, Transition, Transport, abort},
     metrics::SentKind,
     tagging::{ContentError, TagSink},
 };
@@ -21,8 +21,8 @@ pub(super) struct FrameSink<'a> {
     pub links: &'a mut Slab<Link>,
     pub connections: &'a mut SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     pub dirty_links: &'a mut Vec<LinkIndex>,
-    /// The connections whose needs must be polled once the port is no longer borrowed.
-    pub changed_connections: Vec<ConnectionKey>,
+    /// The connections to poll or to close once the port is no longer borrowed.
+    pub transitions: Vec<(ConnectionKey, Transition)>,
     pub has_failure: bool,
 }
 
@@ -30,19 +30,19 @@ impl FrameSink<'_> {
     #[inline]
     fn emit(&mut self, token: u64, emit_frame: impl FnOnce(&mut Transport, &mut Peer)) {
         let (index, connection) = &mut self.connections[KeyData::from_ffi(token).into()];
+        let Some(established) = connection.get_established() else {
+            return;
+        };
         let link = &mut self.links[*index];
-        emit_frame(&mut connection.transport, &mut link.peer);
+        emit_frame(&mut established.transport, &mut link.peer);
         if !std::mem::replace(&mut link.is_dirty, true) {
             self.dirty_links.push(*index);
         }
     }
 
-    fn change_connection(&mut self, token: u64, change: impl FnOnce(&mut Connection)) {
-        let key = KeyData::from_ffi(token).into();
-        if let Some((_, connection)) = self.connections.get_mut(key) {
-            change(connection);
-            self.changed_connections.push(key);
-        }
+    fn push_transition(&mut self, token: u64, transition: Transition) {
+        self.transitions
+            .push((KeyData::from_ffi(token).into(), transition));
     }
 }
 
@@ -65,20 +65,31 @@ impl TagSink for FrameSink<'_> {
     }
 
     fn on_idle(&mut self, token: u64) {
-        self.change_connection(token, |_| {});
+        self.push_transition(token, Ok(()));
     }
 
     fn on_failure(&mut self, token: u64, error: &ContentError) {
         if !std::mem::replace(&mut self.has_failure, true) {
             tracing::warn!(%error, "aborting responses whose content cannot be read");
         }
-        self.change_connection(token, Connection::handle_content_failure);
+        if self
+            .connections
+            .contains_key(KeyData::from_ffi(token).into())
+        {
+            self.push_transition(token, abort("content_unavailable"));
+        }
     }
 
     fn on_content(&mut self, token: u64, _offset: u64, result: Result<Bytes, ContentError>) {
         match result {
             Ok(content) => {
-                self.change_connection(token, |connection| connection.handle_content(content))
+                if let Some((_, connection)) =
+                    self.connections.get_mut(KeyData::from_ffi(token).into())
+                    && let Some(established) = connection.get_established()
+                {
+                    established.handle_content(content);
+                    self.push_transition(token, Ok(()));
+                }
             }
             Err(error) => self.on_failure(token, &error),
         }

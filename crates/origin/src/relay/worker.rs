@@ -10,15 +10,20 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use mio::{Interest, Token, unix::SourceFd};
 use rustc_hash::FxHashMap;
 use splitkey_catalog::{BarrierPort, BarrierSchedule, Catalog, CatalogState, FreshState};
 use splitkey_link::{PeerIdentity, RelayStream};
-use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, oneshot, watch},
+    task::JoinHandle,
+};
 
 use super::{
-    BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, poller::Poller, scheduler::ReadQuotas,
+    BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, LookupResults, poller::Poller,
+    scheduler::ReadQuotas,
 };
 
 /// The most that one link is read, or written, in a turn of the loop.
@@ -41,6 +46,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// After its last connection, a draining worker keeps its links open for this long, so that the
 /// edges receive the final frames and connections that they had already opened are still served.
 const DRAIN_LINGER: Duration = Duration::from_millis(500);
+
+/// While this many batches of lookups run, further lookups collect in the next batch.
+const MAX_LOOKUP_BATCH_COUNT: usize = 4;
 
 type Barrier = BoxFuture<'static, Option<FreshState>>;
 
@@ -78,6 +86,9 @@ pub(super) struct Worker {
     /// In the order in which they began. A barrier without a batch only tests the quorum.
     barriers: VecDeque<(Barrier, Option<BarrierBatch>)>,
     last_batch_size: usize,
+    /// Runs `lookups` on its blocking threads.
+    runtime: Handle,
+    lookups: FuturesUnordered<JoinHandle<LookupResults>>,
     probe_at: Instant,
     drain_signals: Vec<oneshot::Sender<()>>,
     /// When the drain began or a connection was last open.
@@ -108,6 +119,8 @@ impl Worker {
             read_quotas: ReadQuotas::default(),
             barriers: VecDeque::new(),
             last_batch_size: 0,
+            runtime: Handle::current(),
+            lookups: FuturesUnordered::new(),
             probe_at: now,
             drain_signals: Vec::new(),
             busy_at: now,
@@ -133,6 +146,7 @@ impl Worker {
             self.disconnect_revoked_edges();
             let early_barrier = self.read_links(now);
             let schedule = self.drive_barriers(early_barrier, &waker, now);
+            self.drive_lookups(&waker, now);
             for (index, error) in self.engine.handle_timeout(now) {
                 self.remove_link(index, &error);
             }
@@ -358,10 +372,30 @@ impl Worker {
             self.barriers.pop_front();
             self.disconnect_revoked_edges();
             if let Some(batch) = batch {
-                self.engine.complete_barrier(batch, state.as_ref(), now);
+                self.engine
+                    .complete_barrier(batch, state.map(Arc::new).as_ref(), now);
             }
         }
         schedule
+    }
+
+    fn drive_lookups(&mut self, waker: &Waker, now: Instant) {
+        loop {
+            if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
+                && let Some(batch) = self.engine.take_lookup_batch()
+            {
+                self.lookups
+                    .push(self.runtime.spawn_blocking(|| batch.run()));
+            }
+            // A batch fails only when the runtime shuts down.
+            match self
+                .lookups
+                .poll_next_unpin(&mut Context::from_waker(waker))
+            {
+                Poll::Ready(Some(Ok(results))) => self.engine.complete_lookups(results, now),
+                _ => return,
+            }
+        }
     }
 
     /// Returns how long the links can wait for their next turn if no event arrives.

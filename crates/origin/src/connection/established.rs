@@ -1,0 +1,261 @@
+//! A connection after its handshake: reading requests, timeouts and closing.
+
+use std::{
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use splitkey_catalog::FreshState;
+use splitkey_http::{MAX_HEAD_LENGTH, Request, RequestError, Response};
+use splitkey_link::frame::{CloseReason, OriginFrame, PIPELINE_WINDOW};
+use splitkey_store::BlobRef;
+use splitkey_tls::ReadError;
+
+use super::{
+    Context, InputOffset, Need, Transition, Transport, abort,
+    body::OriginBody,
+    count_error,
+    input::{InputWindow, RequestBuffer},
+    transport::Alert,
+};
+use crate::metrics::{METRICS, SentKind};
+
+/// The idle timeout during a drain. It lets a request that is already in flight arrive.
+const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the first unanswered request waits for.
+pub(super) enum Phase {
+    /// For its last byte. `head_started_at` is when its first byte was seen.
+    Reading {
+        head_started_at: Option<Instant>,
+    },
+    /// For earlier responses to drain and then for a turn, so that an edge cannot release thousands
+    /// of requests at once.
+    Backlogged,
+    AwaitingBarrier,
+    /// For the answer whether the store has `blob`. The requests before `end` keep their barrier.
+    AwaitingLookup {
+        blob: BlobRef,
+        state: Arc<FreshState>,
+        end: InputOffset,
+    },
+    /// For a blob that this origin is fetching or hashing.
+    Deferred,
+    /// For the length of the listing that answers it.
+    Measuring(Box<Response>),
+    /// For the end of a body that the origin sends itself.
+    Sending(Box<OriginBody>),
+    /// The final alert is queued, so no request is answered any more.
+    Closing,
+}
+
+impl Phase {
+    pub const IDLE: Self = Self::Reading {
+        head_started_at: None,
+    };
+}
+
+pub(crate) struct Established {
+    pub transport: Transport,
+    pub(super) client_address: IpAddr,
+    pub(super) phase: Phase,
+    pub(super) requests: RequestBuffer,
+    window: InputWindow,
+    /// When the handshake ended, a response started or the client last made progress.
+    pub(super) progressed_at: Instant,
+    /// When the first request was first deferred. It takes a new barrier for each attempt.
+    pub(super) deferred_since: Option<Instant>,
+}
+
+impl Established {
+    pub(super) fn new(
+        transport: Transport,
+        client_address: IpAddr,
+        window: InputWindow,
+        now: Instant,
+    ) -> Self {
+        Self {
+            transport,
+            client_address,
+            phase: Phase::IDLE,
+            requests: RequestBuffer::default(),
+            window,
+            progressed_at: now,
+            deferred_since: None,
+        }
+    }
+
+    pub(super) fn get_buffered_length(&self) -> usize {
+        self.requests.bytes.capacity()
+    }
+
+    pub(super) fn handle_client_data(
+        &mut self,
+        ciphertext: &[u8],
+        context: &mut Context,
+    ) -> Transition {
+        if self.window.accept_data(ciphertext)? {
+            self.read_records(ciphertext, context)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_client_eof(&mut self) {
+        self.window.has_ended = true;
+    }
+
+    pub(super) fn handle_credit(
+        &mut self,
+        drained_length: u64,
+        context: &mut Context,
+    ) -> Transition {
+        if self.transport.apply_credit(drained_length, context)? > 0 {
+            self.progressed_at = context.now;
+        }
+        Ok(())
+    }
+
+    /// Ends the delay of a deferred request.
+    pub fn resume(&mut self) -> Transition {
+        if matches!(self.phase, Phase::Deferred) {
+            self.phase = Phase::IDLE;
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_records(&mut self, ciphertext: &[u8], context: &mut Context) -> Transition {
+        let plaintext = &mut self.requests.bytes;
+        let alert = match self.transport.read(ciphertext, plaintext, context) {
+            Ok(()) => return Ok(()),
+            Err(ReadError::CloseNotify) => {
+                self.handle_client_eof();
+                return Ok(());
+            }
+            Err(ReadError::ReportedMacFailure) => {
+                let peer = &context.peer;
+                METRICS
+                    .mac_failures
+                    .with_label_values(&[&*peer.identity.name])
+                    .inc();
+                peer.share
+                    .update_statistics(|statistics| statistics.mac_failures += 1);
+                return Err(CloseReason::BadRecordMac);
+            }
+            Err(ReadError::BadRecordMac) => Alert::BadRecordMac,
+            Err(ReadError::UnexpectedMessage) => Alert::UnexpectedMessage,
+        };
+        // An alert does not wait behind a response.
+        if matches!(self.phase, Phase::Closing) || !self.transport.is_flushed() {
+            return abort("invalid_record");
+        }
+        count_error("invalid_record");
+        self.start_closing(alert, context);
+        Ok(())
+    }
+
+    /// Queues the final alert behind the responses that have started.
+    pub(super) fn start_closing(&mut self, alert: Alert, context: &mut Context) {
+        self.transport.write_alert(alert, context);
+        self.phase = Phase::Closing;
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
+        if self.requests.bytes.is_empty() {
+            self.requests.bytes = Vec::new();
+        }
+        let config = context.environment.site.get_config();
+        let is_draining = context.peer.is_draining;
+        match self.phase {
+            Phase::Reading {
+                head_started_at: Some(started_at),
+            } if context.has_elapsed(started_at, config.request_timeout) => {
+                self.reject_request(RequestError::TIMEOUT, context);
+            }
+            Phase::Reading {
+                head_started_at: None,
+            } if self.transport.is_flushed() => {
+                let idle_timeout = if is_draining {
+                    DRAIN_IDLE_TIMEOUT
+                } else {
+                    config.idle_timeout
+                };
+                // The edge holds every tag, so it can finish a download without this origin.
+                let is_downloading = self.transport.get_undrained_length() >= PIPELINE_WINDOW;
+                if context.has_elapsed(self.progressed_at, idle_timeout)
+                    || (is_draining && is_downloading)
+                {
+                    self.start_closing(Alert::CloseNotify, context);
+                }
+            }
+            _ if context.has_elapsed(self.progressed_at, config.send_timeout) => {
+                return abort("send_timeout");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether the responses that the client has not drained leave room for another.
+    pub(super) fn has_pipeline_room(&self) -> bool {
+        self.transport.get_undrained_length() < PIPELINE_WINDOW
+    }
+
+    pub(super) fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {
+        Ok(match &self.phase {
+            Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
+            Phase::Backlogged if self.has_pipeline_room() => Need::BodyTurn,
+            Phase::AwaitingLookup { blob, .. } => Need::Lookup(*blob),
+            Phase::Deferred => Need::Delay,
+            Phase::Measuring(_) => Need::BodyTurn,
+            Phase::Sending(body) if body.is_ready(&self.transport) => Need::BodyTurn,
+            Phase::Closing => self.poll_close(context)?,
+            Phase::Backlogged | Phase::AwaitingBarrier | Phase::Sending(_) => Need::Event,
+        })
+    }
+
+    fn poll_request(
+        &mut self,
+        head_started_at: Option<Instant>,
+        context: &mut Context,
+    ) -> Transition<Need> {
+        let input = &self.requests.bytes;
+        if input.len() < MAX_HEAD_LENGTH
+            && let Some(consumed) = self.window.take_credit()
+        {
+            let frame = OriginFrame::InputCredit { consumed };
+            let output = &mut context.peer.output;
+            output.push(SentKind::Control, self.transport.id, frame);
+        }
+        if !input.is_empty() {
+            if !self.has_pipeline_room() {
+                self.phase = Phase::Backlogged;
+                return Ok(Need::Event);
+            }
+            // A head that ends the input is the common case, and is parsed only after the barrier.
+            let ends_with_head = input.ends_with(b"\r\n\r\n") && input[0].is_ascii_alphabetic();
+            if ends_with_head || Request::parse(input).is_some() {
+                self.phase = Phase::AwaitingBarrier;
+                return Ok(Need::Barrier(self.requests.get_end()));
+            }
+            self.phase = Phase::Reading {
+                head_started_at: head_started_at.or(Some(context.now)),
+            };
+        }
+        if self.window.has_ended {
+            self.start_closing(Alert::CloseNotify, context);
+            return self.poll_close(context);
+        }
+        Ok(Need::Event)
+    }
+
+    fn poll_close(&mut self, context: &mut Context) -> Transition<Need> {
+        let environment = &mut *context.environment;
+        let keeps_pin = !environment.is_draining && self.transport.pins_blob(&mut environment.port);
+        if self.transport.is_flushed() && !keeps_pin {
+            Err(CloseReason::Finished)
+        } else {
+            Ok(Need::Event)
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! A connection until the client's Finished message has been verified.
+
+use std::{mem, net::IpAddr, time::Instant};
+
+use splitkey_link::frame::{CloseReason, ConnectionId, OriginFrame};
+use splitkey_record::ContentType;
+use splitkey_tls::{Handshake, HandshakeProgress};
+
+use super::{
+    Context, Established, Need, Transition, Transport, count_error,
+    input::InputWindow,
+    transport::{Alert, OutputLengths},
+};
+use crate::metrics::SentKind;
+
+pub(super) struct Handshaking {
+    id: ConnectionId,
+    client_address: IpAddr,
+    /// `None` until the first turn, so that a queued connection holds no library session.
+    handshake: Option<Handshake>,
+    ciphertext: Vec<u8>,
+    window: InputWindow,
+    lengths: OutputLengths,
+    /// When the connection opened, the handshake began or the client last made progress.
+    progressed_at: Instant,
+}
+
+impl Handshaking {
+    pub fn new(id: ConnectionId, client_address: IpAddr, now: Instant) -> Self {
+        Self {
+            id,
+            client_address,
+            handshake: None,
+            ciphertext: Vec::new(),
+            window: InputWindow::default(),
+            lengths: OutputLengths::default(),
+            progressed_at: now,
+        }
+    }
+
+    pub fn get_buffered_length(&self) -> usize {
+        self.ciphertext.capacity()
+    }
+
+    pub fn handle_client_data(&mut self, ciphertext: &[u8]) -> Transition {
+        if self.window.accept_data(ciphertext)? {
+            self.ciphertext.extend_from_slice(ciphertext);
+        }
+        Ok(())
+    }
+
+    pub fn handle_client_eof(&mut self) {
+        self.window.has_ended = true;
+    }
+
+    pub fn handle_credit(&mut self, drained_length: u64, context: &Context) -> Transition {
+        if self.lengths.apply_credit(drained_length)? > 0 {
+            self.progressed_at = context.now;
+        }
+        Ok(())
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) -> Transition {
+        let timeout = context.environment.site.get_config().request_timeout;
+        if context.has_elapsed(self.progressed_at, timeout) {
+            return self.fail("handshake_timeout", context);
+        }
+        Ok(())
+    }
+
+    pub fn poll_need(&self) -> Transition<Need> {
+        if !self.ciphertext.is_empty() {
+            let is_first = self.handshake.is_none();
+            Ok(Need::HandshakeTurn { is_first })
+        } else if self.window.has_ended {
+            Err(CloseReason::Finished)
+        } else {
+            Ok(Need::Event)
+        }
+    }
+
+    /// Returns the connection's next state if the buffered input completes the handshake.
+    pub fn advance(
+        &mut self,
+        token: u64,
+        context: &mut Context,
+    ) -> Transition<Option<Established>> {
+        let handshake = self.handshake.take().unwrap_or_else(|| {
+            self.progressed_at = context.now;
+            Handshake::new(&context.environment.certificates)
+        });
+        let (output, progress) = handshake.advance(&mem::take(&mut self.ciphertext));
+        self.write_records(&output, context);
+        match progress {
+            HandshakeProgress::Failed(error) => {
+                tracing::debug!(client = %self.client_address, error, "handshake failed");
+                count_error("handshake_failed");
+                Err(CloseReason::Finished)
+            }
+            HandshakeProgress::Incomplete(_) if self.window.is_full() => {
+                self.fail("handshake_too_large", context)
+            }
+            HandshakeProgress::Incomplete(handshake) => {
+                self.handshake = Some(handshake);
+                Ok(None)
+            }
+            HandshakeProgress::Complete(session) => Ok(Some(Established::new(
+                Transport::open(self.id, session, self.lengths, token, context),
+                self.client_address,
+                self.window,
+                context.now,
+            ))),
+        }
+    }
+
+    /// Closes with an unencrypted alert.
+    fn fail<T>(&mut self, cause: &str, context: &mut Context) -> Transition<T> {
+        count_error(cause);
+        let [level, description] = Alert::HandshakeFailure.to_bytes();
+        let record = [ContentType::Alert as u8, 3, 3, 0, 2, level, description];
+        self.write_records(&record, context);
+        Err(CloseReason::Finished)
+    }
+
+    fn write_records(&mut self, records: &[u8], context: &mut Context) {
+        if !records.is_empty() {
+            self.lengths.add_raw(records.len());
+            let output = &mut context.peer.output;
+            output.push(SentKind::Handshake, self.id, OriginFrame::Raw(records));
+        }
+    }
+}
