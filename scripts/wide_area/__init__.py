@@ -1,0 +1,1 @@
+"""The wide-area benchmark. docs/wide-area.md describes its method."""
