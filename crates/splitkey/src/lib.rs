@@ -17,6 +17,7 @@ mod daemon;
 mod enrollment;
 pub mod exit_code;
 mod files;
+mod first_bootstrap;
 mod issuance;
 mod logging;
 mod renewal;

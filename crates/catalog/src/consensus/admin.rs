@@ -20,7 +20,7 @@ use super::{
     types::get_newest_members,
 };
 pub use super::{
-    recovery::{Recovered, RecoveryOverride},
+    recovery::{Recovered, RecoveryOverride, SiteHistory},
     storage::DiskCondition,
 };
 
@@ -122,7 +122,10 @@ impl Catalog {
                 Ok(node.get_cluster_status().await)
             }),
             self.create_route("bootstrap", |node, origins: Vec<_>| async move {
-                node.bootstrap(&origins).await
+                node.bootstrap(&origins, SiteHistory::None).await
+            }),
+            self.create_route("bootstrap-again", |node, origins: Vec<_>| async move {
+                node.bootstrap(&origins, SiteHistory::Lost).await
             }),
             self.create_route("recover", |node, options| async move {
                 node.recover(&options).await
@@ -203,19 +206,32 @@ async fn call_any_origin<Output: DeserializeOwned>(
     call_origin(client, origin, name, input).await
 }
 
-/// Creates a cluster of `origins` unless any of them has a catalog, and waits until all are ready.
-/// Returns whether it created one.
+/// Creates a cluster of `origins` unless any of them has a catalog. Returns whether it created one.
+pub async fn create_cluster(
+    client: &Client,
+    origins: &[Endpoint],
+    history: SiteHistory,
+    timeout: Duration,
+) -> anyhow::Result<bool> {
+    let coordinator = origins.first().context("the list of origins is empty")?;
+    let name = match history {
+        SiteHistory::None => "bootstrap",
+        SiteHistory::Lost => "bootstrap-again",
+    };
+    retry_until(Instant::now() + timeout, || {
+        call_origin(client, coordinator, name, &origins)
+    })
+    .await
+}
+
+/// Calls [`create_cluster`] for a site without history, and waits until all origins are ready.
 pub async fn bootstrap(
     client: &Client,
     origins: &[Endpoint],
     timeout: Duration,
 ) -> anyhow::Result<bool> {
     let deadline = Instant::now() + timeout;
-    let coordinator = origins.first().context("the list of origins is empty")?;
-    let is_new = retry_until(deadline, || {
-        call_origin(client, coordinator, "bootstrap", &origins)
-    })
-    .await?;
+    let is_new = create_cluster(client, origins, SiteHistory::None, timeout).await?;
     for origin in origins {
         wait_until_ready(client, origin, deadline - Instant::now()).await?;
     }

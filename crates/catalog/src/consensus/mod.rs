@@ -19,6 +19,7 @@ mod server;
 mod storage;
 mod transport;
 mod types;
+mod upgrade;
 mod view;
 
 use std::{ops::Deref, path::Path, sync::Arc};
@@ -41,7 +42,7 @@ use self::{
     transport::{MAX_COMMAND_LENGTH, encode_message},
     types::Proposal,
 };
-use crate::state::{CatalogState, Command, Outcome};
+use crate::state::{CatalogState, Command, FormatVersion, Outcome};
 
 /// A catalog state that includes every command confirmed before its read barrier began.
 pub struct FreshState(Arc<Applied>);
@@ -140,7 +141,20 @@ impl Catalog {
         wait_for_barrier(&self.node).map_ok(FreshState)
     }
 
-    /// Commits `command` through the leader, once it is durable on a majority of the voters.
+    /// Succeeds once the catalog has at least format `version`, which it gets only while every
+    /// origin answers and supports it. The error names the others.
+    pub async fn require_format(&self, version: FormatVersion) -> Result<(), ProposeError> {
+        if self.subscribe().borrow().get_format_version() >= version {
+            return Ok(());
+        }
+        let node = self.node.clone();
+        let task = (self.runtime).spawn(async move { node.require_format(version).await });
+        let result = task.await.map_err(anyhow::Error::from).flatten();
+        result.map_err(|error| ProposeError::NotCommitted(format!("{error:#}")))
+    }
+
+    /// Commits `command` through the leader, once it is durable on a majority of the voters. It
+    /// first calls [`Self::require_format`] for the command's format.
     pub async fn propose(&self, command: Command) -> Result<Outcome, ProposeError> {
         self.submit_proposal(command, None).await
     }
@@ -159,6 +173,7 @@ impl Catalog {
         command: Command,
         voters_version: Option<u64>,
     ) -> Result<Outcome, ProposeError> {
+        self.require_format(command.get_format_version()).await?;
         let command = encode_message(&command);
         if command.len() > MAX_COMMAND_LENGTH {
             let cause = format!(

@@ -94,6 +94,7 @@ impl Node {
             self.run_recovery(),
             self.run_admission(),
             self.run_promotion(),
+            self.run_format_upgrade(),
         );
     }
 

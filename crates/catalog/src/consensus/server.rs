@@ -20,6 +20,7 @@ use super::{
     transport::{IncarnationRequest, Request, read_message, wait_for_message, write_message},
     types::{LogId, NodeId, Raft, Types, Vote},
 };
+use crate::state::FormatVersion;
 
 async fn send_reply(
     stream: &mut ServerStream,
@@ -53,6 +54,7 @@ impl Node {
                     });
                 }
                 Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
+                Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
                 Request::GetReport => send_reply(output, self.get_report()).await?,
                 Request::Recover(options) => {
                     send_reply(output, self.recover(&options).await).await?

@@ -37,6 +37,8 @@ pub enum Request {
     ToLeader(LeaderRequest),
     /// Refused by every other incarnation of the origin.
     ToIncarnation(NodeId, IncarnationRequest),
+    /// Release 0.1.0 closes the connection at this request and at all below it.
+    GetLatestFormat,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::{fmt, num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
-use super::CatalogPath;
+use super::{CatalogPath, ExtensionCommand, FormatVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -82,6 +82,29 @@ pub enum Command {
     Revoke {
         edge: String,
     },
+    /// Does nothing but need this format.
+    RaiseFormat(FormatVersion),
+    /// Records that clients may have seen generations that the log lacks.
+    RecordHistoryLoss {
+        time: u64,
+    },
+    Extension(ExtensionCommand),
+}
+
+impl Command {
+    /// Returns the first format in which origins understand this command.
+    pub fn get_format_version(&self) -> FormatVersion {
+        match self {
+            Self::Begin { .. }
+            | Self::Stage { .. }
+            | Self::Commit { .. }
+            | Self::Abort { .. }
+            | Self::ExpireGenerations { .. }
+            | Self::Revoke { .. } => FormatVersion::FIRST,
+            Self::RaiseFormat(version) => *version,
+            Self::RecordHistoryLoss { .. } | Self::Extension(_) => FormatVersion::SECOND,
+        }
+    }
 }
 
 impl fmt::Display for Command {
@@ -115,4 +138,7 @@ pub enum Rejection {
     ParentNotDirectory(CatalogPath),
     #[error("the root directory cannot be replaced or removed")]
     RootChanged,
+    /// From an [`ExtensionCommand`].
+    #[error("{0}")]
+    Refused(String),
 }

@@ -1,6 +1,8 @@
 //! The deterministic state machine that origins replicate.
 
 mod command;
+mod extensions;
+mod format;
 mod path;
 mod resolve;
 mod site;
@@ -16,6 +18,9 @@ use std::{
 };
 
 pub use command::{Change, Command, Content, Entry, Outcome, PublicationId, Rejection};
+use extensions::Extensions;
+pub use extensions::*;
+pub use format::FormatVersion;
 pub use path::{CatalogPath, Escaped, InvalidPath};
 pub use resolve::{Listing, ListingEntry, Resolution, ResolvedFile};
 use serde::{Deserialize, Serialize};
@@ -28,6 +33,9 @@ pub use tree::{ExpiredPaths, Totals, Tree};
 const MAX_PUBLICATION_COUNT: usize = 1024;
 /// Clocks are capped at the year 9000, which keeps every date valid in HTTP.
 const MAX_CLOCK_TIME: u64 = 221_845_392_000;
+/// Seconds by which a burst of publishes may take dates ahead of the clock before publishes are
+/// paced. It bounds the dates that a lost generation can have had.
+pub const MAX_DATE_LEAD: u64 = 3600;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenerationSummary {
@@ -74,11 +82,22 @@ pub struct CatalogState {
     site: Site,
     generations: Arc<SortedMap<u64, Arc<Generation>>>,
     coordination: Arc<Coordination>,
+    format_version: FormatVersion,
+    extensions: Extensions,
 }
 
 impl CatalogState {
     pub fn generation(&self) -> u64 {
         self.generation
+    }
+
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.format_version
+    }
+
+    /// Returns a date that no response has exceeded so far.
+    pub fn get_latest_date(&self) -> u64 {
+        self.site.get_latest_date()
     }
 
     /// Resolves a percent-decoded request path, with or without its leading slash.
@@ -180,6 +199,7 @@ impl CatalogState {
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
+        self.format_version = self.format_version.max(command.get_format_version());
         match command {
             Command::Begin { id, time } => return self.begin_publication(id, time),
             Command::Stage {
@@ -219,8 +239,22 @@ impl CatalogState {
                 Arc::make_mut(&mut Arc::make_mut(&mut self.coordination).revoked_edges)
                     .insert(edge);
             }
+            Command::RaiseFormat(_) => {}
+            Command::RecordHistoryLoss { time } => self.record_history_loss(time),
+            Command::Extension(command) => return self.apply_extension_command(command),
         }
         Ok(self.generation)
+    }
+
+    /// From now on, every request path counts as having held unknown content until `time`.
+    fn record_history_loss(&mut self, time: u64) {
+        let latest_lost_date =
+            (time.min(MAX_CLOCK_TIME) + MAX_DATE_LEAD).max(self.get_latest_date());
+        self.site.min_date = latest_lost_date + 1;
+        // The drafts have dates below `min_date`.
+        for (id, _) in Vec::from_iter(self.iter_publications()) {
+            self.abort_publication(id);
+        }
     }
 
     fn copy_publication(&self, id: PublicationId) -> Result<Publication, Rejection> {
@@ -258,7 +292,7 @@ impl CatalogState {
             self.abort_publication(oldest);
         }
         let publication = Publication {
-            date: time.min(MAX_CLOCK_TIME).max(self.site.tree.0.modified + 1),
+            date: time.min(MAX_CLOCK_TIME).max(self.get_latest_date() + 1),
             renewed_at: time,
             draft: self.site.clone(),
             ..Publication::default()

@@ -30,6 +30,11 @@ pub struct ResolvedFile {
     pub blob: BlobRef,
     /// Unix time in seconds. It runs ahead of the clock after several publishes in one second.
     pub last_modified: u64,
+    /// Unix time of the publish that last changed how the request path resolves. It exceeds every
+    /// date that any path had before that publish.
+    pub changed_at: u64,
+    /// `None` for a file that was published in catalog format 1.
+    pub sha256: Option<[u8; 32]>,
     /// The path is below an immutable prefix and passes through no symlink.
     pub immutable: bool,
 }
@@ -92,7 +97,10 @@ impl Walk<'_> {
 impl Site {
     pub fn resolve(&self, path: &[u8]) -> Option<Resolution> {
         let root = &self.tree.0;
-        let mut walk = Walk::default();
+        let mut walk = Walk {
+            date: self.min_date,
+            ..Walk::default()
+        };
         walk.directories.push(root);
         walk.follow_path(path)?;
         if let Some(blob) = walk.file {
@@ -101,6 +109,8 @@ impl Site {
             return Some(Resolution::File(ResolvedFile {
                 blob,
                 last_modified: walk.date,
+                changed_at: walk.date,
+                sha256: None,
                 immutable,
             }));
         }

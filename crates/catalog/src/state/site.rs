@@ -29,6 +29,9 @@ pub(super) struct Site {
     /// Every target that a symlink at the path has had, including the current one.
     pub symlink_targets: Arc<SortedMap<CatalogPath, SymlinkTargets>>,
     pub immutable_prefixes: Arc<BTreeSet<CatalogPath>>,
+    /// Zero, or after a loss of history a date above all that the lost generations can have had.
+    /// No response has an earlier date.
+    pub min_date: u64,
 }
 
 fn compute_fingerprint(blob: &BlobRef) -> u64 {
@@ -40,6 +43,10 @@ fn hash_path(path: &[u8]) -> u64 {
 }
 
 impl Site {
+    pub fn get_latest_date(&self) -> u64 {
+        self.tree.0.modified.max(self.min_date)
+    }
+
     pub fn is_immutable(&self, path: &[u8]) -> bool {
         self.immutable_prefixes
             .iter()
@@ -176,6 +183,9 @@ impl Site {
     /// taken both as a directory and as each symlink that has been there. Ignoring when each
     /// existed can only turn `false` into `true`.
     pub fn has_held_other_content(&self, request_path: &[u8], blob: &BlobRef) -> bool {
+        if self.min_date > 0 {
+            return true;
+        }
         let fingerprint = compute_fingerprint(blob);
         let mut step_count = 0;
         let mut walks = vec![(

@@ -13,14 +13,14 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CatalogPath, CatalogState, Coordination, Entry, Generation, Tree,
+    CatalogPath, CatalogState, Coordination, Entry, Extensions, FormatVersion, Generation, Tree,
     site::SymlinkTargets,
     tree::{Kind, Node},
 };
 
-const FORMAT_VERSION: u64 = 1;
 const BLOCK_SIZE: usize = 256 * 1024;
 
+/// The variants after `End` are written only in format 2.
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
     /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
@@ -39,6 +39,8 @@ enum Record<'a> {
         immutable_prefixes: Arc<BTreeSet<CatalogPath>>,
         coordination: Arc<Coordination>,
     },
+    MinDate(u64),
+    Extensions(Box<Extensions>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,7 +110,7 @@ fn read_integer(input: &mut impl Read) -> io::Result<u64> {
 
 impl CatalogState {
     pub fn write_snapshot(&self, mut output: impl Write) -> io::Result<()> {
-        output.write_all(&FORMAT_VERSION.to_le_bytes())?;
+        output.write_all(&self.format_version.0.to_le_bytes())?;
         let mut writer = RecordWriter {
             output,
             block: Vec::new(),
@@ -131,6 +133,10 @@ impl CatalogState {
         for (path, targets) in self.site.symlink_targets.iter() {
             writer.write_record(&Record::SymlinkTargets(path.clone(), targets.clone()))?;
         }
+        if self.format_version >= FormatVersion::SECOND {
+            writer.write_record(&Record::MinDate(self.site.min_date))?;
+            writer.write_record(&Record::Extensions(self.extensions.clone().into()))?;
+        }
         writer.write_record(&Record::End {
             immutable_prefixes: self.site.immutable_prefixes.clone(),
             coordination: self.coordination.clone(),
@@ -140,13 +146,15 @@ impl CatalogState {
 
     /// Reads exactly the bytes that `write_snapshot` wrote. The caller verifies their integrity.
     pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
-        let version = read_integer(&mut input)?;
-        if version != FORMAT_VERSION {
+        let version = FormatVersion(read_integer(&mut input)?);
+        if !(FormatVersion::FIRST..=FormatVersion::LATEST).contains(&version) {
             return Err(describe_invalid_data(format_args!(
-                "format version {version} is unknown; this build reads version {FORMAT_VERSION}"
+                "format version {version} is unknown; this build reads up to version {}",
+                FormatVersion::LATEST
             )));
         }
         let (mut state, mut path, mut block) = (Self::default(), Vec::new(), Vec::new());
+        state.format_version = version;
         loop {
             let block_size = read_integer(&mut input)?;
             block.clear();
@@ -211,6 +219,8 @@ impl CatalogState {
             Record::SymlinkTargets(path, targets) => {
                 Arc::make_mut(&mut site.symlink_targets).insert(path, targets);
             }
+            Record::MinDate(date) => site.min_date = date,
+            Record::Extensions(extensions) => self.extensions = *extensions,
             Record::End {
                 immutable_prefixes,
                 coordination,

@@ -11,6 +11,7 @@ use crate::{
         ADMIN_CONFIG_FILE, Enrollment, ORIGIN_LINK_PORT, create_private_directory, parse_address,
         parse_name,
     },
+    first_bootstrap::FirstBootstrapMarker,
     issuance::{self, CA_PRIVATE_KEY_FILE, DEFAULT_LIFETIME},
     table::format_table,
 };
@@ -41,6 +42,7 @@ pub fn run(Arguments { directory, origins }: Arguments) -> anyhow::Result<()> {
         lifetime: DEFAULT_LIFETIME,
     };
     issuance::write_authority(&directory, &enrollment.authority)?;
+    FirstBootstrapMarker::new(&directory).create()?;
     enrollment.write_node(&directory, Role::Publisher, "admin", &[])?;
     let describe_file = |name: &str, purpose: &str| {
         [

@@ -137,6 +137,8 @@ impl Node {
             }
             // Raft never compares applied entries. They differ if a forced recovery dropped some.
             let applied = wait_for_barrier(self).await?;
+            self.check_format_support([endpoint], applied.catalog.get_format_version())
+                .await?;
             if !applied.progress.history.has_prefix(report.applied) {
                 let epoch = report.applied.map(|log_id| get_epoch(&log_id.leader_id));
                 ensure!(

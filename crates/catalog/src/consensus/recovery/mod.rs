@@ -6,7 +6,10 @@
 
 pub mod plan;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
@@ -22,11 +25,13 @@ use super::{
     metrics::METRICS,
     node::Node,
     storage::DiskCondition,
-    transport::{IncarnationRequest, Request, retry_until},
+    transport::{IncarnationRequest, Request, encode_message, retry_until},
     types::{
-        Entry, LeaderId, LogId, NodeId, TERMS_PER_EPOCH, generate_node_id, get_newest_members,
+        Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH, generate_node_id,
+        get_newest_members,
     },
 };
+use crate::state::{Command, FormatVersion};
 
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(40);
@@ -36,6 +41,13 @@ pub struct Recovered {
     /// The origin whose log was adopted.
     pub coordinator: String,
     pub generation: u64,
+}
+
+/// What clients may have seen beyond the log with which an epoch starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SiteHistory {
+    None,
+    Lost,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -123,7 +135,9 @@ impl Node {
                 obstacle = match make_plan(&survey.reports) {
                     _ if self.find_leader().is_some() => None,
                     Ok(plan) if plan.coordinator == self.endpoint.name => {
-                        let result = self.start_epoch(survey, false, make_plan).await;
+                        let result = self
+                            .start_epoch(survey, false, SiteHistory::None, make_plan)
+                            .await;
                         result
                             .err()
                             .map(|error| format!("recovery was interrupted: {error:#}"))
@@ -163,7 +177,11 @@ impl Node {
                 )
                 .await;
         }
-        self.start_epoch(survey, false, make_plan).await?;
+        let history = match options.accept_data_loss {
+            true => SiteHistory::Lost,
+            false => SiteHistory::None,
+        };
+        self.start_epoch(survey, false, history, make_plan).await?;
         let applied = retry_until(Instant::now() + REPLAY_TIMEOUT, || wait_for_barrier(self)).await;
         let applied =
             applied.context("the recovery has started, but the cluster does not serve yet")?;
@@ -174,14 +192,18 @@ impl Node {
     }
 
     /// Creates a cluster of `origins` and the configured origins. Returns false if one exists.
-    pub async fn bootstrap(&self, origins: &[Endpoint]) -> anyhow::Result<bool> {
+    pub async fn bootstrap(
+        &self,
+        origins: &[Endpoint],
+        history: SiteHistory,
+    ) -> anyhow::Result<bool> {
         let survey = self.survey_origins(origins).await;
         let origins = Vec::from_iter(survey.endpoints.values().cloned());
         let make_plan = |reports: &_| plan_bootstrap(reports, &origins, &self.endpoint.name);
         if let Err(Obstacle::AlreadyBootstrapped(_)) = make_plan(&survey.reports) {
             return Ok(false);
         }
-        self.start_epoch(survey, true, make_plan).await?;
+        self.start_epoch(survey, true, history, make_plan).await?;
         Ok(true)
     }
 
@@ -192,9 +214,15 @@ impl Node {
             mut reports,
         }: Survey,
         is_bootstrap: bool,
+        site_history: SiteHistory,
         make_plan: impl Fn(&Reports) -> Result<Plan, Obstacle>,
     ) -> anyhow::Result<()> {
         let plan = make_plan(&reports)?;
+        if site_history == SiteHistory::Lost {
+            let origins = Vec::from_iter(reports.keys().map(|name| &endpoints[name]));
+            self.check_format_support(origins, FormatVersion::SECOND)
+                .await?;
+        }
         let epoch = 1 + reports
             .values()
             .map(|report| report.epoch)
@@ -240,11 +268,23 @@ impl Node {
                 report.map_or_else(generate_node_id, |report| report.node_id)
             };
             let own_report = &fenced[&plan.coordinator];
-            let index = own_report.last_log_id.next_index();
+            let mut index = own_report.last_log_id.next_index();
             let leader_id = LeaderId {
                 term: epoch * TERMS_PER_EPOCH,
                 node_id: own_report.node_id,
             };
+            // It precedes the membership, so no log can elect a leader of this epoch without it.
+            if site_history == SiteHistory::Lost {
+                let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+                self.storage.log.append_entry(Entry {
+                    log_id: LogId::new(leader_id, index),
+                    payload: EntryPayload::Normal(Proposal {
+                        command: encode_message(&Command::RecordHistoryLoss { time }).into(),
+                        voters_version: None,
+                    }),
+                });
+                index += 1;
+            }
             self.storage.log.append_entry(Entry {
                 log_id: LogId::new(leader_id, index),
                 payload: EntryPayload::Membership(plan.build_membership(

@@ -18,6 +18,7 @@ use crate::{
     admin::AdminConfig,
     config::{ConfigFile, load_config, parse_config},
     files::{PUBLIC_MODE, write_file},
+    first_bootstrap::FirstBootstrapMarker,
     issuance::{self, CA_PRIVATE_KEY_FILE, DEFAULT_LIFETIME},
 };
 
@@ -110,6 +111,7 @@ pub fn write_configurations(
     let ca_private_key = state_directory.join(CA_PRIVATE_KEY_FILE);
     if !ca_private_key.exists() {
         issuance::write_authority(state_directory, &Authority::generate()?)?;
+        FirstBootstrapMarker::new(state_directory).create()?;
     }
     let authority = issuance::load_authority(state_directory)?;
     let issue_credential = |directory: &Path, role, name: &str| {

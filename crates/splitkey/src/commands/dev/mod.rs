@@ -22,6 +22,7 @@ use super::publish::publish_directory;
 use crate::{
     admin::Admin,
     files::{PUBLIC_MODE, write_file},
+    first_bootstrap::FirstBootstrapMarker,
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -163,8 +164,9 @@ async fn start_cluster(
     };
     let start = async {
         let admin = Admin::load(&cluster.admin_config).await?;
+        let marker = FirstBootstrapMarker::new(state_directory);
         tokio::select! {
-            result = splitkey_catalog::admin::bootstrap(&admin.rpc, &admin.origins, START_TIMEOUT) => result?,
+            result = marker.bootstrap_cluster(&admin, marker.get_site_history(), START_TIMEOUT) => result?,
             never = report_origin_errors(&admin) => never,
         };
         let revoked_edges = collect_status(&admin.rpc, &admin.origins)

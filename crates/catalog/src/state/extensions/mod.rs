@@ -1,0 +1,36 @@
+//! Replicated state beside the tree, and the commands that change it. Both need catalog format 2.
+//!
+//! An extension is a file in this directory with its state, its command, and an `impl CatalogState`
+//! that reads the one and applies the other. Here it takes a field, a variant and a match arm. The
+//! snapshot and the upgrade gate then cover it.
+//!
+//! postcard encodes by position. Once a format is released, any change to these types needs the
+//! next [`FormatVersion`](super::FormatVersion) and a reader for the previous one.
+
+mod site_settings;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{CatalogState, Outcome};
+
+/// Each field must be cheap to clone.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Extensions {
+    site_settings: Arc<str>,
+}
+
+/// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ExtensionCommand {
+    SetSiteSettings(Arc<str>),
+}
+
+impl CatalogState {
+    pub(super) fn apply_extension_command(&mut self, command: ExtensionCommand) -> Outcome {
+        match command {
+            ExtensionCommand::SetSiteSettings(text) => self.set_site_settings(text),
+        }
+    }
+}

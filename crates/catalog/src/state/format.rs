@@ -1,0 +1,30 @@
+//! Versions of the log's commands and of the snapshot.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A catalog starts at [`Self::FIRST`]. Its version is the highest that any applied command needs,
+/// and its snapshots have that version, so older origins can read it until the first such command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormatVersion(pub(super) u64);
+
+impl FormatVersion {
+    /// The format of release 0.1.0.
+    pub const FIRST: Self = Self(1);
+    pub const SECOND: Self = Self(2);
+    /// The newest format that this build reads and writes.
+    pub const LATEST: Self = Self::SECOND;
+}
+
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
