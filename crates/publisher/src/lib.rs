@@ -3,6 +3,7 @@
 
 #![forbid(unsafe_code)]
 
+mod deletion_limit;
 mod exclude;
 mod hashing;
 mod plan;
@@ -23,7 +24,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub use plan::{Deletion, Plan, Planner};
 pub use publication::{CommitOptions, publish_plan};
 pub use session::Session;
-pub use source::scan_source;
+pub use source::Scanner;
 use splitkey_catalog::state::CatalogPath;
 
 /// Failures of a publish that a caller may handle.

@@ -14,6 +14,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     Exclusions, Session,
+    deletion_limit::{FileTotals, check_deletion},
     session::{QUERY_CONCURRENCY, describe_absent_path},
     source::{SourceDirectory, SourceFile},
 };
@@ -51,6 +52,7 @@ impl Planner<'_> {
         directories: &[SourceDirectory],
         exclusions: &Exclusions,
         deletion: Deletion,
+        max_deleted_count: Option<u64>,
     ) -> Result<Plan> {
         let Self {
             session,
@@ -101,6 +103,7 @@ impl Planner<'_> {
             plan.changes
                 .push(Change::Put(prefix.clone(), Content::Directory.into()));
         }
+        let mut added = FileTotals::default();
         for (directory, _) in changed {
             for child in &directory.children {
                 let (path, entry) = (
@@ -119,7 +122,8 @@ impl Planner<'_> {
                         );
                         replaced_directories.push((path.clone(), old));
                     }
-                    _ => {}
+                    Some(_) => {}
+                    None => added.add_content(&entry.content),
                 }
                 if let Content::File(blob) = entry.content
                     && planned_blobs.insert(blob)
@@ -153,7 +157,26 @@ impl Planner<'_> {
             .await?;
         drop_excluded(&mut omitted, prefix, exclusions);
         let mut removed = self.add_descendants(replaced_directories).await?;
+        // Paths that have an expiry time were withdrawn by an earlier publish.
+        let withdrawn =
+            (omitted.iter().chain(&removed)).filter(|(_, entry)| entry.expires_at.is_none());
+        check_deletion(
+            directories,
+            &Vec::from_iter(withdrawn),
+            added,
+            max_deleted_count,
+        )?;
         if let Deletion::Scheduled(time) = deletion {
+            let private_paths: HashSet<_> = (directories.iter())
+                .flat_map(|directory| &directory.private_children)
+                .collect();
+            removed.extend(omitted.extract_if(.., |(path, _)| {
+                private_paths.contains(path)
+                    || (!private_paths.is_empty()
+                        && path
+                            .iter_ancestors()
+                            .any(|ancestor| private_paths.contains(&ancestor)))
+            }));
             for (path, entry) in omitted
                 .into_iter()
                 .filter(|(_, entry)| entry.expires_at.is_none())
@@ -298,7 +321,7 @@ fn drop_excluded(omitted: &mut Vec<PathEntry>, prefix: &CatalogPath, exclusions:
             excluded.insert(path.clone());
         } else if exclusions.is_excluded(relative_path, entry.content == Content::Directory) {
             excluded.insert(path.clone());
-            parents.extend(std::iter::successors(get_parent(path), get_parent));
+            parents.extend(path.iter_ancestors());
         }
     }
     omitted.retain(|(path, _)| !excluded.contains(path) && !parents.contains(path));

@@ -23,6 +23,17 @@ use super::Exclusions;
 /// Where `rsync --delay-updates` keeps files until its transfer ends.
 const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
 
+const MAX_REPORTED_PRIVATE_COUNT: usize = 100;
+
+/// Tells whether a web server that runs as another user could read the file or list the directory.
+fn is_public(metadata: &Metadata) -> bool {
+    let required = match metadata.is_dir() {
+        true => Mode::ROTH | Mode::XOTH,
+        false => Mode::ROTH,
+    };
+    Mode::from_raw_mode(metadata.mode()).contains(required)
+}
+
 /// Changes whenever a file is written or replaced. Programs can restore the size and the
 /// modification time, but not the status change time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,6 +114,8 @@ pub struct SourceDirectory {
     pub(super) disk_path: PathBuf,
     /// In name order.
     pub(super) children: Vec<SourceEntry>,
+    /// Left out of `children` because of their modes.
+    pub(super) private_children: Vec<CatalogPath>,
 }
 
 impl SourceDirectory {
@@ -120,27 +133,42 @@ impl SourceDirectory {
     }
 }
 
-/// Lists the directories below the canonical path `root`, parents first, without following symlinks.
-pub fn scan_source(
-    root: &Path,
-    prefix: &CatalogPath,
-    exclusions: &Exclusions,
-) -> Result<Vec<SourceDirectory>> {
-    Scanner {
-        root,
-        prefix,
-        exclusions,
-    }
-    .scan_directory(root.into(), prefix.clone())
+/// What the scan makes of one directory entry.
+enum ScannedEntry {
+    Published(SourceEntry),
+    Private(CatalogPath),
 }
 
-struct Scanner<'a> {
-    root: &'a Path,
-    prefix: &'a CatalogPath,
-    exclusions: &'a Exclusions,
+pub struct Scanner<'a> {
+    /// Must be canonical. Its own mode does not matter.
+    pub root: &'a Path,
+    pub prefix: &'a CatalogPath,
+    pub exclusions: &'a Exclusions,
+    /// Also publish what other users may not read.
+    pub includes_private: bool,
 }
 
 impl Scanner<'_> {
+    /// Lists the directories below the root, parents first, without following symlinks.
+    pub fn scan_source(&self) -> Result<Vec<SourceDirectory>> {
+        let directories = self.scan_directory(self.root.into(), self.prefix.clone())?;
+        let private_paths = (directories.iter()).flat_map(|directory| &directory.private_children);
+        for path in private_paths.clone().take(MAX_REPORTED_PRIVATE_COUNT) {
+            eprintln!("warning: skipped {path}: other users may not read it");
+        }
+        let private_count = private_paths.count();
+        if private_count > 0 {
+            let summary = format!(
+                "{private_count} paths were skipped because of their modes; --include-private \
+                 publishes them, and --exclude hides this warning"
+            );
+            let has_entries = !directories[0].children.is_empty();
+            ensure!(has_entries, "there is nothing to publish: {summary}");
+            eprintln!("warning: {summary}");
+        }
+        Ok(directories)
+    }
+
     fn scan_directory(
         &self,
         disk_path: PathBuf,
@@ -149,7 +177,7 @@ impl Scanner<'_> {
         let entries: Vec<DirEntry> = fs::read_dir(&disk_path)
             .and_then(Iterator::collect)
             .with_context(|| format!("cannot read directory {disk_path:?}"))?;
-        let mut children: Vec<SourceEntry> = entries
+        let scanned: Vec<ScannedEntry> = entries
             .into_par_iter()
             .with_min_len(1024)
             .filter_map(|entry| {
@@ -158,6 +186,14 @@ impl Scanner<'_> {
                     .transpose()
             })
             .collect::<Result<_>>()?;
+        let (mut children, mut private_children) = (Vec::with_capacity(scanned.len()), Vec::new());
+        for entry in scanned {
+            match entry {
+                ScannedEntry::Published(child) => children.push(child),
+                ScannedEntry::Private(path) => private_children.push(path),
+            }
+        }
+        private_children.sort_unstable();
         children.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         let subdirectories = Vec::from_iter(
             children
@@ -177,13 +213,14 @@ impl Scanner<'_> {
             catalog_path,
             disk_path,
             children,
+            private_children,
         };
         Ok(std::iter::once(directory)
             .chain(descendants.into_iter().flatten())
             .collect())
     }
 
-    fn scan_entry(&self, entry: &DirEntry, parent: &CatalogPath) -> Result<Option<SourceEntry>> {
+    fn scan_entry(&self, entry: &DirEntry, parent: &CatalogPath) -> Result<Option<ScannedEntry>> {
         let name = entry.file_name().into_vec().into_boxed_slice();
         let path = parent.join(&name)?;
         let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
@@ -195,6 +232,9 @@ impl Scanner<'_> {
             return Ok(None);
         }
         let metadata = entry.metadata()?;
+        if !self.includes_private && !metadata.is_symlink() && !is_public(&metadata) {
+            return Ok(Some(ScannedEntry::Private(path)));
+        }
         let content = if metadata.is_file() {
             Content::File(BlobRef {
                 hash: BlobHash([0; 32]),
@@ -217,11 +257,11 @@ impl Scanner<'_> {
             );
             return Ok(None);
         };
-        Ok(Some(SourceEntry {
+        Ok(Some(ScannedEntry::Published(SourceEntry {
             name,
             content,
             version: (&metadata).into(),
-        }))
+        })))
     }
 
     /// Returns the symlink's target as a relative path, or `None` if it is outside the root.

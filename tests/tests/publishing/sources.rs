@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     os::unix::{
         ffi::OsStrExt,
-        fs::{FileExt, symlink},
+        fs::{FileExt, PermissionsExt, symlink},
     },
     process::Command,
     time::Duration,
@@ -189,4 +189,88 @@ fn empty_or_unreadable_source_deletes_nothing() -> Result<()> {
         1,
         "cannot read directory",
     )
+}
+
+#[test]
+fn only_what_other_users_may_read_is_published() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let paths = [
+        "index",
+        "public",
+        "secret",
+        "embargoed/release",
+        "unlisted/a",
+    ];
+    let source = Source::create(&cluster, &paths.map(|path| (path, "1")))?;
+    symlink("embargoed", source.root.join("latest"))?;
+    let set_mode = |path: &str, mode| {
+        fs::set_permissions(source.root.join(path), fs::Permissions::from_mode(mode))
+    };
+    for (path, mode) in [
+        ("", 0o700),
+        ("secret", 0o600),
+        ("embargoed", 0o750),
+        ("unlisted", 0o711),
+    ] {
+        set_mode(path, mode)?;
+    }
+    let output = source.create_command("--prefix p").run_unchecked()?;
+    for path in ["secret", "embargoed", "unlisted"] {
+        assert!(
+            output.stderr.contains(&format!("skipped /p/{path}:")),
+            "{output:?}"
+        );
+    }
+    assert_eq!(
+        list_paths(&cluster)?,
+        ["/p", "/p/index", "/p/latest", "/p/public"]
+    );
+    assert_eq!(fetch_text(&cluster, "/p/latest/release")?, "404");
+
+    source.publish("--prefix p --include-private")?;
+    assert_eq!(fetch_text(&cluster, "/p/latest/release")?, "1");
+    source.publish("--prefix p --delete-after 3days")?;
+    assert_eq!(
+        list_paths(&cluster)?,
+        ["/p", "/p/index", "/p/latest", "/p/public"]
+    );
+
+    set_mode("embargoed", 0o755)?;
+    source.publish("--prefix p")?;
+    assert_eq!(fetch_text(&cluster, "/p/latest/release")?, "1");
+
+    let private = Source::create(&cluster, &[("a", "1")])?;
+    fs::set_permissions(private.root.join("a"), fs::Permissions::from_mode(0o600))?;
+    expect_failure(&cluster, private.create_command(""), 1, "--include-private")
+}
+
+#[test]
+fn implausibly_large_deletion_needs_permission() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("README", "1")])?;
+    for (archive, file_count) in [("debian", 300), ("fedora", 100)] {
+        for index in 0..file_count {
+            source.write_file(format!("{archive}/pool/{index}"), "1")?;
+        }
+    }
+    source.publish("")?;
+    let readme = Source::create(&cluster, &[("README", "1")])?;
+    for options in ["--delete", "--delete-after 1s", "--delete --max-delete 399"] {
+        expect_failure(
+            &cluster,
+            readme.create_command(options),
+            1,
+            "pass --max-delete 400",
+        )?;
+    }
+
+    fs::rename(source.root.join("debian"), source.root.join("renamed"))?;
+    source.publish("--delete")?;
+    fs::remove_dir_all(source.root.join("fedora/pool"))?;
+    let message = "/fedora is now an empty directory";
+    expect_failure(&cluster, source.create_command("--delete"), 1, message)?;
+
+    readme.publish("--delete --max-delete 400")?;
+    assert_eq!(list_paths(&cluster)?, ["/README"]);
+    Ok(())
 }

@@ -80,6 +80,12 @@ impl CatalogPath {
         ))
     }
 
+    /// Iterates over the parent directories, from the nearest to the root.
+    pub fn iter_ancestors(&self) -> impl Iterator<Item = Self> + use<> {
+        let get_parent = |path: &Self| Some(path.split_last()?.0);
+        std::iter::successors(get_parent(self), get_parent)
+    }
+
     /// Returns the rest of `path` if `path` is this path or lies below it.
     pub fn strip_from<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
         match path.strip_prefix(&self.0[..])? {

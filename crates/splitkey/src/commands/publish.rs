@@ -11,7 +11,7 @@ use clap::Parser;
 use splitkey_admin_api::publishing::get_unix_time;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    CommitOptions, Deletion, Exclusions, Hasher, build_path_parser, publish_plan, scan_source,
+    CommitOptions, Deletion, Exclusions, Hasher, Scanner, build_path_parser, publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -31,6 +31,12 @@ pub struct Arguments {
     /// Like --delete, but keep serving omitted paths for this long (for example 3days)
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     delete_after: Option<Duration>,
+    /// Allow --delete to withdraw up to this many files, and no more [default: refuse to withdraw most of the tree]
+    #[arg(long, value_name = "COUNT")]
+    max_delete: Option<u64>,
+    /// Also publish the files and directories that other users may not read
+    #[arg(long)]
+    include_private: bool,
     /// Neither publish nor delete the paths that match this rsync pattern
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
@@ -77,8 +83,14 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let session = arguments.connection.connect().await?;
     let mut hasher = Hasher::open(&root, arguments.checksum);
     let description = format!("publish {root:?} at {prefix}");
+    let scanner = Scanner {
+        root: &root,
+        prefix,
+        exclusions: &exclusions,
+        includes_private: arguments.include_private,
+    };
     publish_plan(&session, &arguments.commit, &description, async |planner| {
-        let mut directories = scan_source(&root, prefix, &exclusions)?;
+        let mut directories = scanner.scan_source()?;
         hasher.hash_files(&mut directories)?;
         let deletion = match arguments.delete_after {
             None if !arguments.delete => Deletion::Never,
@@ -93,7 +105,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             "{directory:?} is empty (it has no files to publish), so --delete would remove everything below {prefix}; \
              use `splitkey remove` if that is intended"
         );
-        let mut plan = planner.plan_publish(&directories, &exclusions, deletion).await?;
+        let mut plan = planner.plan_publish(&directories, &exclusions, deletion, arguments.max_delete).await?;
         plan.changes.splice(0..0, arguments.mutable.iter().map(|path| Change::SetImmutable(path.clone(), false)));
         plan.changes.extend(arguments.immutable.iter().map(|path| Change::SetImmutable(path.clone(), true)));
         Ok(plan)
