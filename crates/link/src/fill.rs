@@ -1,26 +1,164 @@
 //! Requests for segments, which origins and edges both answer, and prefetch requests.
 
+use std::ops::Range;
+
+use bytes::Bytes;
+use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
-use splitkey_store::{BlobHash, BlobRef, Segment};
+use splitkey_store::{BlobHash, BlobRef, Segment, align_to_groups};
 
 /// `GET` with [`SegmentPath`] and [`SegmentQuery`] returns the segment's verified stream.
 pub const SEGMENT_ROUTE: &str = "/edge/segments/{hash}/{size}/{index}";
-/// Index in the segment of the block that is sent first. A node that complies repeats the header.
-pub const FIRST_BLOCK_HEADER: &str = "splitkey-first-block";
 /// `Vec<Segment>` to `u64`, the number of them that the edge has cached on return.
 pub const PREFETCH_PATH: &str = "/origin/prefetch";
+/// Unit of content that caches hold and verify, in bytes. A multiple of the record and group sizes.
+pub const CHUNK_SIZE: u64 = 256 << 10;
 
-/// Whether `segment` uses the connections and queues for bulk transfers, which small ones bypass.
-pub fn is_bulk(segment: &Segment) -> bool {
-    segment.size() > 256 << 10
+const FIRST_CHUNK_HEADER: &str = "splitkey-first-block";
+const EXCERPT_HEADER: &str = "splitkey-excerpt";
+
+/// What one fill transfers: a segment, or an *excerpt* of it for a short range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FillUnit {
+    segment: Segment,
+    start: u64,
+    end: u64,
 }
 
-/// Returns the value of [`FIRST_BLOCK_HEADER`], or 0.
-pub fn parse_first_block(headers: &http::HeaderMap) -> u8 {
-    headers
-        .get(FIRST_BLOCK_HEADER)
-        .and_then(|value| value.to_str().ok()?.parse().ok())
-        .unwrap_or(0)
+impl From<Segment> for FillUnit {
+    fn from(segment: Segment) -> Self {
+        let Range { start, end } = segment.range();
+        Self {
+            segment,
+            start,
+            end,
+        }
+    }
+}
+
+impl FillUnit {
+    /// Returns the groups of `segment` that overlap `range`, if they are at most one chunk and a
+    /// quarter of a bulk segment. Otherwise returns the whole segment.
+    pub fn fit_to_range(segment: Segment, range: &Range<u64>) -> Self {
+        let whole = Self::from(segment);
+        let overlap = range.start.max(whole.start)..range.end.min(whole.end);
+        if overlap.is_empty() || !whole.is_bulk() {
+            return whole;
+        }
+        let Range { start, end } = align_to_groups(segment.blob, &overlap);
+        if end - start > CHUNK_SIZE.min(segment.size() / 4) {
+            return whole;
+        }
+        Self {
+            segment,
+            start,
+            end,
+        }
+    }
+
+    pub fn segment(&self) -> Segment {
+        self.segment
+    }
+
+    /// Blob offsets.
+    pub fn range(&self) -> Range<u64> {
+        self.start..self.end
+    }
+
+    pub fn size(&self) -> u64 {
+        self.end - self.start
+    }
+
+    pub fn is_excerpt(&self) -> bool {
+        self.size() < self.segment.size()
+    }
+
+    /// Whether it uses the connections and queues for bulk transfers, which small ones bypass.
+    pub fn is_bulk(&self) -> bool {
+        self.size() > CHUNK_SIZE
+    }
+}
+
+/// [`FillUnit::is_bulk`] of a whole segment.
+pub fn is_bulk(segment: &Segment) -> bool {
+    FillUnit::from(*segment).is_bulk()
+}
+
+/// The content and order of a segment response. A request states the layout that it prefers, and
+/// the response the one that it has, which without headers is the whole segment in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub unit: FillUnit,
+    /// The chunks of `unit` are rotated so that this one comes first.
+    pub first_chunk_index: u8,
+}
+
+impl Layout {
+    pub fn in_order(unit: impl Into<FillUnit>) -> Self {
+        Self {
+            unit: unit.into(),
+            first_chunk_index: 0,
+        }
+    }
+
+    /// Ignores invalid values.
+    pub fn from_headers(segment: Segment, headers: &HeaderMap) -> Self {
+        let get_text = |name| headers.get(name)?.to_str().ok();
+        let parse_range = |text: &str| {
+            let (start, end) = text.split_once('-')?;
+            Some(start.parse().ok()?..end.parse().ok()?)
+        };
+        let range = get_text(EXCERPT_HEADER).and_then(parse_range);
+        let unit = FillUnit::fit_to_range(segment, &range.unwrap_or(0..0));
+        let first_chunk_index = get_text(FIRST_CHUNK_HEADER)
+            .and_then(|text| text.parse::<u8>().ok())
+            .filter(|&index| u64::from(index) * CHUNK_SIZE < unit.size());
+        Self {
+            unit,
+            first_chunk_index: first_chunk_index.unwrap_or(0),
+        }
+    }
+
+    pub fn to_headers(&self) -> HeaderMap {
+        let mut headers = HeaderMap::new();
+        if self.first_chunk_index > 0 {
+            headers.insert(FIRST_CHUNK_HEADER, u16::from(self.first_chunk_index).into());
+        }
+        if self.unit.is_excerpt() {
+            let text = format!("{}-{}", self.unit.start, self.unit.end);
+            let value = HeaderValue::try_from(text).expect("digits are valid in a header");
+            headers.insert(EXCERPT_HEADER, value);
+        }
+        headers
+    }
+
+    /// Lists the blob offsets of the chunks, in the order in which they are sent.
+    pub fn list_chunks(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let FillUnit { start, end, .. } = self.unit;
+        let first_offset = start + u64::from(self.first_chunk_index) * CHUNK_SIZE;
+        [first_offset..end, start..first_offset]
+            .into_iter()
+            .flat_map(|range| range.step_by(CHUNK_SIZE as usize))
+            .map(move |start| start..start + CHUNK_SIZE.min(end - start))
+    }
+}
+
+/// Keeps `guard` until `bytes` have been written to the socket or discarded. HTTP/2 drops a body
+/// once it has taken the last piece, which a receiver can then leave unread for ever.
+pub fn hold_until_sent(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct Guarded<Guard> {
+        bytes: Bytes,
+        _guard: Guard,
+    }
+    impl<Guard> AsRef<[u8]> for Guarded<Guard> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(Guarded {
+        bytes,
+        _guard: guard,
+    })
 }
 
 #[derive(Deserialize)]
@@ -63,4 +201,54 @@ pub fn format_segment_uri(segment: &Segment, hedge: Option<Hedge>) -> String {
         Some(Hedge::Origin) => "?hedge=origin",
     };
     format!("/edge/segments/{}/{}/{index}{query}", blob.hash, blob.size)
+}
+
+#[cfg(test)]
+mod tests {
+    use splitkey_store::{GROUP_SIZE, SEGMENT_SIZE};
+
+    use super::*;
+
+    fn create_segment(size: u64) -> Segment {
+        let blob = BlobRef {
+            size: SEGMENT_SIZE + size,
+            ..BlobRef::from_content(b"")
+        };
+        Segment { blob, index: 1 }
+    }
+
+    #[test]
+    fn excerpt_is_whole_groups_and_a_small_part_of_its_segment() {
+        for (size, range, expected) in [
+            (SEGMENT_SIZE, 70_000..70_001, GROUP_SIZE..2 * GROUP_SIZE),
+            (SEGMENT_SIZE, 1..CHUNK_SIZE, 0..CHUNK_SIZE),
+            (SEGMENT_SIZE, 1..CHUNK_SIZE + 1, 0..SEGMENT_SIZE),
+            (600_000, 599_999..900_000, 9 * GROUP_SIZE..600_000),
+            (600_000, 0..3 * GROUP_SIZE, 0..600_000),
+            (CHUNK_SIZE, 0..1, 0..CHUNK_SIZE),
+        ] {
+            let shift = |range: Range<u64>| SEGMENT_SIZE + range.start..SEGMENT_SIZE + range.end;
+            let unit = FillUnit::fit_to_range(create_segment(size), &shift(range));
+            assert_eq!(unit.range(), shift(expected));
+            let layout = Layout::in_order(unit);
+            assert_eq!(
+                Layout::from_headers(unit.segment, &layout.to_headers()),
+                layout
+            );
+        }
+    }
+
+    #[test]
+    fn invalid_headers_select_the_whole_segment_in_order() {
+        let segment = create_segment(600_000);
+        for (excerpt, first_chunk) in [("9-1", "3"), ("0-1", "-1"), ("x", "256"), ("", "")] {
+            let mut headers = HeaderMap::new();
+            headers.insert(EXCERPT_HEADER, HeaderValue::from_static(excerpt));
+            headers.insert(FIRST_CHUNK_HEADER, HeaderValue::from_static(first_chunk));
+            assert_eq!(
+                Layout::from_headers(segment, &headers),
+                Layout::in_order(segment)
+            );
+        }
+    }
 }

@@ -7,21 +7,24 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
-use splitkey_store::{SEGMENT_SIZE, Segment, check_format_version};
+use splitkey_store::{BlobRef, SEGMENT_SIZE, Segment, check_format_version};
 use tokio::sync::Semaphore;
 
 use super::{
-    BLOCK_SIZE, CacheConfig, Load, Source,
+    CHUNK_SIZE, CacheConfig, Load, Source,
     disk_index::{DiskIndex, FileKey},
-    load::BLOCKS_PER_SEGMENT,
-    memory::{Block, BlockKey},
+    load::CHUNKS_PER_SEGMENT,
+    memory::{Chunk, ChunkKey},
     metrics::{METRICS, Tier},
-    segment_file::{SegmentFile, Trailer, write_blocks},
+    segment_file::{SegmentFile, Trailer, write_chunks},
 };
 
 const MAX_CONCURRENT_READS: usize = 32;
@@ -33,6 +36,7 @@ pub(super) struct DiskTier {
     directory: PathBuf,
     index: Mutex<DiskIndex>,
     source: Arc<dyn Source>,
+    is_read_only: AtomicBool,
     read_permits: Semaphore,
     write_permits: Semaphore,
     /// One per subdirectory. Closing a deleted file waits for the disk, so no file is deleted while
@@ -51,6 +55,7 @@ impl DiskTier {
             directory,
             index: Mutex::new(DiskIndex::new(config.disk_size.0, config.pooled_percent)),
             source,
+            is_read_only: false.into(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
             deletion_locks: [const { RwLock::new(()) }; _],
@@ -62,15 +67,16 @@ impl DiskTier {
         Ok(disk)
     }
 
-    /// Reads a block from the page cache, and never waits for the disk. `trailer` carries the
-    /// segment's trailer to the next call. After `None`, [`Self::read_blocks`] determines whether
+    /// Reads a chunk from the page cache, and never waits for the disk. `trailer` carries the
+    /// segment's trailer to the next call. After `None`, [`Self::read_chunks`] determines whether
     /// the file is absent, damaged or merely not in the page cache.
-    pub fn read_resident_block(
+    pub fn read_resident_chunk(
         &self,
-        (blob, block_index): BlockKey,
+        blob: BlobRef,
+        chunk_index: u64,
         trailer: &mut Option<Box<Trailer>>,
-    ) -> Option<Block> {
-        let segment = Segment::from_offset(blob, block_index * BLOCK_SIZE);
+    ) -> Option<Chunk> {
+        let segment = Segment::from_offset(blob, chunk_index * CHUNK_SIZE);
         trailer.take_if(|trailer| trailer.segment != segment);
         let file_key = trailer.as_ref().map_or_else(
             || FileKey::from_segment(&segment),
@@ -89,9 +95,10 @@ impl DiskTier {
             Some(trailer) => trailer,
             None => trailer.insert(file.read_trailer(segment, file_key).ok()?.into()),
         };
-        let index = (block_index % BLOCKS_PER_SEGMENT) as usize;
-        Some(Block {
-            data: file.read_block(trailer, index).ok()?.into(),
+        let index = (chunk_index % CHUNKS_PER_SEGMENT) as usize;
+        Some(Chunk {
+            key: ChunkKey::new(segment.into(), chunk_index * CHUNK_SIZE),
+            data: file.read_chunk(trailer, index).ok()?.into(),
             proof: trailer.proof.clone(),
             file_key,
             loaded_from: Tier::Disk,
@@ -99,13 +106,15 @@ impl DiskTier {
         })
     }
 
-    /// Publishes the blocks of `load` whose bits are set in `block_mask`. Returns false on a miss.
-    pub async fn read_blocks(self: &Arc<Self>, load: &Arc<Load>, block_mask: u8) -> bool {
+    /// Publishes the chunks of `load` whose bits are set in `chunk_mask`. Returns false on a miss.
+    pub async fn read_chunks(self: &Arc<Self>, load: &Arc<Load>, chunk_mask: u8) -> bool {
         let _permit = self.read_permits.acquire().await;
         let (disk, load) = (self.clone(), load.clone());
-        let read = move || match disk.read_file(&load, block_mask) {
+        let read = move || match disk.read_file(&load, chunk_mask) {
             Ok(()) => true,
             Err(error) if error.kind() == ErrorKind::NotFound => false,
+            // The other process may still be writing the file.
+            Err(_) if disk.is_read_only.load(Relaxed) => false,
             Err(error) => {
                 tracing::warn!(path = %disk.get_path(&load.file_key).display(), %error, "discarding a cached segment");
                 METRICS.corrupt_segments.inc();
@@ -116,15 +125,18 @@ impl DiskTier {
         tokio::task::spawn_blocking(read).await.unwrap_or(false)
     }
 
-    /// Stores all `blocks` of one segment. After a failure the segment is only in memory.
-    pub async fn write_segment(self: &Arc<Self>, load: &Load, blocks: Vec<Arc<Block>>) {
+    /// Stores all `chunks` of one segment. After a failure the segment is only in memory.
+    pub async fn write_segment(self: &Arc<Self>, load: &Load, chunks: Vec<Arc<Chunk>>) {
         let _permit = self.write_permits.acquire().await;
+        if self.is_read_only.load(Relaxed) {
+            return;
+        }
         let (disk, key, segment) = (self.clone(), load.file_key, load.segment());
         let write = move || {
             let is_owned = |segment_id| disk.source.is_regional_owner(segment_id);
             let evicted = disk.index.lock().insert(key, &is_owned);
             disk.delete_files(&evicted);
-            let mut result = disk.write_file(&key, &segment, &blocks);
+            let mut result = disk.write_file(&key, &segment, &chunks);
             if let Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =
                 result.as_ref().map_err(io::Error::kind)
             {
@@ -133,7 +145,7 @@ impl DiskTier {
                     .lock()
                     .free_space(FULL_DISK_EVICTION_SIZE, &is_owned);
                 disk.delete_files(&evicted);
-                result = disk.write_file(&key, &segment, &blocks);
+                result = disk.write_file(&key, &segment, &chunks);
             }
             if let Err(error) = &result {
                 METRICS.write_errors.inc();
@@ -157,21 +169,37 @@ impl DiskTier {
         }
     }
 
+    pub fn contains(&self, key: &FileKey) -> bool {
+        self.index.lock().contains(key)
+    }
+
+    /// Waits for the disk.
+    pub fn remove_blob(&self, blob: BlobRef) {
+        for segment in Segment::list(blob) {
+            self.discard_file(FileKey::from_segment(&segment));
+        }
+    }
+
+    pub fn stop_writing(&self) {
+        self.is_read_only.store(true, Relaxed);
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.index.lock().get_used_bytes()
     }
 
-    fn read_file(&self, load: &Load, block_mask: u8) -> io::Result<()> {
+    fn read_file(&self, load: &Load, chunk_mask: u8) -> io::Result<()> {
         let file = SegmentFile {
             // Failing to open, as for lack of descriptors, says nothing about the content.
             file: File::open(self.get_path(&load.file_key)).map_err(|_| ErrorKind::NotFound)?,
             read_flags: 0,
         };
         let trailer = file.read_trailer(load.segment(), load.file_key)?;
-        for index in (0..BLOCKS_PER_SEGMENT as usize).filter(|index| block_mask & (1 << index) != 0)
+        for index in (0..CHUNKS_PER_SEGMENT as usize).filter(|index| chunk_mask & (1 << index) != 0)
         {
-            let data = file.read_block(&trailer, index)?;
-            load.publish_block(index, data, &trailer.proof, Tier::Disk);
+            let data = file.read_chunk(&trailer, index)?;
+            let start = load.segment().range().start + index as u64 * CHUNK_SIZE;
+            load.publish_chunk(start, data, &trailer.proof, Tier::Disk);
         }
         Ok(())
     }
@@ -180,14 +208,14 @@ impl DiskTier {
         &self,
         key: &FileKey,
         segment: &Segment,
-        blocks: &[Arc<Block>],
+        chunks: &[Arc<Chunk>],
     ) -> io::Result<()> {
         let path = self.get_path(key);
         let file = File::create(&path).or_else(|_| {
             fs::create_dir_all(path.with_file_name(""))?;
             File::create(&path)
         })?;
-        write_blocks(file, segment, blocks)
+        write_chunks(file, segment, chunks)
     }
 
     fn discard_file(&self, key: FileKey) {
@@ -228,7 +256,12 @@ fn index_existing_files(shards: fs::ReadDir, disk: &Weak<DiskTier>) {
         .filter_map(|shard| fs::read_dir(shard.path()).ok())
         .flatten();
     for key in entries.flatten().filter_map(parse_key) {
-        let Some(disk) = disk.upgrade() else { return };
+        let Some(disk) = disk
+            .upgrade()
+            .filter(|disk| !disk.is_read_only.load(Relaxed))
+        else {
+            return;
+        };
         let evicted = disk
             .index
             .lock()

@@ -1,4 +1,4 @@
-//! The memory tier: verified blocks under a scan-resistant policy.
+//! The memory tier: verified chunks under a scan-resistant policy.
 
 use std::{
     ops::Range,
@@ -10,38 +10,49 @@ use std::{
 
 use bytes::Bytes;
 use quick_cache::{OptionsBuilder, Weighter};
+use splitkey_link::fill::FillUnit;
 use splitkey_store::{BlobRef, Proof};
 
-use super::{BLOCK_SIZE, GHOST_FRACTION, disk_index::FileKey, metrics::Tier};
+use super::{GHOST_FRACTION, disk_index::FileKey, metrics::Tier};
 
-/// Bytes charged per block for its index entry, its header and its share of a proof.
-const BLOCK_OVERHEAD: u64 = 512;
-/// The rest holds blocks that were read once or that await their reader.
+/// Bytes charged per chunk for its index entry, its header and its share of a proof.
+const CHUNK_OVERHEAD: u64 = 512;
+/// The rest holds chunks that were read once or that await their reader.
 const HOT_FRACTION: f64 = 0.75;
 const MIN_SHARD_SIZE: u64 = 256 << 20;
 
-/// Up to [`BLOCK_SIZE`] verified bytes that start at a multiple of it.
-pub(super) struct Block {
+/// Up to 256 KiB of verified bytes: those of a segment that start at a multiple of that size, or an
+/// excerpt.
+pub(super) struct Chunk {
+    pub key: ChunkKey,
     pub data: Bytes,
-    /// Proof of the whole segment.
+    /// Proof of the whole segment or excerpt.
     pub proof: Arc<Proof>,
     pub file_key: FileKey,
     pub loaded_from: Tier,
     pub reader_count: AtomicU64,
 }
 
-impl Block {
-    /// Returns the bytes from the blob offset `offset` to the end of the block.
+impl Chunk {
+    /// Returns the bytes from the blob offset `offset` to the end of the chunk.
     pub fn slice_from(&self, offset: u64) -> Bytes {
-        self.data.slice((offset % BLOCK_SIZE) as usize..)
+        self.data.slice((offset - self.key.start) as usize..)
     }
 
-    /// Returns the chunks of a verified stream: the proof of `unproved_range`, if any, and `data`.
+    /// Returns the blob offset after the last byte.
+    pub fn get_end(&self) -> u64 {
+        self.key.start + self.data.len() as u64
+    }
+
+    /// Returns the pieces of a verified stream: the proof of `unproved_range`, if any, and the bytes
+    /// at the blob offsets `range`.
     pub fn encode(
         &self,
         unproved_range: Option<Range<u64>>,
-        data: Bytes,
+        range: Range<u64>,
     ) -> impl Iterator<Item = Bytes> + use<> {
+        let mut data = self.slice_from(range.start);
+        data.truncate((range.end - range.start) as usize);
         let proof = unproved_range.map(|range| self.proof.encode(&range));
         proof
             .filter(|proof| !proof.is_empty())
@@ -50,20 +61,36 @@ impl Block {
     }
 }
 
-/// A blob and the index of one of its blocks.
-pub(super) type BlockKey = (BlobRef, u64);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct ChunkKey {
+    blob: BlobRef,
+    start: u64,
+    /// 0 for a chunk of a whole segment.
+    excerpt_size: u64,
+}
+
+impl ChunkKey {
+    /// Names the chunk of `unit` that starts at the blob offset `start`.
+    pub fn new(unit: FillUnit, start: u64) -> Self {
+        Self {
+            blob: unit.segment().blob,
+            start,
+            excerpt_size: if unit.is_excerpt() { unit.size() } else { 0 },
+        }
+    }
+}
 
 #[derive(Clone)]
-struct BlockWeighter;
+struct ChunkWeighter;
 
-impl Weighter<BlockKey, Arc<Block>> for BlockWeighter {
-    fn weight(&self, _: &BlockKey, block: &Arc<Block>) -> u64 {
-        block.data.len() as u64 + BLOCK_OVERHEAD
+impl Weighter<ChunkKey, Arc<Chunk>> for ChunkWeighter {
+    fn weight(&self, _: &ChunkKey, chunk: &Arc<Chunk>) -> u64 {
+        chunk.data.len() as u64 + CHUNK_OVERHEAD
     }
 }
 
 pub(super) struct MemoryTier {
-    blocks: quick_cache::sync::Cache<BlockKey, Arc<Block>, BlockWeighter>,
+    chunks: quick_cache::sync::Cache<ChunkKey, Arc<Chunk>, ChunkWeighter>,
 }
 
 impl MemoryTier {
@@ -75,35 +102,45 @@ impl MemoryTier {
             .shards((capacity / MIN_SHARD_SIZE).clamp(1, 64) as usize)
             .build()
             .expect("the options are constants");
-        let blocks = quick_cache::sync::Cache::with_options(
+        let chunks = quick_cache::sync::Cache::with_options(
             options,
-            BlockWeighter,
+            ChunkWeighter,
             Default::default(),
             Default::default(),
         );
-        Self { blocks }
+        Self { chunks }
     }
 
-    /// Looks up a block without affecting eviction.
-    pub fn peek_block(&self, key: &BlockKey) -> Option<Arc<Block>> {
-        self.blocks.peek(key)
+    /// Looks up a chunk without affecting eviction.
+    pub fn peek_chunk(&self, key: &ChunkKey) -> Option<Arc<Chunk>> {
+        self.chunks.peek(key)
     }
 
-    pub fn insert_block(&self, key: BlockKey, block: Arc<Block>) {
-        self.blocks.insert(key, block);
+    pub fn insert_chunk(&self, chunk: Arc<Chunk>) {
+        self.chunks.insert(chunk.key, chunk);
     }
 
-    /// Records one more reader of `block` and returns the number of earlier ones. The first reader
-    /// is the one that the block was loaded for: counting it as a hit would promote every scan.
-    pub fn record_reader(&self, key: &BlockKey, block: &Block) -> u64 {
-        let earlier_count = block.reader_count.fetch_add(1, Relaxed);
+    /// Visits every chunk, because the keys of excerpts cannot be enumerated.
+    pub fn remove_blob(&self, blob: BlobRef) {
+        self.chunks.retain(|key, _| key.blob != blob);
+    }
+
+    /// Records one more reader of `chunk` and returns the number of earlier ones. The first reader
+    /// is the one that the chunk was loaded for: counting it as a hit would promote every scan.
+    pub fn record_reader(&self, chunk: &Chunk) -> u64 {
+        let earlier_count = chunk.reader_count.fetch_add(1, Relaxed);
         if earlier_count > 0 {
-            self.blocks.get(key);
+            self.chunks.get(&chunk.key);
         }
         earlier_count
     }
 
+    /// Keeps a quarter of the capacity, which is twice what read-ahead may use.
+    pub fn shrink(&self) {
+        self.chunks.set_capacity(self.chunks.capacity() / 4);
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
-        self.blocks.weight()
+        self.chunks.weight()
     }
 }

@@ -1,6 +1,6 @@
-//! The edge's content cache: verified blocks in memory, segments on disk, and a [`Source`] for misses.
+//! The edge's content cache: verified chunks in memory, segments on disk, and a [`Source`] for misses.
 //!
-//! Network threads read only the memory tier and the page cache. A block enters the memory tier from
+//! Network threads read only the memory tier and the page cache. A chunk enters the memory tier from
 //! a source after BLAKE3 verification, or from a file after a checksum, so damage on disk is a miss
 //! and fails no client.
 
@@ -11,33 +11,36 @@ mod memory;
 mod metrics;
 mod read_ahead;
 mod reader;
+mod receive;
 mod segment_file;
 mod server;
 
-use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};
+use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::{Stream, TryStreamExt, future::poll_fn, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use splitkey_link::fill::{CHUNK_SIZE, FillUnit};
 use splitkey_store::{BlobRef, Segment, align_to_groups};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 use self::{
     disk::DiskTier,
-    memory::{Block, MemoryTier},
+    memory::{Chunk, MemoryTier},
     reader::Requester,
 };
 pub use self::{
-    load::{Load, ReceiveError, Source},
+    load::{FetchError, Load, Source},
     reader::Reader,
+    receive::ReceiveError,
 };
 
-/// Unit of the memory tier, in bytes. A multiple of the record size and of the group size.
-pub const BLOCK_SIZE: u64 = 256 << 10;
-
 const MIN_MEMORY_SIZE: ByteSize = ByteSize::mib(4);
+const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Segments whose excerpts are counted. A segment that is forgotten starts again from zero.
+const EXCERPT_COUNTER_COUNT: usize = 1 << 16;
 
 /// `quick_cache` admits a recently evicted ("ghost") key to its hot queue at the expense of its cold
 /// queue, which can shrink until new entries are evicted before their first use.
@@ -73,7 +76,7 @@ pub enum CacheError {
     #[error("offset {offset} is past the end of blob {} ({} bytes)", blob.hash, blob.size)]
     OutOfRange { blob: BlobRef, offset: u64 },
     #[error("cannot fill segment {} of blob {}: {cause}", segment.index, segment.blob.hash)]
-    Unavailable { segment: Segment, cause: Arc<str> },
+    Unavailable { segment: Segment, cause: FetchError },
 }
 
 /// `hit_bytes` and `miss_bytes` count client reads of the whole process since it started.
@@ -86,15 +89,17 @@ pub struct CacheStatistics {
 }
 
 #[derive(Clone)]
-pub struct Cache(Arc<Shared>);
+pub struct Cache(Arc<Inner>);
 
-struct Shared {
+struct Inner {
     memory: Arc<MemoryTier>,
     disk: Arc<DiskTier>,
     source: Arc<dyn Source>,
-    loads: Mutex<HashMap<Segment, Arc<Load>>>,
+    loads: Mutex<HashMap<FillUnit, Arc<Load>>>,
+    /// Bytes filled as excerpts, by segment ID.
+    excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
     read_ahead_budget: Arc<read_ahead::Budget>,
-    /// Bulk fills verify on at most half of the runtime's threads, one block per turn, so that
+    /// Bulk fills verify on at most half of the runtime's threads, one chunk per turn, so that
     /// small fills and heartbeats never wait behind all of them in the run queue.
     verification_permits: Arc<Semaphore>,
     runtime: Handle,
@@ -126,11 +131,12 @@ impl Cache {
         }
         let runtime = Handle::current();
         let source: Arc<dyn Source> = Arc::new(source);
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(Inner {
             memory: Arc::new(MemoryTier::new(memory_size.0)),
             disk: DiskTier::open(directory.into(), config, source.clone())?,
             source,
             loads: Mutex::default(),
+            excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
             read_ahead_budget: read_ahead::Budget::new(memory_size.0),
             verification_permits: Semaphore::new(runtime.metrics().num_workers().div_ceil(2))
                 .into(),
@@ -138,9 +144,9 @@ impl Cache {
         })))
     }
 
-    /// Creates a reader without allocation or I/O. The end of `range` bounds its read-ahead.
+    /// Creates a reader without allocation or I/O. `range` bounds its fills.
     pub fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Reader {
-        Reader::new(self.clone(), blob, range.end, Requester::Client)
+        Reader::new(self.clone(), blob, range, Requester::Client)
     }
 
     /// Returns the verified stream of `range` for a client, without copying content.
@@ -155,16 +161,38 @@ impl Cache {
         } else {
             align_to_groups(blob, &range)
         };
-        self.read_blocks(blob, start..end, Requester::Client)
-            .map_ok(move |(range, block)| {
+        self.read_chunks(blob, start..end, start..end, Requester::Client)
+            .map_ok(move |(range, chunk)| {
                 let segment_range = Segment::from_offset(blob, range.start).range();
                 let part = segment_range.start.max(start)..segment_range.end.min(end);
-                let mut data = block.slice_from(range.start);
-                data.truncate((range.end - range.start) as usize);
                 let unproved_range = (range.start == part.start).then_some(part);
-                stream::iter(block.encode(unproved_range, data).map(Ok))
+                stream::iter(chunk.encode(unproved_range, range).map(Ok))
             })
             .try_flatten()
+    }
+
+    /// Deletes `blob` from memory and disk, and again after its fills in progress have ended.
+    pub async fn remove_blob(&self, blob: BlobRef) {
+        loop {
+            let was_loading = (self.0.loads.lock().keys()).any(|unit| unit.segment().blob == blob);
+            let cache = self.0.clone();
+            let remove = move || {
+                cache.disk.remove_blob(blob);
+                cache.memory.remove_blob(blob);
+            };
+            let _ = self.0.runtime.spawn_blocking(remove).await;
+            if !was_loading {
+                return;
+            }
+            tokio::time::sleep(REMOVAL_INTERVAL).await;
+        }
+    }
+
+    /// Leaves the directory to another process: from now on this cache reads it, but neither adds
+    /// nor evicts files. It also gives up three quarters of its memory tier.
+    pub fn stop_writing(&self) {
+        self.0.disk.stop_writing();
+        self.0.memory.shrink();
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {
@@ -178,21 +206,23 @@ impl Cache {
         }
     }
 
-    /// Returns the blocks that hold `range`, each with its part of `range`.
-    fn read_blocks(
+    /// Returns the chunks that hold `range`, each with its part of `range`. `fill_range`, which
+    /// includes `range`, determines the units that are filled.
+    fn read_chunks(
         &self,
         blob: BlobRef,
+        fill_range: Range<u64>,
         Range { start, end }: Range<u64>,
         requester: Requester,
-    ) -> impl Stream<Item = Result<(Range<u64>, Arc<Block>), CacheError>> + Send + use<> {
-        let reader = Reader::new(self.clone(), blob, end, requester);
+    ) -> impl Stream<Item = Result<(Range<u64>, Arc<Chunk>), CacheError>> + Send + use<> {
+        let reader = Reader::new(self.clone(), blob, fill_range, requester);
         stream::try_unfold((reader, start), move |(mut reader, offset)| async move {
             if offset == end {
                 return Ok(None);
             }
-            let block = poll_fn(|context| reader.poll_block(context, offset)).await?;
-            let next_offset = offset + (BLOCK_SIZE - offset % BLOCK_SIZE).min(end - offset);
-            Ok(Some(((offset..next_offset, block), (reader, next_offset))))
+            let chunk = poll_fn(|context| reader.poll_chunk(context, offset)).await?;
+            let next_offset = chunk.get_end().min(end);
+            Ok(Some(((offset..next_offset, chunk), (reader, next_offset))))
         })
     }
 }

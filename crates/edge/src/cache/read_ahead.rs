@@ -9,29 +9,29 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{BLOCK_SIZE, load::BLOCKS_PER_SEGMENT};
+use super::{CHUNK_SIZE, load::CHUNKS_PER_SEGMENT};
 
-const MAX_BLOCK_COUNT: u64 = 64;
+const MAX_CHUNK_COUNT: u64 = 64;
 /// A window shrinks when its consumer would need longer than this to drain it.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(1);
 
-/// Bounds the sum of all windows, so that blocks are not evicted before their reader arrives.
+/// Bounds the sum of all windows, so that chunks are not evicted before their reader arrives.
 pub(super) struct Budget {
-    block_limit: u64,
-    used_block_count: AtomicU64,
+    chunk_limit: u64,
+    used_chunk_count: AtomicU64,
 }
 
 impl Budget {
-    /// Allows half of the part of the memory tier that holds new blocks.
+    /// Allows half of the part of the memory tier that holds new chunks.
     pub fn new(memory_size: u64) -> Arc<Self> {
         Arc::new(Self {
-            block_limit: memory_size / BLOCK_SIZE / 8,
-            used_block_count: 0.into(),
+            chunk_limit: memory_size / CHUNK_SIZE / 8,
+            used_chunk_count: 0.into(),
         })
     }
 }
 
-/// State of the block that a consumer has reached.
+/// State of the chunk that a consumer has reached.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Access {
     Hit,
@@ -41,10 +41,10 @@ pub(super) enum Access {
 
 pub(super) struct Window {
     budget: Arc<Budget>,
-    block_count: u64,
-    /// First block that has not been requested; 0 before the first access.
+    chunk_count: u64,
+    /// First chunk that has not been requested; 0 before the first access.
     next_index: u64,
-    /// When the consumer received its previous block.
+    /// When the consumer received its previous chunk.
     pub received_at: Instant,
 }
 
@@ -52,54 +52,54 @@ impl Window {
     pub fn new(budget: Arc<Budget>, now: Instant) -> Self {
         Self {
             budget,
-            block_count: 0,
+            chunk_count: 0,
             next_index: 0,
             received_at: now,
         }
     }
 
-    /// Returns the blocks to request now that the consumer has reached block `index`.
+    /// Returns the chunks to request now that the consumer has reached chunk `index`.
     pub fn advance_to(&mut self, index: u64, access: Access, now: Instant) -> Range<u64> {
-        let drain_time = (now - self.received_at) * self.block_count.max(1) as u32;
+        let drain_time = (now - self.received_at) * self.chunk_count.max(1) as u32;
         let was_evicted = access == Access::Absent && index < self.next_index;
         let desired_count = match access {
             // Readers that start at different offsets share no segment, and may be slow.
             _ if self.next_index == 0 && index > 0 => 0,
-            _ if self.next_index == 0 => BLOCKS_PER_SEGMENT,
-            _ if was_evicted || drain_time > MAX_DRAIN_TIME => self.block_count / 2,
-            Access::Hit => self.block_count,
-            Access::Loading | Access::Absent => (2 * self.block_count).clamp(1, MAX_BLOCK_COUNT),
+            _ if self.next_index == 0 => CHUNKS_PER_SEGMENT,
+            _ if was_evicted || drain_time > MAX_DRAIN_TIME => self.chunk_count / 2,
+            Access::Hit => self.chunk_count,
+            Access::Loading | Access::Absent => (2 * self.chunk_count).clamp(1, MAX_CHUNK_COUNT),
         };
         // Windows that each take half of what the others leave converge on equal sizes.
         let Budget {
-            block_limit,
-            used_block_count,
+            chunk_limit,
+            used_chunk_count,
         } = &*self.budget;
         let available_count =
-            (block_limit + self.block_count).saturating_sub(used_block_count.load(Relaxed));
-        self.set_block_count(desired_count.min(available_count / 2));
+            (chunk_limit + self.chunk_count).saturating_sub(used_chunk_count.load(Relaxed));
+        self.set_chunk_count(desired_count.min(available_count / 2));
         if access == Access::Absent || self.next_index <= index {
             self.next_index = index + 1;
         }
         let first_index = self.next_index;
-        // Requesting half a window at a time lets one disk operation read several blocks.
-        if first_index - index <= self.block_count.div_ceil(2) {
-            self.next_index = index + 1 + self.block_count;
+        // Requesting half a window at a time lets one disk operation read several chunks.
+        if first_index - index <= self.chunk_count.div_ceil(2) {
+            self.next_index = index + 1 + self.chunk_count;
         }
         first_index..self.next_index
     }
 
-    fn set_block_count(&mut self, block_count: u64) {
+    fn set_chunk_count(&mut self, chunk_count: u64) {
         self.budget
-            .used_block_count
-            .fetch_add(block_count.wrapping_sub(self.block_count), Relaxed);
-        self.block_count = block_count;
+            .used_chunk_count
+            .fetch_add(chunk_count.wrapping_sub(self.chunk_count), Relaxed);
+        self.chunk_count = chunk_count;
     }
 }
 
 impl Drop for Window {
     fn drop(&mut self) {
-        self.set_block_count(0);
+        self.set_chunk_count(0);
     }
 }
 
@@ -127,19 +127,19 @@ mod tests {
             for index in 0..50 {
                 for window in &mut windows {
                     window.advance_to(index, Access::Loading, now);
-                    assert!(budget.used_block_count.load(Relaxed) <= 200);
+                    assert!(budget.used_chunk_count.load(Relaxed) <= 200);
                 }
             }
             assert!(
                 windows
                     .iter()
-                    .all(|window| expected_counts.contains(&window.block_count))
+                    .all(|window| expected_counts.contains(&window.chunk_count))
             );
             for index in 50..60 {
                 windows[0].advance_to(index, Access::Hit, now + 2 * MAX_DRAIN_TIME);
             }
-            assert_eq!(windows[0].block_count, 0);
+            assert_eq!(windows[0].chunk_count, 0);
         }
-        assert_eq!(budget.used_block_count.load(Relaxed), 0);
+        assert_eq!(budget.used_chunk_count.load(Relaxed), 0);
     }
 }

@@ -8,14 +8,16 @@ use std::{
     time::{Duration, Instant},
 };
 
+use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use splitkey_store::{BlobRef, Segment};
+use splitkey_link::fill::FillUnit;
+use splitkey_store::{BlobRef, SEGMENT_SIZE, Segment};
 
 use super::{
-    BLOCK_SIZE, Cache, CacheError,
-    load::BLOCKS_PER_SEGMENT,
-    memory::{Block, BlockKey},
+    CHUNK_SIZE, Cache, CacheError,
+    load::{CHUNKS_PER_SEGMENT, ChunkRequest},
+    memory::Chunk,
     metrics::{METRICS, Tier},
     read_ahead::{Access, Window},
     segment_file::Trailer,
@@ -23,8 +25,14 @@ use super::{
 
 use crate::relay::ContentSource;
 
-/// Delays between a client's attempts to load a block. They outlast the restart of an origin.
-const RETRY_DELAYS_MILLISECONDS: [u64; 7] = [0, 100, 250, 500, 1000, 1500, 2000];
+/// Delays between a client's attempts to load a chunk. They outlast an outage of all origins.
+const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(50))
+    .with_max_delay(Duration::from_secs(2))
+    .with_total_delay(Some(Duration::from_mins(5)))
+    .without_max_times();
+/// Retries while every origin lacks the blob. They take 5 s, in which an origin can repair it.
+const MISSING_BLOB_RETRY_COUNT: usize = 7;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Requester {
@@ -37,11 +45,11 @@ pub(super) enum Requester {
 pub struct Reader {
     cache: Cache,
     blob: BlobRef,
-    end: u64,
+    range: Range<u64>,
     requester: Requester,
-    /// The block that the last call missed.
-    pending: Option<PendingBlock>,
-    /// The block that was last returned.
+    /// The chunk that the last call missed.
+    pending: Option<PendingChunk>,
+    /// The chunk that was last returned.
     current_index: Option<u64>,
     /// Absent until the first miss, so that hits do not read the clock.
     window: Option<Window>,
@@ -49,17 +57,22 @@ pub struct Reader {
     trailer: Option<Box<Trailer>>,
 }
 
-struct PendingBlock {
+struct PendingChunk {
     index: u64,
-    block: BoxFuture<'static, Result<Arc<Block>, CacheError>>,
+    chunk: BoxFuture<'static, Result<Arc<Chunk>, CacheError>>,
 }
 
 impl Reader {
-    pub(super) fn new(cache: Cache, blob: BlobRef, end: u64, requester: Requester) -> Self {
+    pub(super) fn new(
+        cache: Cache,
+        blob: BlobRef,
+        range: Range<u64>,
+        requester: Requester,
+    ) -> Self {
         Self {
             cache,
             blob,
-            end: end.min(blob.size),
+            range: range.start..range.end.min(blob.size),
             requester,
             pending: None,
             current_index: None,
@@ -72,23 +85,23 @@ impl Reader {
         self.blob
     }
 
-    /// Returns the verified bytes from `offset` to the next multiple of [`BLOCK_SIZE`] or the end
-    /// of the blob. On a miss, starts a load and wakes `context` when the block has arrived.
+    /// Returns the verified bytes from `offset` to the end of their chunk, which is a multiple of
+    /// 64 KiB or the end of the blob. On a miss, starts a load and wakes `context` when the chunk has arrived.
     pub fn poll_read(
         &mut self,
         context: &mut Context<'_>,
         offset: u64,
     ) -> Poll<Result<Bytes, CacheError>> {
-        self.poll_block(context, offset)
-            .map_ok(|block| block.slice_from(offset))
+        self.poll_chunk(context, offset)
+            .map_ok(|chunk| chunk.slice_from(offset))
     }
 
-    pub(super) fn poll_block(
+    pub(super) fn poll_chunk(
         &mut self,
         context: &mut Context<'_>,
         offset: u64,
-    ) -> Poll<Result<Arc<Block>, CacheError>> {
-        let (blob, index) = (self.blob, offset / BLOCK_SIZE);
+    ) -> Poll<Result<Arc<Chunk>, CacheError>> {
+        let (blob, index) = (self.blob, offset / CHUNK_SIZE);
         if offset >= blob.size {
             return Poll::Ready(Err(CacheError::OutOfRange { blob, offset }));
         }
@@ -97,28 +110,25 @@ impl Reader {
             .as_ref()
             .is_none_or(|pending| pending.index != index)
         {
-            if let Some(block) = self.find_block(index) {
-                if self.is_new_block(index) {
+            // A consumer may read outside the range that it announced.
+            let request = self.create_request(index, self.range.contains(&offset));
+            if let Some(chunk) = self.find_chunk(request) {
+                if self.is_new_chunk(index) {
                     self.pending = None;
                     self.extend_read_ahead(index, Access::Hit);
-                    self.record_block(offset, &block);
+                    self.record_chunk(offset, &chunk);
                 }
-                return Poll::Ready(Ok(block));
+                return Poll::Ready(Ok(chunk));
             }
-            let is_loading = self
-                .cache
-                .0
-                .loads
-                .lock()
-                .contains_key(&Segment::from_offset(blob, offset));
+            let is_loading = self.cache.0.loads.lock().contains_key(&request.unit);
             let access = if is_loading {
                 Access::Loading
             } else {
                 Access::Absent
             };
-            self.pending = Some(PendingBlock {
+            self.pending = Some(PendingChunk {
                 index,
-                block: self.load_with_retries((blob, index)).boxed(),
+                chunk: self.load_with_retries(request).boxed(),
             });
             self.extend_read_ahead(index, access);
         }
@@ -126,47 +136,72 @@ impl Reader {
             self.pending
                 .as_mut()
                 .expect("a miss sets it")
-                .block
+                .chunk
                 .poll_unpin(context)
         );
         self.pending = None;
-        Poll::Ready(result.inspect(|block| self.record_block(offset, block)))
+        Poll::Ready(result.inspect(|chunk| self.record_chunk(offset, chunk)))
     }
 
-    /// Returns a block from the memory tier or the page cache.
-    fn find_block(&mut self, index: u64) -> Option<Arc<Block>> {
-        let (cache, key) = (&self.cache.0, (self.blob, index));
-        cache.memory.peek_block(&key).or_else(|| {
-            let block = Arc::new(cache.disk.read_resident_block(key, &mut self.trailer)?);
-            cache.memory.insert_block(key, block.clone());
-            Some(block)
+    /// Only a range that is shorter than a segment uses excerpts. The segments of a longer one are
+    /// at most three times its length.
+    fn create_request(&self, index: u64, allows_excerpt: bool) -> ChunkRequest {
+        let segment = Segment::from_offset(self.blob, index * CHUNK_SIZE);
+        let is_short = self.range.end.saturating_sub(self.range.start) < SEGMENT_SIZE;
+        let unit = if allows_excerpt && is_short {
+            FillUnit::fit_to_range(segment, &self.range)
+        } else {
+            segment.into()
+        };
+        ChunkRequest { unit, index }
+    }
+
+    /// Returns a chunk from the memory tier or the page cache.
+    fn find_chunk(&mut self, request: ChunkRequest) -> Option<Arc<Chunk>> {
+        self.cache.peek_chunk(request).or_else(|| {
+            let (cache, trailer) = (&self.cache.0, &mut self.trailer);
+            let chunk = Arc::new(cache.disk.read_resident_chunk(
+                self.blob,
+                request.index,
+                trailer,
+            )?);
+            cache.memory.insert_chunk(chunk.clone());
+            Some(chunk)
         })
     }
 
-    /// A consumer returns to the previous block after a short write.
-    fn is_new_block(&self, index: u64) -> bool {
+    /// A consumer returns to the previous chunk after a short write.
+    fn is_new_chunk(&self, index: u64) -> bool {
         self.current_index
             .is_none_or(|current| index != current && index + 1 != current)
     }
 
     fn load_with_retries(
         &self,
-        key: BlockKey,
-    ) -> impl Future<Output = Result<Arc<Block>, CacheError>> + use<> {
+        request: ChunkRequest,
+    ) -> impl Future<Output = Result<Arc<Chunk>, CacheError>> + use<> {
         let (cache, requester) = (self.cache.clone(), self.requester);
-        let first_attempt = cache.load_block(key);
-        async move {
-            let mut result = first_attempt.await;
-            for delay in RETRY_DELAYS_MILLISECONDS {
-                if result.is_ok() || requester == Requester::Peer {
-                    break;
-                }
-                let sleep = async move { tokio::time::sleep(Duration::from_millis(delay)).await };
-                let _ = cache.0.runtime.spawn(sleep).await;
-                result = cache.load_block(key).await;
-            }
-            result
-        }
+        let mut first_attempt = Some(cache.load_chunk(request));
+        let runtime = cache.0.runtime.clone();
+        let mut missing_count = 0;
+        let is_retryable = move |error: &CacheError| {
+            let is_missing =
+                matches!(error, CacheError::Unavailable { cause, .. } if cause.is_missing);
+            missing_count += usize::from(is_missing);
+            requester == Requester::Client && missing_count <= MISSING_BLOB_RETRY_COUNT
+        };
+        (move || {
+            first_attempt
+                .take()
+                .unwrap_or_else(|| cache.load_chunk(request))
+        })
+        .retry(RETRY_BACKOFF)
+        // The calling thread may have no runtime.
+        .sleep(move |delay| {
+            let _context = runtime.enter();
+            tokio::time::sleep(delay)
+        })
+        .when(is_retryable)
     }
 
     fn extend_read_ahead(&mut self, index: u64, access: Access) {
@@ -178,41 +213,39 @@ impl Reader {
             .window
             .get_or_insert_with(|| Window::new(self.cache.0.read_ahead_budget.clone(), now));
         let indexes = window.advance_to(index, access, now);
-        for index in indexes.start..indexes.end.min(self.end.div_ceil(BLOCK_SIZE)) {
-            self.cache.read_block_ahead((self.blob, index));
+        for index in indexes.start..indexes.end.min(self.range.end.div_ceil(CHUNK_SIZE)) {
+            self.cache
+                .read_chunk_ahead(self.create_request(index, true));
         }
     }
 
     /// Updates the hit counters and the eviction policies.
-    fn record_block(&mut self, offset: u64, block: &Block) {
-        let index = offset / BLOCK_SIZE;
+    fn record_chunk(&mut self, offset: u64, chunk: &Chunk) {
+        let index = offset / CHUNK_SIZE;
         let previous_index = self.current_index.replace(index);
         if let Some(window) = &mut self.window {
             window.received_at = Instant::now();
         }
-        if index + 1 >= self.end.div_ceil(BLOCK_SIZE) {
+        if index + 1 >= self.range.end.div_ceil(CHUNK_SIZE) {
             (self.window, self.trailer) = (None, None);
         }
-        let earlier_reader_count = self
-            .cache
-            .0
-            .memory
-            .record_reader(&(self.blob, index), block);
+        let earlier_reader_count = self.cache.0.memory.record_reader(chunk);
         let tier = if earlier_reader_count == 0 {
-            block.loaded_from
+            chunk.loaded_from
         } else {
             Tier::Memory
         };
         let is_new_segment = previous_index
-            .is_none_or(|previous| previous / BLOCKS_PER_SEGMENT != index / BLOCKS_PER_SEGMENT);
-        // The disk index has one lock, so hits on a hot block are sampled.
+            .is_none_or(|previous| previous / CHUNKS_PER_SEGMENT != index / CHUNKS_PER_SEGMENT);
+        // The disk index has one lock, so hits on a hot chunk are sampled.
         let is_sampled = earlier_reader_count < 64 || earlier_reader_count.is_multiple_of(16);
         if tier != Tier::Fill && is_new_segment && is_sampled {
-            self.cache.0.disk.record_hit(&block.file_key);
+            self.cache.0.disk.record_hit(&chunk.file_key);
         }
         if self.requester == Requester::Client {
-            let length = block.data.len() as u64 - offset % BLOCK_SIZE;
-            METRICS.read_bytes[tier as usize].inc_by(length.min(self.end.saturating_sub(offset)));
+            let length = chunk.get_end() - offset;
+            METRICS.read_bytes[tier as usize]
+                .inc_by(length.min(self.range.end.saturating_sub(offset)));
         }
     }
 }

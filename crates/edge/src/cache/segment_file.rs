@@ -1,4 +1,4 @@
-//! The format of a segment's file: its content, a checksum of each block, and its proof.
+//! The format of a segment's file: its content, a checksum of each chunk, and its proof.
 
 use std::{
     fs::File,
@@ -10,7 +10,7 @@ use std::{
 use splitkey_store::{BlobRef, Proof, Segment};
 use twox_hash::XxHash3_64;
 
-use super::{BLOCK_SIZE, disk_index::FileKey, memory::Block};
+use super::{CHUNK_SIZE, disk_index::FileKey, memory::Chunk};
 
 type Checksum = [u8; 8];
 
@@ -41,14 +41,14 @@ impl SegmentFile {
         })
     }
 
-    /// Returns block `index` of the segment, if it matches its checksum.
-    pub fn read_block(&self, trailer: &Trailer, index: usize) -> io::Result<Vec<u8>> {
-        let (segment, offset) = (trailer.segment, index as u64 * BLOCK_SIZE);
-        let data = self.read_range(offset, BLOCK_SIZE.min(segment.size() - offset))?;
+    /// Returns chunk `index` of the segment, if it matches its checksum.
+    pub fn read_chunk(&self, trailer: &Trailer, index: usize) -> io::Result<Vec<u8>> {
+        let (segment, offset) = (trailer.segment, index as u64 * CHUNK_SIZE);
+        let data = self.read_range(offset, CHUNK_SIZE.min(segment.size() - offset))?;
         let checksum = compute_checksum(segment.blob, segment.range().start + offset, &data);
         if checksum != trailer.checksums[index] {
             return Err(io::Error::other(format!(
-                "block {index} does not match its checksum"
+                "chunk {index} does not match its checksum"
             )));
         }
         Ok(data)
@@ -75,30 +75,30 @@ impl SegmentFile {
     }
 }
 
-/// Writes all `blocks` of `segment`, and then its trailer.
-pub(super) fn write_blocks(
+/// Writes all `chunks` of `segment`, and then its trailer.
+pub(super) fn write_chunks(
     mut file: File,
     segment: &Segment,
-    blocks: &[Arc<Block>],
+    chunks: &[Arc<Chunk>],
 ) -> io::Result<()> {
     let mut trailer = Vec::new();
-    for (block, offset) in blocks
+    for (chunk, offset) in chunks
         .iter()
-        .zip(segment.range().step_by(BLOCK_SIZE as usize))
+        .zip(segment.range().step_by(CHUNK_SIZE as usize))
     {
-        trailer.extend(compute_checksum(segment.blob, offset, &block.data));
-        file.write_all(&block.data)?;
+        trailer.extend(compute_checksum(segment.blob, offset, &chunk.data));
+        file.write_all(&chunk.data)?;
     }
-    trailer.extend_from_slice(&blocks[0].proof.encode(&segment.range()));
+    trailer.extend_from_slice(&chunks[0].proof.encode(&segment.range()));
     file.write_all(&trailer)
 }
 
 pub(super) fn get_checksums_size(segment: &Segment) -> usize {
-    segment.size().div_ceil(BLOCK_SIZE) as usize * size_of::<Checksum>()
+    segment.size().div_ceil(CHUNK_SIZE) as usize * size_of::<Checksum>()
 }
 
-/// Detects damage to a block that BLAKE3 verified before it was written, at a fraction of the cost.
-/// The seed binds the block to its blob and offset, so a misplaced block fails too.
+/// Detects damage to a chunk that BLAKE3 verified before it was written, at a fraction of the cost.
+/// The seed binds the chunk to its blob and offset, so a misplaced chunk fails too.
 fn compute_checksum(blob: BlobRef, offset: u64, data: &[u8]) -> Checksum {
     XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot_with_seed(offset, &blob.hash.0), data)
         .to_le_bytes()

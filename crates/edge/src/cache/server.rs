@@ -15,24 +15,23 @@ use http::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
 use parking_lot::Mutex;
 use splitkey_link::{
     PeerIdentity,
-    fill::{
-        FIRST_BLOCK_HEADER, PREFETCH_PATH, SEGMENT_ROUTE, SegmentPath, is_bulk, parse_first_block,
-    },
+    fill::{FillUnit, Layout, PREFETCH_PATH, SEGMENT_ROUTE, SegmentPath, hold_until_sent},
     rpc::Postcard,
 };
 use splitkey_store::{Segment, stream::get_encoded_size};
 use tokio::sync::Semaphore;
 
-use super::{BLOCK_SIZE, Cache, CacheError, reader::Requester};
+use super::{CHUNK_SIZE, Cache, CacheError, reader::Requester};
 
 /// Concurrent prefetches use a fraction of the fill permits, so that clients keep theirs.
 const BULK_PREFETCH_CONCURRENCY: usize = 8;
 const SMALL_PREFETCH_CONCURRENCY: usize = 64;
-/// Small and bulk requests of one peer that may wait for their first block at once. This bounds
-/// what a flooding peer can queue ahead of other fills.
-const PEER_REQUEST_LIMITS: [usize; 2] = [128, 16];
+/// Small and bulk requests of one peer that are served at once, from the fill until the last byte is
+/// in the socket. This bounds what a peer can queue ahead of other fills, and what its unread
+/// responses hold: one chunk for a small one, and two for a bulk one.
+const PEER_TRANSFER_LIMITS: [usize; 2] = [128, 16];
 
-type PeerPermits = Arc<Mutex<HashMap<Arc<str>, Arc<[Semaphore; 2]>>>>;
+type PeerPermits = Arc<Mutex<HashMap<Arc<str>, [Arc<Semaphore>; 2]>>>;
 
 impl Cache {
     pub fn router(&self) -> Router {
@@ -54,47 +53,44 @@ async fn serve_segment(
     let segment = path
         .to_segment()
         .ok_or_else(|| (StatusCode::NOT_FOUND, "no such segment".to_owned()))?;
-    let create_permits = || Arc::new(PEER_REQUEST_LIMITS.map(Semaphore::new));
+    let layout = Layout::from_headers(segment, &headers);
+    let create_permits = || PEER_TRANSFER_LIMITS.map(|limit| Arc::new(Semaphore::new(limit)));
+    let size_class = usize::from(layout.unit.is_bulk());
     let permits = peer_permits
         .lock()
         .entry(peer.name)
-        .or_insert_with(create_permits)
+        .or_insert_with(create_permits)[size_class]
         .clone();
-    let _permit = permits[usize::from(is_bulk(&segment))].acquire().await;
-    let first_block_index = parse_first_block(&headers);
-    let mut chunks = encode_segment(cache, segment, first_block_index).boxed();
-    let first_chunk = chunks
+    let permit = Arc::new(permits.acquire_owned().await);
+    let mut pieces = encode_unit(cache, layout)
+        .map_ok(move |piece| hold_until_sent(piece, permit.clone()))
+        .boxed();
+    let first_piece = pieces
         .try_next()
         .await
         .map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))?;
-    let body = Body::from_stream(stream::iter(first_chunk.map(Ok)).chain(chunks));
     Ok((
         [(
             CONTENT_LENGTH,
-            get_encoded_size(segment.blob, segment.range()),
+            get_encoded_size(segment.blob, layout.unit.range()),
         )],
-        [(FIRST_BLOCK_HEADER, u16::from(first_block_index))],
-        body,
+        layout.to_headers(),
+        Body::from_stream(stream::iter(first_piece.map(Ok)).chain(pieces)),
     ))
 }
 
-/// Returns the segment's proof, its blocks from `first_block_index` on, and then the earlier ones.
-fn encode_segment(
+/// Returns the proof of the layout's unit, and then its content.
+fn encode_unit(
     cache: Cache,
-    segment: Segment,
-    first_block_index: u8,
+    layout: Layout,
 ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send {
-    let Range { start, end } = segment.range();
-    let first_offset = start + (u64::from(first_block_index) * BLOCK_SIZE).min(segment.size());
+    let (blob, Range { start, end }) = (layout.unit.segment().blob, layout.unit.range());
+    let first_offset = start + u64::from(layout.first_chunk_index) * CHUNK_SIZE;
     let mut unproved_range = Some(start..end);
     stream::iter([first_offset..end, start..first_offset])
-        .flat_map(move |range| cache.read_blocks(segment.blob, range, Requester::Peer))
-        .map_ok(move |(_, block)| {
-            stream::iter(
-                block
-                    .encode(unproved_range.take(), block.data.clone())
-                    .map(Ok),
-            )
+        .flat_map(move |range| cache.read_chunks(blob, start..end, range, Requester::Peer))
+        .map_ok(move |(range, chunk)| {
+            stream::iter(chunk.encode(unproved_range.take(), range).map(Ok))
         })
         .try_flatten()
 }
@@ -106,7 +102,8 @@ async fn prefetch_segments(
     let count_loaded = |segments: Vec<Segment>, concurrency| {
         stream::iter(segments)
             .map(|segment| {
-                encode_segment(cache.clone(), segment, 0).try_for_each(|_| future::ok(()))
+                encode_unit(cache.clone(), Layout::in_order(segment))
+                    .try_for_each(|_| future::ok(()))
             })
             .buffer_unordered(concurrency)
             .fold(0, |count, result| {
@@ -116,7 +113,7 @@ async fn prefetch_segments(
     let (bulk, small) = segments
         .into_iter()
         .filter(|segment| segment.size() > 0)
-        .partition(is_bulk);
+        .partition(|&segment| FillUnit::from(segment).is_bulk());
     let counts = tokio::join!(
         count_loaded(bulk, BULK_PREFETCH_CONCURRENCY),
         count_loaded(small, SMALL_PREFETCH_CONCURRENCY)

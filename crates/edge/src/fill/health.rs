@@ -1,4 +1,4 @@
-//! Which nodes to avoid, and how long to wait before a hedged request. Does no I/O.
+//! Which nodes to avoid, and how long their responses take. Does no I/O.
 
 use std::{
     collections::HashMap,
@@ -7,13 +7,10 @@ use std::{
 
 use splitkey_link::Endpoint;
 
+use super::{round_trip::RoundTripEstimator, route::Distance};
+
 const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
-/// With the doubling between hedges, this reaches a working source within pacman's 10 s timeout.
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// Covers TCP and TLS handshakes and slow start over wide-area paths, until there are samples.
-const INITIAL_LATENCY: Duration = Duration::from_millis(330);
-const HEDGE_LATENCY_FACTOR: u32 = 3;
 /// Slowness after this many timely deliveries is treated as a transient stall.
 const RELIABLE_DELIVERY_COUNT: u64 = 20;
 
@@ -32,23 +29,17 @@ struct Avoidance {
     ends_on_response: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Health {
     avoided: HashMap<Endpoint, Avoidance>,
     /// Segments that each node delivered first since its last fault.
     delivery_counts: HashMap<Endpoint, u64>,
-    /// Moving average of the time to the first byte, for small and for bulk segments.
-    mean_latencies: [Duration; 2],
+    /// By [`Distance`], for small and for bulk units. Nodes share them, so that a slow node cannot
+    /// set its own deadline, and a node that is seldom asked has one.
+    round_trips: [[RoundTripEstimator; 2]; 3],
 }
 
 impl Health {
-    pub fn new() -> Self {
-        Self {
-            avoided: HashMap::new(),
-            delivery_counts: HashMap::new(),
-            mean_latencies: [INITIAL_LATENCY; 2],
-        }
-    }
-
     pub fn is_avoided(&self, endpoint: &Endpoint, now: Instant) -> bool {
         self.avoided
             .get(endpoint)
@@ -103,23 +94,9 @@ impl Health {
         }
     }
 
-    pub fn record_latency(&mut self, is_bulk: bool, latency: Duration) {
-        let mean = &mut self.mean_latencies[usize::from(is_bulk)];
-        *mean = (*mean * 15 + latency.min(MAX_HEDGE_DELAY)) / 16;
+    pub fn get_round_trip(&mut self, distance: Distance, is_bulk: bool) -> &mut RoundTripEstimator {
+        &mut self.round_trips[distance as usize][usize::from(is_bulk)]
     }
-
-    /// Grows with the latency of all fills, so that general congestion causes no extra requests.
-    pub fn get_hedge_delay(&self, is_bulk: bool, minimum: Duration) -> Duration {
-        (self.mean_latencies[usize::from(is_bulk)] * HEDGE_LATENCY_FACTOR)
-            .min(MAX_HEDGE_DELAY)
-            .max(minimum)
-    }
-}
-
-/// Returns the least hedge delay for an edge whose hedge timer fired `timer_lag` late. Such an edge
-/// is short of CPU, so the slowness is probably its own and a hedge would only add work.
-pub(super) fn compute_lag_delay(timer_lag: Duration) -> Duration {
-    (50 * timer_lag).min(2 * MAX_HEDGE_DELAY)
 }
 
 #[cfg(test)]
@@ -128,7 +105,8 @@ mod tests {
 
     #[test]
     fn avoidance_doubles_on_repeated_faults_and_resets_after_a_healthy_period() {
-        let (mut health, endpoint, start) = (Health::new(), Endpoint::default(), Instant::now());
+        let (mut health, endpoint, start) =
+            (Health::default(), Endpoint::default(), Instant::now());
         let get_instant = |seconds| start + Duration::from_secs(seconds);
         for (fault_second, end_second) in [(0, 10), (10, 30), (31, 71), (1000, 1010)] {
             assert!(health.record_fault(&endpoint, Fault::Slow, get_instant(fault_second)));
@@ -139,7 +117,7 @@ mod tests {
 
     #[test]
     fn late_delivery_ends_only_the_stall_of_a_reliable_node() {
-        let (mut health, endpoint, now) = (Health::new(), Endpoint::default(), Instant::now());
+        let (mut health, endpoint, now) = (Health::default(), Endpoint::default(), Instant::now());
         for (delivery_count, fault, stays_avoided) in [
             (20, Fault::Slow, false),
             (19, Fault::Slow, true),

@@ -2,15 +2,18 @@
 //! nodes that are slow, dead or lying.
 
 mod health;
+mod hedging;
 mod metrics;
+mod round_trip;
 mod route;
+#[cfg(test)]
+mod simulation;
 
 use std::{
     sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 
-use anyhow::anyhow;
 use axum::body::Body;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::{Request, StatusCode};
@@ -18,24 +21,22 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint,
-    fill::{FIRST_BLOCK_HEADER, Hedge, format_segment_uri, is_bulk, parse_first_block},
+    fill::{Layout, format_segment_uri},
     fleet::Member,
     rpc,
 };
 use tokio::sync::{Semaphore, watch};
 
 use self::{
-    health::{Fault, Health, compute_lag_delay},
+    health::Health,
+    hedging::{Action, Attempt, Failure, Hedging},
     metrics::METRICS,
-    route::{Distance, Node, View},
+    route::{Distance, View},
 };
-use crate::cache::{Load, ReceiveError, Source};
+use crate::cache::{FetchError, Load, ReceiveError, Source};
 
 /// Limit of one request. Hedging, not this timeout, bounds the latency of a fill.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long an overtaken request stays open, to learn whether its node has recovered.
-const LATE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
-const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A small segment is at most an eighth of a full one.
 const SMALL_PERMIT_FACTOR: usize = 8;
 
@@ -75,9 +76,9 @@ pub enum Topology {
 
 /// The peers and origins of one edge, as the [`Source`] of its cache.
 #[derive(Clone)]
-pub struct Upstream(Arc<Shared>);
+pub struct Upstream(Arc<Inner>);
 
-struct Shared {
+struct Inner {
     config: FillConfig,
     name: String,
     region: String,
@@ -110,7 +111,35 @@ enum RequestError {
     Timeout,
 }
 
-type Requests = FuturesUnordered<BoxFuture<'static, (Arc<Node>, Result<(), RequestError>)>>;
+impl RequestError {
+    fn classify(&self) -> Failure {
+        match self {
+            Self::Receive(ReceiveError::Corrupt(_) | ReceiveError::UnexpectedRange) => {
+                Failure::Corrupt
+            }
+            Self::Rpc(rpc::Error::Connect(_)) => Failure::Unreachable,
+            Self::Rpc(rpc::Error::Status {
+                status: StatusCode::TOO_MANY_REQUESTS,
+                ..
+            }) => Failure::Deferred,
+            Self::Rpc(rpc::Error::Status {
+                status: StatusCode::NOT_FOUND,
+                ..
+            }) => Failure::Missing,
+            Self::Rpc(rpc::Error::Status { .. }) => Failure::Refused,
+            _ => Failure::Interrupted,
+        }
+    }
+}
+
+/// The I/O of one fill, as its [`Hedging`] directs it.
+struct Fill {
+    upstream: Upstream,
+    load: Arc<Load>,
+    hedging: Arc<Mutex<Hedging>>,
+    requests: FuturesUnordered<BoxFuture<'static, (Attempt, Result<(), RequestError>)>>,
+    last_error: Option<String>,
+}
 
 impl Upstream {
     pub fn new(
@@ -122,7 +151,7 @@ impl Upstream {
         origins: watch::Receiver<Vec<Endpoint>>,
     ) -> Self {
         LazyLock::force(&METRICS);
-        Self(Arc::new(Shared {
+        Self(Arc::new(Inner {
             config: config.clone(),
             name: name.into(),
             region: region.into(),
@@ -131,7 +160,7 @@ impl Upstream {
                 origins,
                 view: None,
             }),
-            health: Mutex::new(Health::new()),
+            health: Mutex::default(),
             classes: [SMALL_PERMIT_FACTOR, 1].map(|factor| SizeClass {
                 client: rpc::Client::new(credentials.clone()),
                 permits: [(); 3]
@@ -148,7 +177,7 @@ impl Upstream {
         } = &mut *self.0.membership.lock();
         let (members, origins) = (members.borrow_and_update(), origins.borrow_and_update());
         view.take_if(|_| members.has_changed() || origins.has_changed());
-        let Shared {
+        let Inner {
             config,
             name,
             region,
@@ -160,219 +189,128 @@ impl Upstream {
         .clone()
     }
 
-    fn choose_node(&self, view: &View, load: &Load, asked: &[Arc<Node>]) -> Option<Arc<Node>> {
-        let (health, now) = (self.0.health.lock(), Instant::now());
-        view.choose_node(load.segment_id(), asked, |node| {
-            health.is_avoided(&node.endpoint, now)
-        })
-        .cloned()
+    fn create_hedging(&self, load: &Load) -> Hedging {
+        let (is_bulk, min_delay) = (load.layout().unit.is_bulk(), self.0.config.hedge_delay);
+        Hedging::new(
+            self.get_view(),
+            load.segment_id(),
+            is_bulk,
+            min_delay,
+            Instant::now(),
+        )
     }
+}
 
-    /// Asks one node after another until one delivers. The next is asked when all earlier ones
-    /// have failed, or as a hedge when they deliver too slowly.
-    async fn run_fill(&self, load: Arc<Load>) -> anyhow::Result<()> {
-        let view = self.get_view();
-        let hedge_delay = self
-            .0
-            .health
-            .lock()
-            .get_hedge_delay(is_bulk(&load.segment()), self.0.config.hedge_delay);
-        let mut lag_delay = Duration::ZERO;
-        let mut requests = Requests::new();
-        let (mut asked, mut unfinished) = (Vec::<Arc<Node>>::new(), Vec::<Arc<Node>>::new());
-        // Those of `asked` that are at fault if a later node delivers first.
-        let mut suspects = Vec::new();
-        let mut last_error = anyhow!("no origin is known");
-        let (mut asked_at, mut initial_block_count) = (Instant::now(), 0);
+impl Fill {
+    /// Returns at [`Action::Deliver`], [`Action::Fail`] or [`Action::Finish`].
+    async fn run_actions(&mut self) -> Action {
         loop {
-            let next_node = self.choose_node(&view, &load, &asked);
-            // Each hedge waits twice as long as the one before, and a hedge to an origin twice as
-            // long again, so that the edge nearest to a fault bypasses it before the edges behind
-            // it do. Each block that arrives extends the wait by half.
-            let is_origin_next = next_node
-                .as_ref()
-                .is_some_and(|node| node.distance == Distance::Origin);
-            let doubling_count = unfinished.len().clamp(1, 3) - 1 + usize::from(is_origin_next);
-            let received_count = load.count_blocks() - initial_block_count;
-            let mut hedge_at = asked_at
-                + hedge_delay.max(lag_delay) * ((2 + received_count) << doubling_count) / 2;
-            // A transfer that is ahead of all its readers gets twice the time. It still holds a
-            // fill permit, so a node must not be able to stall it for longer.
-            if received_count > 0 && !load.has_waiter() {
-                hedge_at = (Instant::now() + WAITER_POLL_INTERVAL)
-                    .clamp(hedge_at, hedge_at + (hedge_at - asked_at));
-            }
-            match next_node {
-                Some(node) if unfinished.is_empty() || Instant::now() >= hedge_at => {
-                    let hedge = unfinished
-                        .iter()
-                        .map(|node| {
-                            if node.distance == Distance::Origin {
-                                Hedge::Origin
-                            } else {
-                                Hedge::Peer
-                            }
-                        })
-                        .max();
-                    METRICS.hedged_requests.inc_by(hedge.is_some().into());
-                    asked.push(node.clone());
-                    unfinished.push(node.clone());
-                    suspects.push(node.clone());
-                    requests.push(
-                        self.clone()
-                            .request_segment(load.clone(), node, hedge)
-                            .boxed(),
-                    );
-                    (asked_at, initial_block_count) = (Instant::now(), load.count_blocks());
-                    continue;
-                }
-                None if unfinished.is_empty() => {
-                    METRICS.failures.inc();
-                    return Err(last_error);
-                }
-                _ => {}
-            }
-            let (node, result) = tokio::select! {
-                biased;
-                Some(outcome) = requests.next() => outcome,
-                () = tokio::time::sleep_until(hedge_at.into()), if next_node.is_some() => {
-                    lag_delay = lag_delay.max(compute_lag_delay(hedge_at.elapsed()));
-                    continue;
-                }
-            };
-            let is_other = |other: &Arc<Node>| !Arc::ptr_eq(other, &node);
-            unfinished.retain(is_other);
-            let Err(error) = result else {
-                self.0.health.lock().record_timely_delivery(&node.endpoint);
-                let overtaken: Vec<_> = suspects.into_iter().take_while(is_other).collect();
-                if !overtaken.is_empty() {
-                    tokio::spawn(self.clone().avoid_overtaken_nodes(
-                        overtaken,
-                        requests,
-                        hedge_delay,
-                    ));
-                }
-                return Ok(());
-            };
-            match &error {
-                RequestError::Receive(ReceiveError::Corrupt(_)) => {
-                    self.avoid_node(&node, Fault::Corrupt, &error)
-                }
-                RequestError::Rpc(rpc::Error::Connect(_)) => {
-                    self.avoid_node(&node, Fault::Unreachable, &error)
-                }
-                RequestError::Rpc(rpc::Error::Status { status, .. })
-                    if node.distance == Distance::Origin =>
-                {
-                    suspects.retain(is_other);
-                    // The origin's own uplink causes the delay. The hedge is repeated later.
-                    if *status == StatusCode::TOO_MANY_REQUESTS {
-                        asked.retain(is_other);
-                    }
-                }
-                _ => {}
-            }
-            last_error = anyhow!("{}: {error}", node.endpoint.name);
-        }
-    }
-
-    async fn request_segment(
-        self,
-        load: Arc<Load>,
-        node: Arc<Node>,
-        hedge: Option<Hedge>,
-    ) -> (Arc<Node>, Result<(), RequestError>) {
-        let is_bulk = is_bulk(&load.segment());
-        let request = Request::get(format_segment_uri(&load.segment(), hedge))
-            .header(FIRST_BLOCK_HEADER, u16::from(load.first_block_index()))
-            .body(Body::empty());
-        let transfer = async {
-            let started_at = Instant::now();
-            let client = &self.0.classes[usize::from(is_bulk)].client;
-            let response = client
-                .send(
-                    &node.endpoint,
-                    node.role(),
-                    request.expect("the URI is valid"),
-                )
-                .await?;
-            self.0
-                .health
-                .lock()
-                .record_latency(is_bulk, started_at.elapsed());
-            let received_bytes = &METRICS.received_bytes[node.distance as usize];
-            let first_block_index = parse_first_block(response.headers());
-            let chunks = response.into_body().into_data_stream();
-            Ok(load
-                .receive_stream(
-                    chunks.inspect_ok(|chunk| received_bytes.inc_by(chunk.len() as u64)),
-                    first_block_index,
-                )
-                .await?)
-        };
-        let result = tokio::time::timeout(REQUEST_TIMEOUT, transfer).await;
-        (node, result.unwrap_or(Err(RequestError::Timeout)))
-    }
-
-    /// Avoids the nodes that were asked before the one that delivered, unless they finish within
-    /// `grace_period`. Those that do were waiting for the same upstream node.
-    async fn avoid_overtaken_nodes(
-        self,
-        mut nodes: Vec<Arc<Node>>,
-        mut requests: Requests,
-        grace_period: Duration,
-    ) {
-        let mut outcomes = std::pin::pin!(
-            requests
-                .by_ref()
-                .take_until(tokio::time::sleep(grace_period))
-        );
-        while !nodes.is_empty()
-            && let Some((node, result)) = outcomes.next().await
-        {
-            nodes.retain(|other| result.is_err() || !Arc::ptr_eq(other, &node));
-        }
-        if nodes.is_empty() {
-            return;
-        }
-        for node in nodes {
-            self.avoid_node(
-                &node,
-                Fault::Slow,
-                &"a node that was asked later delivered first",
+            let action = (self.hedging.lock()).poll_action(
+                &mut self.upstream.0.health.lock(),
+                self.load.has_waiter(),
+                Instant::now(),
             );
-        }
-        let record_outcome = async |(node, result): (Arc<Node>, Result<_, _>)| {
-            if result.is_ok() {
-                self.0.health.lock().record_late_delivery(&node.endpoint);
+            match action {
+                Action::Request(attempt) => {
+                    METRICS
+                        .hedged_requests
+                        .inc_by(attempt.hedge.is_some().into());
+                    self.requests.push(self.request_unit(attempt).boxed());
+                }
+                Action::ReportAvoided(node, fault) => {
+                    METRICS.avoided_nodes[fault as usize].inc();
+                    tracing::info!(node = %node.endpoint, ?fault, last_error = self.last_error, "avoiding a fill source");
+                }
+                Action::Wait(deadline) => tokio::select! {
+                    biased;
+                    Some((attempt, result)) = self.requests.next() => self.handle_result(&attempt, result),
+                    () = tokio::time::sleep_until(deadline.into()) => {}
+                },
+                Action::Deliver | Action::Fail { .. } | Action::Finish => return action,
             }
-        };
-        let _ =
-            tokio::time::timeout(LATE_DELIVERY_TIMEOUT, requests.for_each(record_outcome)).await;
+        }
     }
 
-    fn avoid_node(&self, node: &Node, fault: Fault, cause: &dyn std::fmt::Display) {
-        if self
-            .0
-            .health
-            .lock()
-            .record_fault(&node.endpoint, fault, Instant::now())
-        {
-            METRICS.avoided_nodes[fault as usize].inc();
-            tracing::info!(node = %node.endpoint, ?fault, cause = cause.to_string(), "avoiding a fill source");
+    fn handle_result(&mut self, attempt: &Attempt, result: Result<(), RequestError>) {
+        let result = result.map_err(|error| {
+            self.last_error = Some(format!("{}: {error}", attempt.node.endpoint.name));
+            error.classify()
+        });
+        let mut hedging = self.hedging.lock();
+        let health = &mut self.upstream.0.health.lock();
+        hedging.handle_result(attempt.index, result, health, Instant::now());
+    }
+
+    fn request_unit(
+        &self,
+        attempt: Attempt,
+    ) -> impl Future<Output = (Attempt, Result<(), RequestError>)> + use<> {
+        let (upstream, load, hedging) = (
+            self.upstream.0.clone(),
+            self.load.clone(),
+            self.hedging.clone(),
+        );
+        async move {
+            let (node, layout) = (&attempt.node, load.layout());
+            let transfer = async {
+                let uri = format_segment_uri(&load.segment(), attempt.hedge);
+                let mut request = Request::get(uri)
+                    .body(Body::empty())
+                    .expect("the URI is valid");
+                *request.headers_mut() = layout.to_headers();
+                let client = &upstream.classes[usize::from(layout.unit.is_bulk())].client;
+                let response = client.send(&node.endpoint, node.role(), request).await?;
+                let layout = Layout::from_headers(load.segment(), response.headers());
+                let received_bytes = &METRICS.received_bytes[node.distance as usize];
+                let pieces = (response.into_body().into_data_stream())
+                    .inspect_ok(|piece| received_bytes.inc_by(piece.len() as u64));
+                let report_chunk = || {
+                    (hedging.lock()).handle_chunk(
+                        attempt.index,
+                        &mut upstream.health.lock(),
+                        Instant::now(),
+                    );
+                };
+                Ok(load.receive_stream(pieces, layout, report_chunk).await?)
+            };
+            let result = tokio::time::timeout(REQUEST_TIMEOUT, transfer).await;
+            (attempt, result.unwrap_or(Err(RequestError::Timeout)))
         }
     }
 }
 
 impl Source for Upstream {
-    fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, anyhow::Result<()>> {
-        self.run_fill(load).boxed()
+    fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, Result<(), FetchError>> {
+        let mut fill = Fill {
+            upstream: self.clone(),
+            hedging: Arc::new(Mutex::new(self.create_hedging(&load))),
+            load,
+            requests: FuturesUnordered::new(),
+            last_error: None,
+        };
+        async move {
+            if let Action::Fail { is_missing } = fill.run_actions().await {
+                METRICS.failures.inc();
+                let cause = fill
+                    .last_error
+                    .as_deref()
+                    .unwrap_or("no origin is known")
+                    .into();
+                return Err(FetchError { cause, is_missing });
+            }
+            if fill.hedging.lock().has_overtaken_nodes() {
+                tokio::spawn(async move { drop(fill.run_actions().await) });
+            }
+            Ok(())
+        }
+        .boxed()
     }
 
     fn get_fill_permits(&self, load: &Load) -> &Semaphore {
-        let first_node = self.choose_node(&self.get_view(), load, &[]);
+        let hedging = self.create_hedging(load);
+        let first_node = hedging.choose_node(&self.0.health.lock(), Instant::now());
         let distance = first_node.map_or(Distance::Origin, |node| node.distance);
-        &self.0.classes[usize::from(is_bulk(&load.segment()))].permits[distance as usize]
+        &self.0.classes[usize::from(load.layout().unit.is_bulk())].permits[distance as usize]
     }
 
     fn is_regional_owner(&self, segment_id: u64) -> bool {

@@ -1,6 +1,7 @@
 //! Edges that fill from each other and from a minimal origin, over mutual TLS on loopback.
 
 use std::{
+    future::poll_fn,
     io,
     path::PathBuf,
     sync::{
@@ -21,15 +22,12 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use http::StatusCode;
 use splitkey_edge::{
-    cache::{BLOCK_SIZE, Cache, CacheConfig},
+    cache::{Cache, CacheConfig, CacheError},
     fill::{FillConfig, Topology, Upstream},
 };
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, Role,
-    fill::{
-        FIRST_BLOCK_HEADER, SEGMENT_ROUTE, SegmentPath, format_segment_uri, is_bulk,
-        parse_first_block,
-    },
+    fill::{CHUNK_SIZE, FillUnit, Layout, SEGMENT_ROUTE, SegmentPath, format_segment_uri},
     fleet::Member,
     rpc,
 };
@@ -47,7 +45,7 @@ enum Behavior {
     Unresponsive,
     UnresponsiveToBulk,
     Trickling,
-    StallingAfterFirstBlock,
+    StallingAfterFirstChunk,
     SlowToRefuseUnknownBlobs,
 }
 
@@ -121,10 +119,11 @@ impl Fleet {
         let (store, counter) = (self.store.clone(), request_count.clone());
         let handler = move |Path(path): Path<SegmentPath>, headers: http::HeaderMap| {
             counter.fetch_add(1, SeqCst);
+            let segment = path.to_segment().unwrap();
             create_response(
                 store,
-                path.to_segment().unwrap(),
-                parse_first_block(&headers),
+                segment,
+                Layout::from_headers(segment, &headers).first_chunk_index,
                 behavior,
             )
         };
@@ -161,11 +160,11 @@ impl Fleet {
 async fn create_response(
     store: BlobStore,
     segment: Segment,
-    first_block_index: u8,
+    first_chunk_index: u8,
     behavior: Behavior,
 ) -> Response {
     if behavior == Behavior::Unresponsive
-        || behavior == Behavior::UnresponsiveToBulk && is_bulk(&segment)
+        || behavior == Behavior::UnresponsiveToBulk && FillUnit::from(segment).is_bulk()
     {
         return std::future::pending().await;
     }
@@ -189,15 +188,19 @@ async fn create_response(
             };
             return Body::from_stream(stream::iter(encoded).then(send_slowly)).into_response();
         }
-        Behavior::StallingAfterFirstBlock => {
+        Behavior::StallingAfterFirstChunk => {
             let (proof, data) = encoded.split_at(encoded.len() - segment.size() as usize);
-            let block = data
-                .chunks(BLOCK_SIZE as usize)
-                .nth(first_block_index.into());
-            let chunks = stream::iter([io::Result::Ok([proof, block.unwrap()].concat())]);
+            let chunk = data
+                .chunks(CHUNK_SIZE as usize)
+                .nth(first_chunk_index.into());
+            let pieces = stream::iter([io::Result::Ok([proof, chunk.unwrap()].concat())]);
             return (
-                [(FIRST_BLOCK_HEADER, u16::from(first_block_index))],
-                Body::from_stream(chunks.chain(stream::pending())),
+                Layout {
+                    unit: segment.into(),
+                    first_chunk_index,
+                }
+                .to_headers(),
+                Body::from_stream(pieces.chain(stream::pending())),
             )
                 .into_response();
         }
@@ -388,7 +391,7 @@ async fn flooding_peer_does_not_queue_ahead_of_clients() {
 }
 
 #[tokio::test]
-async fn fill_that_starts_at_any_block_caches_the_whole_segment() {
+async fn fill_that_starts_at_any_chunk_caches_the_whole_segment() {
     let (fleet, config) = (Fleet::new(), create_config_without_hedging());
     let request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
     let edges: Vec<_> = (0..4)
@@ -400,13 +403,14 @@ async fn fill_that_starts_at_any_block_caches_the_whole_segment() {
             )
         })
         .collect();
-    let size = SEGMENT_SIZE + 2 * BLOCK_SIZE + 100;
-    for (index, offset) in (50..size).step_by(BLOCK_SIZE as usize).enumerate() {
+    let size = SEGMENT_SIZE + 2 * CHUNK_SIZE + 100;
+    for (index, offset) in (50..size).step_by(CHUNK_SIZE as usize).enumerate() {
         let content = generate_content(offset, size);
         let blob = fleet.store.insert(&content).unwrap();
         for edge in &edges {
-            let suffix = read_range(edge, blob, offset..size).await.unwrap();
-            assert!(suffix == content[offset as usize..]);
+            let mut reader = edge.open_reader(blob, 0..size);
+            let data = poll_fn(|context| reader.poll_read(context, offset)).await;
+            assert!(content[offset as usize..].starts_with(&data.unwrap()));
             assert_serves(edge, &content).await;
         }
         assert_eq!(request_count.load(SeqCst), 2 * (index as u64 + 1));
@@ -414,10 +418,10 @@ async fn fill_that_starts_at_any_block_caches_the_whole_segment() {
 }
 
 #[tokio::test]
-async fn reader_gets_its_block_first_and_the_unawaited_rest_is_hedged_later() {
+async fn reader_gets_its_chunk_first_and_the_unawaited_rest_is_hedged_later() {
     let fleet = Fleet::new();
     let origin_request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
-    fleet.start_mock(Role::Edge, "peer", Behavior::StallingAfterFirstBlock);
+    fleet.start_mock(Role::Edge, "peer", Behavior::StallingAfterFirstChunk);
     let config = FillConfig {
         hedge_delay: Duration::from_secs(1),
         ..Default::default()
@@ -428,19 +432,51 @@ async fn reader_gets_its_block_first_and_the_unawaited_rest_is_hedged_later() {
         .next()
         .unwrap();
     let start_time = std::time::Instant::now();
-    let block = read_range(
+    let chunk = read_range(
         &edge,
         BlobRef::from_content(&content),
-        BLOCK_SIZE..2 * BLOCK_SIZE,
+        CHUNK_SIZE..2 * CHUNK_SIZE,
     )
     .await;
-    assert!(block.unwrap() == content.chunks(BLOCK_SIZE as usize).nth(1).unwrap());
+    assert!(chunk.unwrap() == content.chunks(CHUNK_SIZE as usize).nth(1).unwrap());
     while origin_request_count.load(SeqCst) == 0 {
         assert!(start_time.elapsed() < 50 * config.hedge_delay);
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    // With a waiter, the hedge to the origin would be due after three delays.
+    // With a waiter, the hedge to the origin would be due after two delays.
     assert!(start_time.elapsed() >= 6 * config.hedge_delay);
     assert_serves(&edge, &content).await;
     assert_eq!(origin_request_count.load(SeqCst), 1);
+}
+
+/// The mock ignores the excerpt header, as version 0.1 does.
+#[tokio::test]
+async fn excerpt_is_taken_from_a_node_that_sends_the_whole_segment() {
+    let (fleet, config) = (Fleet::new(), create_config_without_hedging());
+    let request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+    let edges = ["a", "b", "c"].map(|name| fleet.start_edge(name, "region", &config));
+    let content = generate_content(1, SEGMENT_SIZE);
+    let blob = fleet.store.insert(&content).unwrap();
+    for edge in &edges {
+        let data = read_range(edge, blob, CHUNK_SIZE - 5..CHUNK_SIZE + 5).await;
+        assert_eq!(data.unwrap(), content[CHUNK_SIZE as usize - 5..][..10]);
+    }
+    assert_eq!(request_count.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn reader_outlasts_an_outage_of_all_origins_but_not_a_missing_blob() {
+    let fleet = Fleet::new();
+    let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+    let other_fleet = Fleet::new();
+    other_fleet.start_mock(Role::Origin, "origin", Behavior::SlowToRefuseUnknownBlobs);
+    let other_edge = other_fleet.start_edge("edge", "region", &FillConfig::default());
+    fleet.start_mock(Role::Origin, "failing", Behavior::Refusing);
+    let blob = fleet.store.insert(b"content").unwrap();
+    let end_outage = async {
+        let result = read_range(&other_edge, blob, 0..1).await;
+        assert!(matches!(result, Err(CacheError::Unavailable { cause, .. }) if cause.is_missing));
+        fleet.start_mock(Role::Origin, "healthy", Behavior::Honest);
+    };
+    tokio::join!(assert_serves(&edge, b"content"), end_outage);
 }

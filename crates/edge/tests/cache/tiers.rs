@@ -22,8 +22,9 @@ use rustix::{
     fs::{Advice, fadvise},
     io::{ReadWriteFlags, preadv2},
 };
-use splitkey_edge::cache::{BLOCK_SIZE, Cache, CacheConfig, CacheError, Load, Source};
-use splitkey_store::{BlobRef, BlobStore, SEGMENT_SIZE};
+use splitkey_edge::cache::{Cache, CacheConfig, CacheError, FetchError, Load, Source};
+use splitkey_link::fill::{CHUNK_SIZE, Layout};
+use splitkey_store::{BlobRef, BlobStore, GROUP_SIZE, SEGMENT_SIZE};
 use tokio::sync::Semaphore;
 
 use crate::{assert_serves, create_directory, generate_content, read_range};
@@ -34,25 +35,35 @@ struct Fixture {
     directory: PathBuf,
     store: BlobStore,
     fetch_count: AtomicU64,
-    /// Each chunk of a fill consumes one permit.
-    chunk_permits: Semaphore,
+    fetched_bytes: AtomicU64,
+    /// Each piece of a fill consumes one permit.
+    piece_permits: Semaphore,
     fill_permits: Semaphore,
 }
 
 struct CountingSource(Arc<Fixture>);
 
 impl Source for CountingSource {
-    fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, anyhow::Result<()>> {
+    fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, Result<(), FetchError>> {
         self.0.fetch_count.fetch_add(1, SeqCst);
-        let chunks = self
+        (self.0.fetched_bytes).fetch_add(load.layout().unit.size(), SeqCst);
+        let pieces = self
             .0
             .store
-            .stream_range(load.segment().blob, load.segment().range());
-        let chunks = chunks.then(move |chunk| async move {
-            self.0.chunk_permits.acquire().await.unwrap().forget();
-            chunk
+            .stream_range(load.segment().blob, load.layout().unit.range());
+        let pieces = pieces.then(move |piece| async move {
+            self.0.piece_permits.acquire().await.unwrap().forget();
+            piece
         });
-        async move { Ok(load.receive_stream(chunks, 0).await?) }.boxed()
+        let layout = Layout::in_order(load.layout().unit);
+        async move {
+            let result = load.receive_stream(pieces, layout, || ()).await;
+            result.map_err(|error| FetchError {
+                cause: error.to_string().into(),
+                is_missing: true,
+            })
+        }
+        .boxed()
     }
 
     fn get_fill_permits(&self, _: &Load) -> &Semaphore {
@@ -67,7 +78,8 @@ impl Fixture {
             store: BlobStore::open(directory.join("store")).unwrap(),
             directory,
             fetch_count: 0.into(),
-            chunk_permits: Semaphore::new(1 << 20),
+            fetched_bytes: 0.into(),
+            piece_permits: Semaphore::new(1 << 20),
             fill_permits: Semaphore::new(FILL_PERMIT_COUNT as usize),
         })
     }
@@ -111,18 +123,20 @@ async fn concurrent_readers_share_one_fill_and_receive_data_while_it_runs() {
     let fixture = Fixture::new();
     let (blob, content) = fixture.insert_content(4 * SEGMENT_SIZE + 1);
     let cache = fixture.open_cache(64, 64);
-    fixture.chunk_permits.forget_permits((1 << 20) - 1);
-    for prefix in
-        join_all((0..1000).map(|_| read_range(&cache, blob, BLOCK_SIZE - 100..BLOCK_SIZE))).await
-    {
-        assert_eq!(prefix.unwrap(), content[BLOCK_SIZE as usize - 100..][..100]);
+    fixture.piece_permits.forget_permits((1 << 20) - 1);
+    let read_prefix = async |_| {
+        let mut reader = cache.open_reader(blob, 0..SEGMENT_SIZE);
+        poll_fn(|context| reader.poll_read(context, CHUNK_SIZE - 100)).await
+    };
+    for prefix in join_all((0..1000).map(read_prefix)).await {
+        assert_eq!(prefix.unwrap(), content[CHUNK_SIZE as usize - 100..][..100]);
     }
     assert_eq!(
         fixture.fetch_count.load(SeqCst),
         1,
         "read-ahead stays within the range"
     );
-    fixture.chunk_permits.add_permits(1000);
+    fixture.piece_permits.add_permits(1000);
     join_all((0..20).map(|_| assert_serves(&cache, &content))).await;
     assert_eq!(fixture.fetch_count.load(SeqCst), 5);
 }
@@ -304,4 +318,58 @@ async fn unavailable_blob_fails_and_the_failure_is_not_cached() {
     let mut reader = cache.open_reader(blob, 0..u64::MAX);
     let result = poll_fn(|context| reader.poll_read(context, blob.size)).await;
     assert!(matches!(result, Err(CacheError::OutOfRange { .. })));
+}
+
+#[tokio::test]
+async fn short_ranges_fill_their_groups_until_a_quarter_of_the_segment_is_reached() {
+    let fixture = Fixture::new();
+    let (blob, content) = fixture.insert_content(2 * SEGMENT_SIZE);
+    let cache = fixture.open_cache(64, 64);
+    for (range, group_count) in [
+        (70_000..70_001, 1),
+        (70_002..70_003, 1),
+        (SEGMENT_SIZE - 1..SEGMENT_SIZE + 1, 3),
+        (CHUNK_SIZE - 1..CHUNK_SIZE + 1, 5),
+        (4 * CHUNK_SIZE..5 * CHUNK_SIZE, 9),
+        (0..1, 9 + 32),
+        (1_500_000..1_500_001, 9 + 32),
+    ] {
+        let expected = &content[range.start as usize..range.end as usize];
+        assert!(read_range(&cache, blob, range).await.unwrap() == expected);
+        assert_eq!(fixture.fetched_bytes.load(SeqCst), group_count * GROUP_SIZE);
+    }
+    assert_eq!(fixture.list_files().await.len(), 1);
+    read_range(&fixture.open_cache(64, 64), blob, 5..6)
+        .await
+        .unwrap();
+    assert_eq!(fixture.fetch_count.load(SeqCst), 6);
+}
+
+#[tokio::test]
+async fn removed_blob_leaves_memory_and_disk() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(64, 64);
+    let blobs = [1000, 3 * SEGMENT_SIZE].map(|size| fixture.insert_content(size).0);
+    for (blob, start) in blobs.into_iter().zip([0, 2 * SEGMENT_SIZE - 1]) {
+        read_range(&cache, blob, start..blob.size).await.unwrap();
+    }
+    read_range(&cache, blobs[1], 0..1).await.unwrap();
+    assert_eq!(fixture.list_files().await.len(), 3);
+    join_all(blobs.map(|blob| cache.remove_blob(blob))).await;
+    assert_eq!(fixture.list_files().await.len(), 0);
+    assert_eq!(cache.get_statistics().memory_used_bytes, 0);
+}
+
+#[tokio::test]
+async fn cache_that_stopped_writing_reads_the_files_of_its_successor() {
+    let fixture = Fixture::new();
+    let [first, second] = [300_000, 400_000].map(|size| fixture.insert_content(size).1);
+    let old_cache = fixture.open_cache(64, 64);
+    old_cache.stop_writing();
+    assert_serves(&old_cache, &first).await;
+    assert_eq!(fixture.list_files().await.len(), 0);
+    assert_serves(&fixture.open_cache(64, 64), &second).await;
+    assert_eq!(fixture.list_files().await.len(), 1);
+    assert_serves(&old_cache, &second).await;
+    assert_eq!(fixture.fetch_count.load(SeqCst), 2);
 }

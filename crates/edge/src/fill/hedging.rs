@@ -1,0 +1,340 @@
+//! The state machine of one fill: which node to ask, when to ask the next, and which to avoid
+//! afterwards. Does no I/O and reads no clock.
+//!
+//! There is one deadline rule: the next node is asked when no chunk has arrived for
+//! `timeout × 2^level`. The timeout comes from the edge's [`RoundTripEstimator`]. Every expired
+//! deadline and every late timer is a sample too, so general congestion or a lack of CPU lengthens
+//! the deadlines of all fills before most of them hedge.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use splitkey_link::fill::Hedge;
+
+use super::{
+    health::{Fault, Health},
+    round_trip::{MAX_TIMEOUT, RoundTripEstimator},
+    route::{Distance, Node, View},
+};
+
+/// Limit of one wait, unless `fill.hedge_delay` is longer. pacman gives up after 10 s.
+const MAX_WAIT: Duration = MAX_TIMEOUT.saturating_mul(2);
+/// A deadline depends on other fills and on waiters, so it is computed again at this interval.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
+/// About how often the nodes of a fill's path are woken. Each wake-up is as late as a timer.
+const WAKE_UPS_PER_ROUND_TRIP: u32 = 50;
+/// Limit of the time in which an overtaken node may still finish without being avoided.
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long an overtaken request stays open after that, to learn whether its node has recovered.
+const LATE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One request of a fill.
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub index: usize,
+    pub node: Arc<Node>,
+    pub hedge: Option<Hedge>,
+}
+
+#[derive(Debug)]
+pub(super) enum Action {
+    Request(Attempt),
+    ReportAvoided(Arc<Node>, Fault),
+    /// Poll again at this time, or after the next result.
+    Wait(Instant),
+    /// The content is complete. Polling continues if [`Hedging::has_overtaken_nodes`].
+    Deliver,
+    /// Every node has failed. `is_missing` if every origin has answered that it lacks the blob.
+    Fail {
+        is_missing: bool,
+    },
+    /// Cancel the requests that are still open.
+    Finish,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Failure {
+    Corrupt,
+    Unreachable,
+    /// Status 429, with which an origin says that its own uplink delays the earlier request.
+    Deferred,
+    /// Status 404.
+    Missing,
+    /// Another error status.
+    Refused,
+    Interrupted,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AttemptState {
+    Open,
+    /// The node is avoided if a later one delivers.
+    Failed,
+    /// The node delivered, or is an origin that may refuse.
+    Closed,
+    /// The node will be asked again.
+    Deferred,
+}
+
+struct AttemptRecord {
+    node: Arc<Node>,
+    asked_at: Instant,
+    is_hedge: bool,
+    has_delivered_chunk: bool,
+    state: AttemptState,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Fetching,
+    /// Attempt `winner_index` is complete.
+    Complete {
+        winner_index: usize,
+    },
+    /// Overtaken nodes that finish by `until` were waiting for the same upstream node.
+    Grace {
+        until: Instant,
+    },
+    /// Overtaken nodes are avoided, and may end that by finishing before `until`.
+    AwaitingLateDelivery {
+        until: Instant,
+    },
+}
+
+pub(super) struct Hedging {
+    view: Arc<View>,
+    segment_id: u64,
+    is_bulk: bool,
+    min_timeout: Duration,
+    attempts: Vec<AttemptRecord>,
+    phase: Phase,
+    /// Time of the last request or chunk.
+    progress_at: Instant,
+    /// Time of the last [`Action::Wait`], until the next poll.
+    timer_at: Option<Instant>,
+    /// The timeout when the last deadline expired.
+    grace_period: Duration,
+    /// Whether the results from origins, if there are any, are all [`Failure::Missing`].
+    is_missing: Option<bool>,
+    newly_avoided: Vec<(Arc<Node>, Fault)>,
+}
+
+impl Hedging {
+    pub fn new(
+        view: Arc<View>,
+        segment_id: u64,
+        is_bulk: bool,
+        min_timeout: Duration,
+        now: Instant,
+    ) -> Self {
+        Self {
+            view,
+            segment_id,
+            is_bulk,
+            min_timeout,
+            attempts: Vec::new(),
+            phase: Phase::Fetching,
+            progress_at: now,
+            timer_at: None,
+            grace_period: min_timeout,
+            is_missing: None,
+            newly_avoided: Vec::new(),
+        }
+    }
+
+    /// `has_waiter` tells whether a client or peer waits for a chunk of this fill.
+    pub fn poll_action(&mut self, health: &mut Health, has_waiter: bool, now: Instant) -> Action {
+        if let Some((node, fault)) = self.newly_avoided.pop() {
+            return Action::ReportAvoided(node, fault);
+        }
+        match self.phase {
+            Phase::Fetching => self.poll_fetch(health, has_waiter, now),
+            Phase::Complete { winner_index } => {
+                self.attempts.truncate(winner_index);
+                let until = now + self.grace_period.min(MAX_GRACE_PERIOD);
+                self.phase = Phase::Grace { until };
+                Action::Deliver
+            }
+            Phase::Grace { until } | Phase::AwaitingLateDelivery { until }
+                if now < until && self.list_open_attempts().next().is_some() =>
+            {
+                Action::Wait(until)
+            }
+            Phase::Grace { .. } => {
+                let overtaken: Vec<_> = self.list_overtaken_nodes().cloned().collect();
+                for node in overtaken {
+                    self.avoid_node(node, Fault::Slow, health, now);
+                }
+                let until = now + LATE_DELIVERY_TIMEOUT;
+                self.phase = Phase::AwaitingLateDelivery { until };
+                self.poll_action(health, has_waiter, now)
+            }
+            Phase::AwaitingLateDelivery { .. } => Action::Finish,
+        }
+    }
+
+    /// Records that attempt `index` has delivered one more verified chunk.
+    pub fn handle_chunk(&mut self, index: usize, health: &mut Health, now: Instant) {
+        self.progress_at = now;
+        if let Some(attempt) = self.attempts.get_mut(index)
+            && !std::mem::replace(&mut attempt.has_delivered_chunk, true)
+        {
+            let round_trip = health.get_round_trip(attempt.node.distance, self.is_bulk);
+            round_trip.record_sample(now - attempt.asked_at);
+        }
+    }
+
+    pub fn handle_result(
+        &mut self,
+        index: usize,
+        result: Result<(), Failure>,
+        health: &mut Health,
+        now: Instant,
+    ) {
+        let Some(attempt) = self.attempts.get_mut(index) else {
+            return;
+        };
+        let (node, is_origin) = (
+            attempt.node.clone(),
+            attempt.node.distance == Distance::Origin,
+        );
+        attempt.state = match result {
+            Err(Failure::Deferred) if is_origin && attempt.is_hedge => AttemptState::Deferred,
+            Err(Failure::Deferred | Failure::Missing | Failure::Refused) if is_origin => {
+                AttemptState::Closed
+            }
+            Err(_) => AttemptState::Failed,
+            Ok(()) => AttemptState::Closed,
+        };
+        if is_origin && attempt.state != AttemptState::Deferred {
+            *self.is_missing.get_or_insert(true) &= result == Err(Failure::Missing);
+        }
+        match (result, self.phase) {
+            (Ok(()), Phase::Fetching) => {
+                health.record_timely_delivery(&node.endpoint);
+                self.phase = Phase::Complete {
+                    winner_index: index,
+                };
+            }
+            (Ok(()), Phase::AwaitingLateDelivery { .. }) => {
+                health.record_late_delivery(&node.endpoint);
+            }
+            (Err(Failure::Corrupt), _) => self.avoid_node(node, Fault::Corrupt, health, now),
+            (Err(Failure::Unreachable), _) => {
+                self.avoid_node(node, Fault::Unreachable, health, now)
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a node that was asked before the one that delivered may have to be avoided.
+    pub fn has_overtaken_nodes(&self) -> bool {
+        self.list_overtaken_nodes().next().is_some()
+    }
+
+    /// Returns the node to ask next.
+    pub fn choose_node(&self, health: &Health, now: Instant) -> Option<Arc<Node>> {
+        let asked: Vec<_> = (self.attempts.iter())
+            .filter(|attempt| attempt.state != AttemptState::Deferred)
+            .map(|attempt| attempt.node.clone())
+            .collect();
+        let is_avoided = |node: &Node| health.is_avoided(&node.endpoint, now);
+        self.view
+            .choose_node(self.segment_id, &asked, is_avoided)
+            .cloned()
+    }
+
+    fn poll_fetch(&mut self, health: &mut Health, has_waiter: bool, now: Instant) -> Action {
+        let timer_at = self.timer_at.take();
+        let next_node = self.choose_node(health, now);
+        // Waiting is pointless for a peer that another fill has found to be at fault.
+        let awaited = self.list_open_attempts().filter(|attempt| {
+            attempt.node.distance == Distance::Origin
+                || !health.is_avoided(&attempt.node.endpoint, now)
+        });
+        let awaited_distance = awaited.last().map(|attempt| attempt.node.distance);
+        let Some(node) = next_node else {
+            return match self.list_open_attempts().next() {
+                Some(_) => Action::Wait(now + MAX_WAIT),
+                None => Action::Fail {
+                    is_missing: self.is_missing == Some(true),
+                },
+            };
+        };
+        let was_deferred =
+            (self.attempts.last()).filter(|last| last.state == AttemptState::Deferred);
+        let is_repetition = was_deferred.is_some() && self.list_open_attempts().next().is_some();
+        if let Some(distance) = awaited_distance.or(is_repetition.then_some(Distance::Origin)) {
+            let round_trip = health.get_round_trip(distance, self.is_bulk);
+            let timer_lag = timer_at.map_or(Duration::ZERO, |time| now - (time + TIMER_RESOLUTION));
+            round_trip.record_lower_bound(timer_lag * WAKE_UPS_PER_ROUND_TRIP);
+            let deadline = self.compute_deadline(round_trip, &node, has_waiter);
+            if now < deadline {
+                return Action::Wait(*self.timer_at.insert(deadline.min(now + POLL_INTERVAL)));
+            }
+            self.grace_period = round_trip.get_timeout().max(self.min_timeout);
+            round_trip.record_lower_bound(now - self.progress_at);
+        }
+        self.start_attempt(node, now)
+    }
+
+    /// The level rises with each open hedge, and for a hedge to an origin, so that the edge nearest
+    /// to a fault bypasses it before the edges behind it do. It also rises for a transfer that is
+    /// ahead of all its readers, which still must not hold its permit indefinitely.
+    fn compute_deadline(
+        &self,
+        round_trip: &RoundTripEstimator,
+        next_node: &Node,
+        has_waiter: bool,
+    ) -> Instant {
+        let has_begun = self
+            .attempts
+            .iter()
+            .any(|attempt| attempt.has_delivered_chunk);
+        let level = self.list_open_attempts().count().clamp(1, 3) as u32 - 1
+            + u32::from(next_node.distance == Distance::Origin)
+            + 2 * u32::from(has_begun && !has_waiter);
+        let wait = (round_trip.get_timeout() * (1 << level)).min(MAX_WAIT);
+        self.progress_at + wait.max(self.min_timeout * (1 << level))
+    }
+
+    fn start_attempt(&mut self, node: Arc<Node>, now: Instant) -> Action {
+        let get_kind = |attempt: &AttemptRecord| match attempt.node.distance {
+            Distance::Origin => Hedge::Origin,
+            _ => Hedge::Peer,
+        };
+        let hedge = self.list_open_attempts().map(get_kind).max();
+        self.progress_at = now;
+        self.attempts.push(AttemptRecord {
+            node: node.clone(),
+            asked_at: now,
+            is_hedge: hedge.is_some(),
+            has_delivered_chunk: false,
+            state: AttemptState::Open,
+        });
+        Action::Request(Attempt {
+            index: self.attempts.len() - 1,
+            node,
+            hedge,
+        })
+    }
+
+    fn list_open_attempts(&self) -> impl Iterator<Item = &AttemptRecord> {
+        (self.attempts.iter()).filter(|attempt| attempt.state == AttemptState::Open)
+    }
+
+    fn list_overtaken_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        (self.attempts.iter())
+            .filter(|attempt| matches!(attempt.state, AttemptState::Open | AttemptState::Failed))
+            .map(|attempt| &attempt.node)
+    }
+
+    fn avoid_node(&mut self, node: Arc<Node>, fault: Fault, health: &mut Health, now: Instant) {
+        if health.record_fault(&node.endpoint, fault, now) {
+            self.newly_avoided.push((node, fault));
+        }
+    }
+}
