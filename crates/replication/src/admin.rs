@@ -3,7 +3,7 @@
 use std::{
     io::{self, Read},
     ops::ControlFlow,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -18,7 +18,7 @@ use splitkey_catalog::{
 use splitkey_link::rpc::Postcard;
 use splitkey_store::{BlobRef, stream::get_encoded_size};
 
-use super::Replicator;
+use super::{Replicator, clock::read_time_bounds};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
@@ -269,7 +269,12 @@ pub(super) async fn commit(replicator: Replicator, request: Commit) -> Result<u6
         batch_count,
         description,
     } = request;
-    let state = replicator.0.catalog.read_barrier().await?;
+    let started_at = Instant::now();
+    let (state, time_bounds) = tokio::join!(
+        replicator.0.catalog.read_barrier(),
+        read_time_bounds(&replicator)
+    );
+    let state = state?;
     if let Some(outcome) = state.get_outcome(id) {
         return Ok(outcome?);
     }
@@ -289,7 +294,11 @@ pub(super) async fn commit(replicator: Replicator, request: Commit) -> Result<u6
         id,
         batch_count,
         durability_epoch,
-        time: get_unix_time(),
+        // The previous generation's retention counts from this time, so it must not be too early.
+        // Origins of release 0.1.0 do not report their clocks.
+        time: time_bounds.map_or_else(get_unix_time, |bounds| {
+            bounds.latest + started_at.elapsed().as_secs()
+        }),
         description,
     };
     match replicator

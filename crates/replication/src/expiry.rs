@@ -5,13 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_admin_api::publishing::{Commit, get_unix_time, split_changes};
+use splitkey_admin_api::publishing::{Commit, split_changes};
 use splitkey_catalog::{
     CatalogState, Command,
     state::{Change, PublicationId},
 };
 
-use super::{PublishingConfig, Replicator, admin};
+use super::{PublishingConfig, Replicator, admin, clock::read_time_bounds};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -51,7 +51,7 @@ fn find_oldest_retained(state: &CatalogState, config: &PublishingConfig, now: u6
 
 impl Expirer {
     async fn expire_due_items(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
-        let (catalog, config, now) = (&replicator.0.catalog, &replicator.0.config, get_unix_time());
+        let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
         let state = catalog.subscribe().borrow().clone();
         self.renewals = BTreeMap::from_iter(state.iter_publications().map(|renewal| {
             (
@@ -70,6 +70,8 @@ impl Expirer {
                 catalog.propose(Command::Abort { id }).await??;
             }
         }
+        // Without the clocks of a majority, only `max_generations` takes effect.
+        let now = (read_time_bounds(replicator).await).map_or(0, |bounds| bounds.earliest);
         let oldest_retained = find_oldest_retained(&state, config, now);
         if state
             .iter_generations()

@@ -12,7 +12,11 @@ pub(super) struct Inventory {
     store: BlobStore,
     /// The newest state whose retained blobs are each stored or in `missing`.
     checked_state: Mutex<CatalogState>,
+    /// Holds only retained blobs of `checked_state`: other origins may have deleted the rest, which
+    /// could then never be repaired.
     missing: Mutex<FxHashSet<BlobRef>>,
+    /// Blobs reported as missing or corrupt, which may not be retained.
+    damaged: Mutex<FxHashSet<BlobRef>>,
     /// While an audit runs, the blobs that were reported present since it began.
     protected: Mutex<Option<FxHashSet<BlobRef>>>,
 }
@@ -22,12 +26,28 @@ fn abbreviate_blob(blob: BlobRef) -> u128 {
     u128::from_le_bytes(std::array::from_fn(|index| blob.hash.0[index])) ^ u128::from(blob.size)
 }
 
+fn get_oldest_generation(state: &CatalogState) -> u64 {
+    (state.iter_generations().next()).map_or(0, |oldest| oldest.generation)
+}
+
+/// Visits every retained blob of `state`, unless `blobs` is empty.
+fn select_retained(mut blobs: FxHashSet<BlobRef>, state: &CatalogState) -> FxHashSet<BlobRef> {
+    let mut retained = FxHashSet::default();
+    if !blobs.is_empty() {
+        state.visit_retained_blobs(&CatalogState::default(), |blob| {
+            retained.extend(blobs.take(&blob));
+        });
+    }
+    retained
+}
+
 impl Inventory {
     pub fn new(store: BlobStore) -> Self {
         Self {
             store,
             checked_state: Mutex::default(),
             missing: Mutex::default(),
+            damaged: Mutex::default(),
             protected: Mutex::default(),
         }
     }
@@ -43,15 +63,15 @@ impl Inventory {
     }
 
     pub fn record_damage(&self, blob: BlobRef) {
-        self.missing.lock().insert(blob);
+        self.damaged.lock().insert(blob);
     }
 
     pub fn record_repair(&self, attempted: &[BlobRef], unrepaired: &[BlobRef]) {
+        let unrepaired = FxHashSet::from_iter(unrepaired);
         let mut missing = self.missing.lock();
-        for blob in attempted {
+        for blob in attempted.iter().filter(|blob| !unrepaired.contains(blob)) {
             missing.remove(blob);
         }
-        missing.extend(unrepaired);
     }
 
     /// Counts the blobs that were missing when they were last examined.
@@ -70,10 +90,19 @@ impl Inventory {
         } else {
             state.visit_retained_blobs(&checked_state, |blob| candidates.push(blob));
         }
-        if checked_state.generation() < state.generation() {
+        let has_expired = get_oldest_generation(&checked_state) < get_oldest_generation(state);
+        if has_expired || checked_state.generation() < state.generation() {
             *checked_state = state.clone();
         }
-        candidates.extend(std::mem::take(&mut *self.missing.lock()));
+        let mut unverified = std::mem::take(&mut *self.damaged.lock());
+        let previous = std::mem::take(&mut *self.missing.lock());
+        if has_expired {
+            unverified.extend(previous);
+        } else {
+            unverified.retain(|blob| !previous.contains(blob));
+            candidates.extend(previous);
+        }
+        candidates.extend(select_retained(unverified, &checked_state));
         candidates.retain(|blob| !self.store.contains(*blob));
         let mut missing = self.missing.lock();
         missing.extend(unlisted.into_iter().chain(candidates));
@@ -156,32 +185,72 @@ mod tests {
 
     use super::*;
 
+    /// Opens a publication that replaces the paths `0`, `1` and so on.
+    fn stage_blobs(state: &mut CatalogState, blobs: &[BlobRef]) -> PublicationId {
+        let id = PublicationId {
+            base_generation: state.generation(),
+            nonce: 1,
+        };
+        let changes = blobs.iter().enumerate().map(|(index, blob)| {
+            let path = CatalogPath::parse(index.to_string().as_str()).unwrap();
+            Change::Put(path, Content::File(*blob).into())
+        });
+        state.apply(Command::Begin { id, time: 1 }).unwrap();
+        let command = Command::Stage {
+            id,
+            batch_index: 0,
+            changes: changes.collect(),
+        };
+        state.apply(command).unwrap();
+        id
+    }
+
+    fn publish_blobs(state: &mut CatalogState, blobs: &[BlobRef]) {
+        let command = Command::Commit {
+            id: stage_blobs(state, blobs),
+            batch_count: 1,
+            durability_epoch: 0,
+            time: 1,
+            description: String::new(),
+        };
+        state.apply(command).unwrap();
+    }
+
+    #[test]
+    fn blob_of_an_expired_generation_is_no_longer_missing() {
+        let directory = tempfile::tempdir().unwrap();
+        let inventory = Inventory::new(BlobStore::open(directory.path()).unwrap());
+        let [collected, lost] = [b"a", b"b"].map(|content| BlobRef::from_content(content));
+        let mut state = CatalogState::default();
+        publish_blobs(&mut state, &[collected]);
+        let snapshot = state.clone();
+        assert_eq!(inventory.list_missing(&snapshot).unwrap(), [collected]);
+
+        publish_blobs(&mut state, &[lost]);
+        assert_eq!(inventory.list_missing(&state).unwrap().len(), 2);
+        (state.apply(Command::ExpireGenerations { oldest_retained: 2 })).unwrap();
+        assert_eq!(inventory.list_missing(&state).unwrap(), [lost]);
+
+        // A repair, a report of damage and a query that all began before the expiry.
+        inventory.record_repair(&[collected, lost], &[collected, lost]);
+        inventory.record_damage(collected);
+        assert_eq!(inventory.list_missing(&snapshot).unwrap(), [lost]);
+
+        publish_blobs(&mut state, &[collected]);
+        assert_eq!(inventory.list_missing(&state).unwrap().len(), 2);
+    }
+
     #[test]
     fn blob_that_is_only_reserved_is_kept_but_not_missing() {
         let directory = tempfile::tempdir().unwrap();
         let store = BlobStore::open(directory.path()).unwrap();
         let (stored, absent) = (store.insert(b"a").unwrap(), BlobRef::from_content(b"b"));
-        let id = PublicationId {
-            base_generation: 0,
-            nonce: 1,
-        };
-        let changes = [("a", stored), ("b", absent)].map(|(path, blob)| {
-            Change::Put(
-                CatalogPath::parse(path).unwrap(),
-                Content::File(blob).into(),
-            )
-        });
         let mut state = CatalogState::default();
-        state.apply(Command::Begin { id, time: 1 }).unwrap();
-        let command = Command::Stage {
-            id,
-            batch_index: 0,
-            changes: changes.into(),
-        };
-        state.apply(command).unwrap();
+        stage_blobs(&mut state, &[stored, absent]);
 
         let inventory = Inventory::new(store);
         inventory.record_damage(absent);
+        assert_eq!(inventory.list_missing(&state).unwrap(), []);
         assert_eq!(inventory.run_audit(|| Ok(state.clone())).unwrap(), 0);
         assert_eq!(inventory.list_missing(&state).unwrap(), []);
     }

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod admin;
+mod clock;
 mod exchange;
 mod expiry;
 mod inventory;

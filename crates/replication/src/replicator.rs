@@ -16,7 +16,7 @@ use prometheus::{IntCounter, register_int_counter};
 use rustc_hash::{FxHashMap, FxHashSet};
 use splitkey_admin_api::{
     pack,
-    publishing::{FindMissing, Request, is_segmented},
+    publishing::{FindMissing, Request, get_unix_time, is_segmented},
 };
 use splitkey_catalog::{Catalog, ClusterView, state::Rejection};
 use splitkey_link::{
@@ -30,7 +30,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{PublishingConfig, exchange::Exchange, expiry, inventory::Inventory, repair};
+use super::{PublishingConfig, clock, exchange::Exchange, expiry, inventory::Inventory, repair};
 
 const STORE_PATH: &str = "/origin/publishing/store";
 const PACK_PATH: &str = "/origin/publishing/pack";
@@ -446,6 +446,7 @@ impl Replicator {
         Router::new()
             .route(STORE_PATH, post(store))
             .route(PACK_PATH, post(send))
+            .route(clock::TIME_PATH, post(async || Postcard(get_unix_time())))
             .route(repair::REPORT_PATH, post(report))
     }
 }

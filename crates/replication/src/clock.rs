@@ -1,0 +1,96 @@
+//! Bounds on the current time that a minority of wrong clocks cannot move.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use splitkey_admin_api::publishing::get_unix_time;
+use splitkey_catalog::ClusterView;
+use splitkey_link::Role;
+use tokio::time::timeout;
+
+use super::Replicator;
+
+pub(super) const TIME_PATH: &str = "/origin/publishing/time";
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds that are this close need no further replies.
+const AGREEMENT_SECONDS: u64 = 2;
+
+/// Unix times in seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct TimeBounds {
+    /// The clocks of a majority of the voters have reached this time.
+    pub earliest: u64,
+    /// The clocks of a majority of the voters have not passed this time.
+    pub latest: u64,
+}
+
+fn compute_bounds(view: &ClusterView, readings: &[(&str, u64)]) -> Option<TimeBounds> {
+    let is_majority = |is_counted: &dyn Fn(u64) -> bool| {
+        view.is_quorum(|voter| {
+            (readings.iter()).any(|&(name, time)| name == voter && is_counted(time))
+        })
+    };
+    let times = readings.iter().map(|&(_, time)| time);
+    Some(TimeBounds {
+        earliest: (times
+            .clone()
+            .filter(|&bound| is_majority(&|time| time >= bound)))
+        .max()?,
+        latest: times
+            .filter(|&bound| is_majority(&|time| time <= bound))
+            .min()?,
+    })
+}
+
+/// Reads the voters' clocks. Returns `None` unless a majority answers.
+pub(super) async fn read_time_bounds(replicator: &Replicator) -> Option<TimeBounds> {
+    let view = replicator.get_cluster_view();
+    let voters = view.members.iter().filter(|member| member.is_voter);
+    let mut replies = FuturesUnordered::from_iter(voters.map(|voter| async {
+        let endpoint = &voter.endpoint;
+        let time = if endpoint.name == replicator.0.name {
+            get_unix_time()
+        } else {
+            let client = &replicator.0.control_client;
+            let request = client.call(endpoint, Role::Origin, TIME_PATH, &());
+            timeout(REPLY_TIMEOUT, request).await.ok()?.ok()?
+        };
+        Some((endpoint.name.as_str(), time))
+    }));
+    let (mut readings, mut bounds) = (Vec::new(), None);
+    while let Some(reading) = replies.next().await {
+        readings.extend(reading);
+        bounds = compute_bounds(&view, &readings);
+        if bounds.is_some_and(|bounds| bounds.latest.abs_diff(bounds.earliest) <= AGREEMENT_SECONDS)
+        {
+            break;
+        }
+    }
+    bounds
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_clock_of_three_never_narrows_the_bounds() {
+        let view = ClusterView {
+            voter_sets: vec![["a", "b", "c"].map(String::from).into()],
+            ..ClusterView::default()
+        };
+        for (readings, expected) in [
+            (&[("a", 900), ("b", 100), ("c", 100)][..], Some((100, 100))),
+            (&[("a", 1), ("b", 100), ("c", 100)], Some((100, 100))),
+            (&[("a", 900), ("b", 100)], Some((100, 900))),
+            (&[("a", 1), ("b", 100)], Some((1, 100))),
+            (&[("a", 100), ("learner", 100)], None),
+        ] {
+            let bounds = compute_bounds(&view, readings);
+            assert_eq!(
+                bounds.map(|bounds| (bounds.earliest, bounds.latest)),
+                expected
+            );
+        }
+    }
+}
