@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use splitkey_harness::{Target, corpus::Corpus};
+use splitkey_load::benchmark::deployed::{DeployedBenchmarkOptions, run_deployed_benchmark};
 use splitkey_load::benchmark::digest::{DigestBenchmarkOptions, run_digest_benchmark};
 use splitkey_load::benchmark::{BenchmarkOptions, run_benchmark};
 use splitkey_load::generator::{LoadOptions, LoadProcesses, run_child_process};
@@ -45,6 +46,8 @@ enum Command {
     },
     /// Runs workloads against splitkey and nginx alternately
     Bench(BenchmarkOptions),
+    /// Runs client sessions against several origins and edges, nginx and nginx caches alternately
+    BenchDeployed(DeployedBenchmarkOptions),
     /// Runs `splitkey get` against splitkey and curl against nginx alternately
     BenchDigest(DigestBenchmarkOptions),
     #[command(hide = true)]
@@ -128,6 +131,7 @@ fn main() -> Result<()> {
             output.write_report(&reports.iter().map(read_report).collect::<Result<_>>()?)
         }
         Command::Bench(options) => run_benchmark(&options),
+        Command::BenchDeployed(options) => run_deployed_benchmark(&options),
         Command::BenchDigest(options) => run_digest_benchmark(&options),
         Command::Child => run_child_process(),
     }

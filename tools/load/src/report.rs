@@ -41,6 +41,7 @@ macro_rules! mergeable {
         }
     };
 }
+pub(crate) use mergeable;
 
 mergeable! {
     pub struct Histogram {

@@ -14,7 +14,7 @@ use splitkey_harness::{
 };
 
 use super::measurement::Figures;
-use super::nginx::{Nginx, NginxSettings};
+use super::nginx::{Nginx, NginxContent, NginxSettings};
 use super::summary::{Series, print_summary};
 
 #[derive(clap::Args)]
@@ -53,7 +53,12 @@ pub fn run_digest_benchmark(options: &DigestBenchmarkOptions) -> Result<()> {
         has_large_buffers: true,
         limits_send_buffer: false,
     };
-    let nginx = Nginx::start(&options.nginx, &settings, &tree, create_group()?)?;
+    let nginx = Nginx::start(
+        &options.nginx,
+        &settings,
+        NginxContent::Tree(&tree),
+        create_group()?,
+    )?;
     let cluster = ClusterOptions::new(1, 1)
         .with_origin_setting("workers=1")
         .with_edge_setting("relay.workers=1");

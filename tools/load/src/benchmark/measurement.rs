@@ -15,7 +15,7 @@ use crate::generator::{Load, LoadOptions, LoadProcesses};
 use crate::history::Outcome;
 use crate::report::Report;
 
-const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
+pub const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
 
 /// Named values, in the order in which they are printed.
 pub type Figures = Vec<(String, f64)>;
@@ -33,7 +33,7 @@ struct Role {
     idle_memory: u64,
 }
 
-fn sum_cpu_seconds(processes: &[Arc<Process>]) -> Result<f64> {
+pub fn sum_cpu_seconds(processes: &[Arc<Process>]) -> Result<f64> {
     processes
         .iter()
         .map(|process| Ok(process.read_cpu_time()?.as_secs_f64()))

@@ -1,5 +1,6 @@
 //! Runs a workload against nginx and splitkey alternately, with the same client.
 
+pub mod deployed;
 pub mod digest;
 mod machine;
 mod measurement;
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use measurement::{Backend, Server};
-use nginx::{Nginx, NginxSettings};
+use nginx::{Nginx, NginxContent, NginxSettings};
 use splitkey_harness::dev_cluster::{ClusterOptions, DevCluster, ProcessGroup, find_binary};
 use summary::Series;
 use workloads::Workload;
@@ -160,7 +161,7 @@ fn start_backends(
         let nginx = Nginx::start(
             &options.nginx,
             &settings,
-            tree,
+            NginxContent::Tree(tree),
             ProcessGroup::create(options.get_directory(workload))?,
         )?;
         backends.push(("nginx".into(), Backend::Nginx(nginx)));

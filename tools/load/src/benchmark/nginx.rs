@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Result, ensure};
 use splitkey_harness::{
@@ -14,12 +14,24 @@ use splitkey_harness::{
 
 use crate::generator::raise_descriptor_limit;
 
+/// Every nginx that this process starts has the same certificate, so that one client can use several.
+static SITE_KEY: LazyLock<rcgen::CertifiedKey<rcgen::KeyPair>> = LazyLock::new(|| {
+    rcgen::generate_simple_self_signed(["localhost".into()]).expect("the name is valid")
+});
+
 pub struct NginxSettings {
     pub worker_count: usize,
     /// Large buffers give the best throughput; nginx's defaults use the least memory.
     pub has_large_buffers: bool,
     /// Autotuned send buffers of thousands of slow downloads would exhaust the kernel's TCP memory.
     pub limits_send_buffer: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum NginxContent<'a> {
+    Tree(&'a Path),
+    /// Caches the responses of the nginx at this address, over persistent TLS connections.
+    CacheOf(SocketAddr),
 }
 
 pub struct Nginx {
@@ -32,7 +44,7 @@ impl Nginx {
     pub fn start(
         binary: &Path,
         settings: &NginxSettings,
-        tree: &Path,
+        content: NginxContent,
         group: ProcessGroup,
     ) -> Result<Self> {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, group.reserve_ports(1)?));
@@ -41,14 +53,12 @@ impl Nginx {
             hostname: "localhost".into(),
             ca_certificate: group.directory.join("site.pem"),
         };
-        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-        let certificate =
-            rcgen::CertificateParams::new([target.hostname.clone()])?.self_signed(&key)?;
-        fs::write(&target.ca_certificate, certificate.pem())?;
-        fs::write(group.directory.join("site.key"), key.serialize_pem())?;
+        fs::write(&target.ca_certificate, SITE_KEY.cert.pem())?;
+        let private_key = SITE_KEY.signing_key.serialize_pem();
+        fs::write(group.directory.join("site.key"), private_key)?;
         fs::write(
             group.directory.join("nginx.conf"),
-            format_config(settings, address, tree)?,
+            format_config(settings, address, content)?,
         )?;
 
         let mut command = Command::new(binary);
@@ -64,6 +74,7 @@ impl Nginx {
                 .unwrap_or_default()
                 .split_whitespace()
                 .flat_map(str::parse)
+                .filter(|pid| is_worker(*pid))
                 .collect();
             pids.len() == settings.worker_count || !master.is_running()
         })?;
@@ -79,7 +90,40 @@ impl Nginx {
     }
 }
 
-fn format_config(settings: &NginxSettings, address: SocketAddr, tree: &Path) -> Result<String> {
+/// A caching nginx also has a cache manager and a cache loader.
+fn is_worker(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/cmdline"))
+        .is_ok_and(|title| title.starts_with("nginx: worker"))
+}
+
+/// Returns the directives of the `http` block and of the `server` block.
+fn format_content_directives(content: NginxContent) -> (String, String) {
+    match content {
+        NginxContent::Tree(tree) => (
+            String::new(),
+            format!("root {tree:?}; location /dists/ {{ open_file_cache_valid 1s; }}"),
+        ),
+        NginxContent::CacheOf(address) => (
+            format!(
+                "proxy_cache_path cache levels=1:2 keys_zone=site:128m inactive=1d use_temp_path=off;
+                upstream origin {{ server {address}; keepalive 256; keepalive_requests 100000000; }}"
+            ),
+            "proxy_cache site; proxy_cache_lock on; proxy_cache_revalidate on;
+            proxy_http_version 1.1; proxy_set_header Connection \"\"; proxy_ssl_protocols TLSv1.3;
+            proxy_buffer_size 16k; proxy_buffers 8 128k;
+            location / { proxy_pass https://origin; proxy_cache_valid 1d; }
+            location /dists/ { proxy_pass https://origin; proxy_cache_valid 1s; open_file_cache off; }"
+                .into(),
+        ),
+    }
+}
+
+fn format_config(
+    settings: &NginxSettings,
+    address: SocketAddr,
+    content: NginxContent,
+) -> Result<String> {
+    let (http_directives, server_directives) = format_content_directives(content);
     let descriptor_limit = raise_descriptor_limit()?.min(40_000);
     let worker_count = settings.worker_count;
     let buffers = if settings.has_large_buffers {
@@ -110,9 +154,10 @@ fn format_config(settings: &NginxSettings, address: SocketAddr, tree: &Path) -> 
             keepalive_requests 100000000; keepalive_timeout 300s; send_timeout 300s;
             {buffers}
             {temporary_paths}
+            {http_directives}
             server {{
                 listen {address} ssl reuseport backlog=4096 {send_buffer};
-                root {tree:?};
+                {server_directives}
                 ssl_certificate site.pem; ssl_certificate_key site.key;
                 ssl_protocols TLSv1.3;
                 ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;

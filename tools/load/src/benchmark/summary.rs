@@ -57,9 +57,9 @@ fn format_median_and_range(mut values: Vec<f64>) -> String {
 }
 
 pub fn format_run(figures: &Figures) -> String {
-    let figures = figures
-        .iter()
-        .filter(|(name, _)| name.ends_with("/CPU-s") || name.ends_with("cores"));
+    let figures = figures.iter().filter(|(name, _)| {
+        name.ends_with("/CPU-s") || name.ends_with("cores") || name.contains("p99")
+    });
     Vec::from_iter(figures.map(|(name, value)| format!("{name} {}", format_number(*value))))
         .join(", ")
 }

@@ -20,9 +20,9 @@ use super::worker::Worker;
 use crate::history::{HistoryEntry, Outcome, get_unix_microseconds};
 
 /// A paced client sleeps once it is this far ahead, and catches up at most this much after a stall.
-const PACING_SLACK: Duration = Duration::from_millis(100);
+pub const PACING_SLACK: Duration = Duration::from_millis(100);
 /// Bounds the delay that one large download adds to the others on its thread.
-const RECORDS_PER_YIELD: u64 = 16;
+pub const RECORDS_PER_YIELD: u64 = 16;
 
 #[derive(Default)]
 pub struct Client {
@@ -41,7 +41,7 @@ impl Client {
 
 #[derive(Debug, thiserror::Error)]
 #[error("wrong response for {0}")]
-struct WrongResponse(String);
+pub struct WrongResponse(pub String);
 
 struct Download<'a> {
     worker: &'a Worker,

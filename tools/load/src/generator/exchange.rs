@@ -12,6 +12,7 @@ const RANGE_USER_AGENT: &str = "zsync/splitkey-load";
 
 pub struct Exchange<'a> {
     file: &'a CorpusFile,
+    pub is_head: bool,
     pub offset: u64,
     pub if_range: Option<String>,
     pub if_none_match: Option<String>,
@@ -29,6 +30,7 @@ impl<'a> Exchange<'a> {
     pub fn new(file: &'a CorpusFile, offset: u64, if_none_match: Option<String>) -> Self {
         Self {
             file,
+            is_head: false,
             offset,
             if_range: None,
             if_none_match,
@@ -72,16 +74,24 @@ impl<'a> Exchange<'a> {
         ] {
             headers.extend(value.as_deref().map(|value| (name, value)));
         }
-        format_request("GET", &self.file.path, hostname, &headers)
+        let method = if self.is_head { "HEAD" } else { "GET" };
+        format_request(method, &self.file.path, hostname, &headers)
     }
 
     /// Checks the response's next `bytes`, overwriting them. An error means a wrong response.
-    pub fn consume(&mut self, mut bytes: &mut [u8]) -> Result<()> {
+    pub fn consume(&mut self, bytes: &mut [u8]) -> Result<()> {
+        let rest = self.consume_prefix(bytes)?;
+        ensure!(rest.is_empty(), "bytes after the end of the body");
+        Ok(())
+    }
+
+    /// Like `consume`, but returns the `bytes` that follow the response.
+    pub fn consume_prefix<'b>(&mut self, mut bytes: &'b mut [u8]) -> Result<&'b mut [u8]> {
         if self.head.is_none() {
             let buffered_length = self.partial_head.len();
             self.partial_head.extend_from_slice(bytes);
             let Some((head, head_length)) = ResponseHead::parse(&self.partial_head)? else {
-                return Ok(());
+                return Ok(&mut []);
             };
             self.partial_head = Vec::new();
             bytes = &mut bytes[head_length - buffered_length..];
@@ -89,10 +99,8 @@ impl<'a> Exchange<'a> {
             self.head = Some(head);
             result?;
         }
-        ensure!(
-            bytes.len() as u64 <= self.remaining_bytes,
-            "bytes after the end of the body"
-        );
+        let length = self.remaining_bytes.min(bytes.len() as u64);
+        let (bytes, rest) = bytes.split_at_mut(length as usize);
         self.remaining_bytes -= bytes.len() as u64;
         if let Some(verifier) = &mut self.verifier {
             verifier.verify_next(bytes)?;
@@ -104,12 +112,13 @@ impl<'a> Exchange<'a> {
             }
             self.verified_bytes += bytes.len() as u64;
         }
-        Ok(())
+        Ok(rest)
     }
 
     fn check_head(&mut self, head: &ResponseHead) -> Result<()> {
         let size = self.file.size;
-        self.remaining_bytes = head.get_body_length()?;
+        let length = head.get_body_length()?;
+        self.remaining_bytes = if self.is_head { 0 } else { length };
         let body_offset = match head.status {
             200 => {
                 self.resumed_version = None;
@@ -134,7 +143,7 @@ impl<'a> Exchange<'a> {
             429 | 503 => return Ok(()),
             status => bail!("unexpected status {status}"),
         };
-        let (length, expected) = (self.remaining_bytes, size - body_offset);
+        let expected = size - body_offset;
         ensure!(
             length == expected,
             "Content-Length is {length}, expected {expected}"

@@ -7,6 +7,7 @@ mod exchange;
 mod options;
 mod processes;
 mod recorder;
+pub mod sessions;
 mod traffic;
 mod worker;
 

@@ -1,0 +1,194 @@
+//! Sends one session's requests, pipelined, and checks every response.
+
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::Ordering::Acquire;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use openssl::ssl::SslContext;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use splitkey_harness::{corpus::FileKind, tls::create_session};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::plan::{Request, Session};
+use super::{SessionLoad, SessionReport};
+use crate::generator::download::{PACING_SLACK, RECORDS_PER_YIELD, WrongResponse};
+use crate::generator::{connection::Connection, exchange::Exchange, traffic::create_rng};
+
+const ATTEMPT_COUNT: u32 = 9;
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+struct CachedIndex {
+    etag: String,
+    version: u32,
+}
+
+struct PendingResponse<'a> {
+    exchange: Exchange<'a>,
+    request: &'a Request,
+    /// The version that a 304 confirms.
+    cached_version: Option<u32>,
+    minimum_version: u32,
+}
+
+/// The state that the sessions of one thread share.
+pub(super) struct SessionClient<'a> {
+    load: &'a SessionLoad<'a>,
+    context: SslContext,
+    cached_indexes: RefCell<HashMap<&'a str, CachedIndex>>,
+    report: RefCell<SessionReport>,
+}
+
+impl<'a> SessionClient<'a> {
+    pub fn new(load: &'a SessionLoad) -> Result<Self> {
+        let context = load
+            .mode
+            .create_context_builder(&load.target.ca_certificate)?;
+        Ok(Self {
+            load,
+            context: context.build(),
+            cached_indexes: RefCell::default(),
+            report: RefCell::default(),
+        })
+    }
+
+    pub fn take_report(&self) -> SessionReport {
+        self.report.take()
+    }
+
+    /// A paced session reads at full speed after `pacing_end`.
+    pub async fn run_session(
+        &self,
+        session: &'a Session,
+        scheduled_time: Instant,
+        pacing_end: Instant,
+    ) {
+        let mut rng = create_rng(session.id, "session", 0);
+        let mut remaining = &session.requests[..];
+        for attempt in 0..ATTEMPT_COUNT {
+            let attempt_result = async {
+                let address = self.load.target.addresses.choose(&mut rng);
+                let ssl = create_session(&self.context, &self.load.target.hostname)?;
+                let connection = Connection::open(*address.context("no address")?, None, ssl, None);
+                let connection = timeout(TIMEOUT, connection).await.context("connect")??;
+                (self.send_requests(connection, session, &mut remaining, pacing_end)).await
+            };
+            let Err(error) = attempt_result.await else {
+                let mut report = self.report.borrow_mut();
+                report.complete_sessions += 1;
+                if session.read_rate.is_none() {
+                    report.session_time.record(scheduled_time.elapsed());
+                }
+                return;
+            };
+            {
+                let mut report = self.report.borrow_mut();
+                report.wrong_responses += u64::from(error.is::<WrongResponse>());
+                *report.errors.entry(format!("{error:#}")).or_default() += 1;
+            }
+            sleep(Duration::from_millis(100 << attempt.min(5)).mul_f64(rng.random())).await;
+        }
+        self.report.borrow_mut().failed_sessions += 1;
+    }
+
+    /// Removes each request from the front of `remaining` when its response is complete.
+    async fn send_requests(
+        &self,
+        mut connection: Connection,
+        session: &Session,
+        remaining: &mut &'a [Request],
+        pacing_end: Instant,
+    ) -> Result<()> {
+        let mut pending = VecDeque::new();
+        let mut next_read_time = Instant::now();
+        let mut record_count = 0;
+        while !remaining.is_empty() {
+            let mut output = String::new();
+            for request in &remaining[pending.len()..remaining.len().min(session.pipeline_depth)] {
+                let response = self.prepare_request(request);
+                output += &response.exchange.format_request(&self.load.target.hostname);
+                pending.push_back(response);
+            }
+            (connection.stream.write_all(output.as_bytes()).await).context("write")?;
+
+            let read = connection.read_record(|bytes| {
+                (self.consume_record(bytes, &mut pending, remaining)).map(|()| bytes.len())
+            });
+            let byte_count = (timeout(TIMEOUT, read).await.context("read")?).context("read")??;
+            record_count += 1;
+            if let Some(read_rate) = session.read_rate {
+                let now = Instant::now();
+                next_read_time = next_read_time.max(now - PACING_SLACK)
+                    + Duration::from_secs_f64(byte_count as f64 / read_rate);
+                if next_read_time > now + PACING_SLACK / 10 && now < pacing_end {
+                    sleep_until(next_read_time).await;
+                }
+            }
+            if record_count % RECORDS_PER_YIELD == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        // The server may close first.
+        let _ = connection.stream.shutdown().await;
+        Ok(())
+    }
+
+    fn prepare_request(&self, request: &'a Request) -> PendingResponse<'a> {
+        let cached_indexes = self.cached_indexes.borrow();
+        let cached = cached_indexes.get(&*request.file.path);
+        let etag = cached.map(|cached| cached.etag.clone());
+        let mut exchange = Exchange::new(&request.file, 0, etag);
+        exchange.is_head = request.is_head;
+        PendingResponse {
+            exchange,
+            request,
+            cached_version: cached.map(|cached| cached.version),
+            minimum_version: self.load.confirmed_version.load(Acquire),
+        }
+    }
+
+    fn consume_record(
+        &self,
+        mut bytes: &mut [u8],
+        pending: &mut VecDeque<PendingResponse<'a>>,
+        remaining: &mut &[Request],
+    ) -> Result<()> {
+        while !bytes.is_empty() {
+            let response = (pending.front_mut())
+                .with_context(|| WrongResponse("a request that was not sent".into()))?;
+            let path = &response.request.file.path;
+            bytes = (response.exchange.consume_prefix(bytes))
+                .with_context(|| WrongResponse(path.clone()))?;
+            if let Some(response) = pending.pop_front_if(|front| front.exchange.is_finished()) {
+                self.record_response(&response)?;
+                *remaining = &remaining[1..];
+            }
+        }
+        Ok(())
+    }
+
+    fn record_response(&self, response: &PendingResponse<'a>) -> Result<()> {
+        let (exchange, file) = (&response.exchange, &response.request.file);
+        ensure!(exchange.is_accepted(), "request refused");
+        if file.kind == FileKind::Index
+            && let Some(version) = exchange.get_version().or(response.cached_version)
+        {
+            ensure!(
+                version >= response.minimum_version,
+                WrongResponse(format!("{}: version {version} is stale", file.path))
+            );
+            if let Some(etag) = exchange.get_etag() {
+                let etag = etag.into();
+                (self.cached_indexes.borrow_mut())
+                    .insert(&file.path, CachedIndex { etag, version });
+            }
+        }
+        let mut report = self.report.borrow_mut();
+        report.verified_bytes += exchange.verified_bytes;
+        report.complete_responses += 1;
+        Ok(())
+    }
+}
