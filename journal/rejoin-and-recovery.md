@@ -16,9 +16,10 @@ may be counted after its sender has restarted. The three losers remain as tests 
 | Keep the node ID and trust the disk | Loses a committed entry, found after 249 states: the origin forgets its vote and helps a deposed leader commit |
 | Keep the ID, but first copy the best log and vote of a majority of the others | Loses one with five origins, after about 8,000 states: it acknowledges, restarts, catches up from three that lack the entry, and the leader still counts the acknowledgement |
 | New ID at each start; recover as soon as a majority is back | Loses one after about 70,000 states: the majority is the rolled-back origin and the one that lagged |
-| New ID at each start; recover when all voters are back | No violation |
+| New ID at each start; recover when all reported voters are back (0.1.0) | No violation in this model, but see [obsolete memberships](#obsolete-memberships) |
+| New ID at each start; recover when all known origins are back | No violation |
 
-The price of the last is that a full restart waits for every voter, or for `splitkey recover`.
+The price of the last is that a full restart waits for every origin, or for `splitkey recover`.
 
 The tests explore about 0.5 million states in 26 CPU-seconds. Two larger runs of
 `CONSENSUS_MODEL_BUDGET=... cargo test --workspace --lib recovery_during` found no lost entry, no stale
@@ -33,6 +34,47 @@ The model calls the shipped recovery planner and barrier rule, but its Raft is a
 learners that outlive a recovery, no added or removed origins, and a rollback goes to the initial disk. The
 random fault test covers snapshots, learners and other rollback points on the real code. 100 seeds, with
 29,366 incarnations and 3,433 new epochs, gave no stale read, lost write or stuck cluster.
+
+## Obsolete memberships
+
+Version 0.1.0 waited for the voters of the newest *reported* membership. Directed tests lost a confirmed publish
+with a minority of bad disks: the bad disks are a minority of today's voters, but a majority of an earlier set, and
+the rest of that set had stopped before the change. The first model could not see it, because its voters were always
+the same three origins.
+
+`model/membership_history.rs` drops messages and terms and keeps what the first model lacked: origins are added,
+promoted, demoted and removed, and then all restart with disks from any earlier time. With the old rule it finds a
+loss after about 6,000 histories with growth, and after 4,200 with learners alone. With the new rule, 71,068 histories
+of four changes from three origins to five, and 51,071 of six changes from one origin, lose nothing (66 s; the
+tests use one or two changes fewer).
+
+| Rule | Result |
+|---|---|
+| Wait for the reported voters, and for unknown origins if they outnumber those that answer (0.1.0) | Loses entries |
+| Allow as many silent origins as cannot form a quorum | Unsound on paper: with five voters, one silent origin, two bad voters and a bad learner are enough, and removals make a quorum of one possible |
+| Wait for every member of the best log and every origin in any configuration file (chosen) | An entry survives while any one known origin holds it |
+
+The cost is availability: a full restart with one dead learner now needs `recover --without`. A running origin
+forgets a configured origin whose removal it has applied, or each removal would need a restart of all others.
+All origins are fenced, not only voters, because a survey is not atomic and because read groups need it.
+
+What remains undetectable is an added origin that no answering disk and no configuration file knows. We
+considered a list of origins beside the credentials, but a restored machine has an old copy of that too.
+
+## Divergence
+
+0.1.0 made an origin discard applied entries that the cluster lacked, and Raft silently truncated those past the
+snapshot, since a restarted origin does not know its commit index. Now such an origin stays out and raises an alarm.
+
+- Storing the commit index would miss the last entries before a crash, and cost a write per commit. Comparing
+  histories needs no state: a command that a later leader of its own epoch replaced was uncommitted, and one that a
+  recovery dropped may have been committed.
+- That test alone raises a false alarm for a backup that ends with an uncommitted entry. An origin that took part
+  in the recovery lacked the entry then, so it is exempt unless it has applied the entry. Absent origins get
+  placeholder IDs below 2¹⁶ to tell the two apart.
+- Our first version let a full restart proceed whenever the diverged origins had placeholders. A test restored a
+  catalog from before a new bootstrap; its higher epoch won, and the site went back in time. The exemption now
+  also needs the diverged log's epoch to be in the adopted log.
 
 ## What we got wrong
 

@@ -17,6 +17,7 @@ tests:
     input_series:
       - { series: 'up{job="splitkey"}', values: 0x60 }
       - { series: splitkey_consensus_has_leader, values: 0x60 }
+      - { series: splitkey_consensus_diverged, values: 1x60 }
       - { series: splitkey_ready, values: 0x60 }
       - { series: 'splitkey_origin_sent_bytes_total{kind="fill"}', values: 0+60e7x60 }
       - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
@@ -34,7 +35,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{ labels: "{}", value: 12 }]
+        exp_samples: [{ labels: "{}", value: 13 }]
     alert_rule_test:
       - alertname: SplitkeyOriginShareHigh
         eval_time: 1h

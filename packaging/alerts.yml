@@ -23,6 +23,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has no leader; see `splitkey origins list`." }
 
+      - alert: SplitkeyCatalogDiverged
+        expr: splitkey_consensus_diverged == 1
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} holds publishes that the cluster has lost; see docs/replication.md." }
+
       - alert: SplitkeyRefusals
         expr: sum by (reason) (rate(splitkey_origin_refusals_total[5m])) > 0.01 * scalar(sum(rate(splitkey_origin_responses_total[5m])))
         for: 10m

@@ -16,6 +16,7 @@ use super::{
     Catalog, ProposeError,
     leader::LeaderRequest,
     node::Node,
+    recovery::report::{find_cluster_report, list_diverged_origins},
     transport::{retry_until, run_with_timeout},
     types::get_newest_members,
 };
@@ -56,23 +57,23 @@ pub enum OriginRole {
     /// It has restarted and is not admitted yet.
     Rejoining,
     Nonmember,
+    /// It keeps entries that the cluster has dropped, and is not admitted.
+    Diverged,
 }
 
 impl Node {
     async fn get_cluster_status(&self) -> ClusterStatus {
         let survey = self.survey_origins(&[]).await;
         let leader = self.find_leader().map(|leader| leader.name);
-        let newest = survey
-            .reports
-            .values()
-            .max_by_key(|report| report.last_log_id);
-        let membership = newest
+        let membership = find_cluster_report(&survey.reports)
             .map(|report| report.membership.clone())
             .unwrap_or_default();
         let members = get_newest_members(&membership);
+        let diverged = list_diverged_origins(&survey.reports);
         let get_status = |Endpoint { name, address }| {
             let report = survey.reports.get(&name);
             let role = match members.get(name.as_str()) {
+                _ if diverged.contains(&name) => OriginRole::Diverged,
                 None => OriginRole::Nonmember,
                 Some((id, _)) if report.is_some_and(|report| report.node_id != *id) => {
                     OriginRole::Rejoining

@@ -6,6 +6,7 @@ pub struct Metrics {
     pub has_leader: IntGauge,
     pub is_leader: IntGauge,
     pub is_voter: IntGauge,
+    pub is_diverged: IntGauge,
     pub term: IntGauge,
     pub applied_index: IntGauge,
     pub barrier_rounds: IntCounter,
@@ -27,6 +28,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         has_leader: create_gauge("has_leader", "1 while this origin hears from a leader"),
         is_leader: create_gauge("is_leader", "1 while this origin is the leader"),
         is_voter: create_gauge("is_voter", "1 while this origin is a voter"),
+        is_diverged: create_gauge(
+            "diverged",
+            "1 while this origin keeps catalog entries that the cluster has dropped",
+        ),
         term: create_gauge("term", "Term of the last applied log entry"),
         applied_index: create_gauge("applied_index", "Index of the last applied log entry"),
         barrier_rounds: create_counter("barrier_rounds", "Read barrier rounds started"),

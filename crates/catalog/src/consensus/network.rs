@@ -1,6 +1,7 @@
 //! Carries openraft's requests over the [`Transport`].
 
 use std::{
+    os::fd::{AsFd, OwnedFd},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -20,7 +21,7 @@ use openraft::{
         TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
-use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::net::{Shutdown, shutdown, sockopt::set_tcp_user_timeout};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_link::{ClientStream, Endpoint};
 use tokio_util::io::SyncIoBridge;
@@ -105,6 +106,15 @@ fn convert_error(error: anyhow::Error) -> Unreachable<Types> {
     Unreachable::new(&AnyError::error(format!("{error:#}")))
 }
 
+/// Ends the I/O that another thread does on a socket.
+struct ShutdownOnDrop(OwnedFd);
+
+impl Drop for ShutdownOnDrop {
+    fn drop(&mut self) {
+        let _ = shutdown(&self.0, Shutdown::Both);
+    }
+}
+
 impl PeerClient {
     async fn call<T: DeserializeOwned>(
         &self,
@@ -129,6 +139,9 @@ impl PeerClient {
         set_tcp_user_timeout(stream.get_ref().0, SNAPSHOT_STALL_TIMEOUT_MILLISECONDS)?;
         let request = IncarnationRequest::InstallSnapshot(vote);
         write_message(&mut stream, &Request::ToIncarnation(self.node_id, request)).await?;
+        // Dropping this future does not cancel the blocking task, and openraft requires that a
+        // cancelled transfer stops.
+        let _socket = ShutdownOnDrop(stream.get_ref().0.as_fd().try_clone_to_owned()?);
         let mut stream = tokio::task::spawn_blocking(move || {
             METRICS
                 .sent_bytes
@@ -287,5 +300,60 @@ impl RaftNetworkV2<Types> for PeerClient {
             result = self.send_snapshot(vote, snapshot.snapshot) => Ok(result.map_err(convert_error)?),
             closed = cancellation => Err(closed.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use splitkey_link::{Authority, Role};
+    use tokio::{io::AsyncReadExt, net::TcpListener, sync::oneshot};
+
+    use super::*;
+    use crate::state::Command;
+
+    /// Far more than the socket buffers hold.
+    const SNAPSHOT_LENGTH: usize = 64 << 20;
+
+    #[tokio::test]
+    async fn cancelled_snapshot_transfer_stops() -> anyhow::Result<()> {
+        let lifetime = Duration::from_secs(3600);
+        let credentials =
+            Authority::generate()?.issue_parsed_credentials(Role::Origin, "origin", lifetime)?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let mut member = Member::default();
+        member.endpoint.name = "origin".into();
+        member.endpoint.address = listener.local_addr()?.to_string();
+        let mut network = Network {
+            transport: Arc::new(Transport::new(credentials.clone(), Vec::new(), lifetime)),
+            position: SharedPosition::default(),
+        };
+        let mut applied = Applied::default();
+        for index in 0..SNAPSHOT_LENGTH >> 16 {
+            let edge = format!("{index:04}").repeat(1 << 14);
+            Arc::make_mut(&mut applied.catalog)
+                .apply(Command::Revoke { edge })
+                .unwrap();
+        }
+
+        let (cancel, cancellation) = oneshot::channel::<()>();
+        let mut client = network.new_client(1, &member).await;
+        let transfer = client.full_snapshot(
+            Vote::new(1, 1),
+            Arc::new(applied).into_snapshot(),
+            async { ReplicationClosed::new(format!("{:?}", cancellation.await)) },
+            RPCOption::new(lifetime),
+        );
+        let receive_start = async {
+            let mut stream = credentials.accept(listener.accept().await?.0).await?.2;
+            stream.read_exact(&mut [0; 1 << 12]).await?;
+            drop(cancel);
+            anyhow::Ok(stream)
+        };
+        let (result, stream) = tokio::join!(transfer, receive_start);
+        assert!(matches!(result, Err(StreamingError::Closed(_))));
+        let mut remainder = Vec::new();
+        let _ = stream?.read_to_end(&mut remainder).await;
+        assert!(remainder.len() < SNAPSHOT_LENGTH / 2, "{}", remainder.len());
+        Ok(())
     }
 }

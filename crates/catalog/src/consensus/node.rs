@@ -1,6 +1,7 @@
 //! One origin's replica, and the life cycle of its incarnations.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -42,6 +43,8 @@ pub struct Node {
     pub leaving_origin: Mutex<Option<String>>,
     /// Why the last attempt at recovery did not proceed.
     pub recovery_obstacle: Mutex<Option<String>>,
+    /// The origins that have been members together with an incarnation of this process.
+    pub observed_members: Mutex<BTreeSet<String>>,
     position: SharedPosition,
     start_time: std::time::Instant,
     raft_config: Arc<openraft::Config>,
@@ -76,6 +79,7 @@ impl Node {
             blob_check: OnceLock::new(),
             leaving_origin: Mutex::default(),
             recovery_obstacle: Mutex::default(),
+            observed_members: Mutex::default(),
             raft: Mutex::default(),
             restart_lock: AsyncMutex::default(),
         })
@@ -184,10 +188,11 @@ impl Node {
     }
 
     pub async fn discard_storage(&self, node_id: NodeId) -> anyhow::Result<()> {
+        self.observed_members.lock().clear();
         self.restart_incarnation(node_id, self.storage.discard())
             .await?;
         tracing::warn!(
-            "discarded a catalog that diverged from the cluster's; the files remain as *.diverged"
+            "discarded a catalog whose membership diverged from the cluster's; the files remain as *.diverged"
         );
         Ok(())
     }
@@ -249,6 +254,9 @@ impl Node {
                 self.storage
                     .log
                     .update_metadata(|metadata| metadata.condition = DiskCondition::Intact);
+                let members = progress.membership.nodes();
+                (self.observed_members.lock())
+                    .extend(members.map(|(_, member)| member.endpoint.name.clone()));
             }
             drop(applied);
             if let Some(raft) = self.get_raft() {

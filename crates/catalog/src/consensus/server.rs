@@ -56,6 +56,9 @@ impl Node {
                 Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
                 Request::GetReport => send_reply(output, self.get_report()).await?,
+                Request::GetDetailedReport => {
+                    send_reply(output, self.get_detailed_report()).await?
+                }
                 Request::Recover(options) => {
                     send_reply(output, self.recover(&options).await).await?
                 }

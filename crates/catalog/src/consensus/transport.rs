@@ -39,6 +39,7 @@ pub enum Request {
     ToIncarnation(NodeId, IncarnationRequest),
     /// Release 0.1.0 closes the connection at this request and at all below it.
     GetLatestFormat,
+    GetDetailedReport,
 }
 
 #[derive(Serialize, Deserialize)]

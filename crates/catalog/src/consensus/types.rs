@@ -38,9 +38,16 @@ pub fn get_epoch(leader_id: &LeaderId) -> u64 {
     leader_id.term / TERMS_PER_EPOCH
 }
 
+/// Lower IDs are placeholders for the members that were absent from a recovery.
+const MIN_NODE_ID: NodeId = 1 << 16;
+
 /// Returns 53 random bits, which survive a JSON parser that reads numbers as doubles.
 pub fn generate_node_id() -> NodeId {
-    rand::random_range(1..1 << 53)
+    rand::random_range(MIN_NODE_ID..1 << 53)
+}
+
+pub fn is_placeholder_id(node_id: NodeId) -> bool {
+    node_id < MIN_NODE_ID
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,5 +130,31 @@ impl LogHistory {
     /// Returns whether a log that ends with `last_log_id` is a prefix of this one.
     pub fn has_prefix(&self, last_log_id: Option<LogId>) -> bool {
         last_log_id.is_none_or(|log_id| self.0.get(&log_id.leader_id) >= Some(&log_id.index))
+    }
+
+    pub fn has_same_bootstrap(&self, other: &Self) -> bool {
+        self.0.keys().next() == other.0.keys().next()
+    }
+
+    fn iter_leaders(&self, epoch: u64) -> impl DoubleEndedIterator<Item = &LeaderId> {
+        (self.0.keys()).filter(move |leader_id| get_epoch(leader_id) == epoch)
+    }
+
+    /// Returns whether this log has the epoch in which the log `source` got the entry `log_id`. The
+    /// first leader of an epoch has a random node ID, which tells two epochs of one number apart.
+    pub fn has_epoch_of(&self, log_id: LogId, source: &Self) -> bool {
+        let epoch = get_epoch(&log_id.leader_id);
+        self.iter_leaders(epoch).next() == source.iter_leaders(epoch).next()
+    }
+
+    /// Returns whether a recovery or a bootstrap left the entry `log_id` of the log `source` out of
+    /// this one. An entry that a later leader of its own epoch replaced was never committed, and an
+    /// entry of this log's last epoch may still arrive.
+    pub fn has_dropped(&self, log_id: LogId, source: &Self) -> bool {
+        let last_leader = self.iter_leaders(get_epoch(&log_id.leader_id)).next_back();
+        let is_replaced = last_leader > Some(&log_id.leader_id);
+        let may_arrive = last_leader == self.0.keys().next_back();
+        !(self.has_prefix(Some(log_id))
+            || self.has_epoch_of(log_id, source) && (is_replaced || may_arrive))
     }
 }

@@ -4,7 +4,23 @@ use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
 use splitkey_catalog::{ProposeError, admin};
 
-use crate::cluster::{Cluster, create_write, wait_until};
+use crate::{
+    cluster::{Cluster, create_write, wait_until},
+    restarts::{assert_refused, force_recovery},
+};
+
+pub async fn add_origin(cluster: &Cluster, index: usize) {
+    wait_until("the origin is added", async || {
+        admin::add_origin(
+            &cluster.client,
+            &cluster.endpoints,
+            &cluster.endpoints[index],
+        )
+        .await
+        .is_ok()
+    })
+    .await;
+}
 
 pub async fn wait_for_voters(cluster: &Cluster, expected: &[usize]) {
     let names = BTreeSet::from_iter(expected.iter().map(|index| format!("origin-{index}")));
@@ -64,6 +80,23 @@ async fn learners_replace_removed_and_lost_voters() {
 
     cluster.stop_origins(cluster.list_running()).await;
     cluster.start_origins(2..7).await;
+    assert_refused(&cluster, 2, "recovery waits for origin-0, origin-1;").await;
+    force_recovery(&cluster, &[0, 1], false).await.unwrap();
+    cluster.assert_key_everywhere("a").await;
+}
+
+/// The running origins read their configuration files before the removal.
+#[tokio::test]
+async fn recovery_does_not_wait_for_a_removed_origin() {
+    let mut cluster = Cluster::start_bootstrapped(4).await;
+    cluster.stop_origins([3]).await;
+    admin::remove_origin(&cluster.client, &cluster.endpoints, "origin-3")
+        .await
+        .unwrap();
+    cluster.write_key(0, "a").await;
+    cluster.configured_count = 3;
+    cluster.stop_origins([1, 2]).await;
+    cluster.start_origins([1, 2]).await;
     cluster.assert_key_everywhere("a").await;
 }
 

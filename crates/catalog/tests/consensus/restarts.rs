@@ -7,7 +7,7 @@ use splitkey_catalog::admin::{self, RecoveryOverride};
 use crate::cluster::{Cluster, TIMEOUT, wait_until};
 
 /// Fails if a read barrier on the origin succeeds before one is refused with `expected_cause`.
-async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
+pub async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
     wait_until(expected_cause, async || {
         let error = cluster.get_catalog(index).read_barrier().await.err();
         error
@@ -18,7 +18,7 @@ async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
     .await;
 }
 
-async fn force_recovery(
+pub async fn force_recovery(
     cluster: &Cluster,
     lost: &[usize],
     accept_data_loss: bool,
@@ -165,9 +165,10 @@ async fn operator_recovers_without_a_lost_voter() {
     );
     cluster.assert_key_everywhere("a").await;
 
+    // origin-0 may have returned and become a voter again, for all that the others can prove.
     cluster.stop_origins([1, 2]).await;
     cluster.start_origins([1, 2]).await;
-    cluster.assert_key_everywhere("a").await;
+    assert_refused(&cluster, 2, "--without origin-0`").await;
     cluster.erase_disk(0);
     cluster.start_origins([0]).await;
     cluster.assert_key_everywhere("a").await;
@@ -183,46 +184,4 @@ async fn erased_majority_needs_an_operator() {
     force_recovery(&cluster, &[], true).await.unwrap();
     cluster.write_key(0, "b").await;
     cluster.assert_key_everywhere("b").await;
-}
-
-#[tokio::test]
-async fn origins_that_return_after_a_forced_recovery_discard_dropped_entries() {
-    let mut cluster = create_cluster_with_stale_origin().await;
-    cluster.start_origins([2]).await;
-    assert_refused(&cluster, 2, "--without origin-0,origin-1").await;
-    let error = force_recovery(&cluster, &[0, 1], false).await.unwrap_err();
-    assert!(error.to_string().contains("--accept-data-loss"), "{error}");
-    force_recovery(&cluster, &[0, 1], true).await.unwrap();
-    cluster.write_key(2, "b").await;
-    cluster.start_origins([0, 1]).await;
-    cluster.assert_key_everywhere("b").await;
-    assert!(!cluster.has_key(0, "a").await);
-    assert!(cluster.get_directory(0).join("snapshot.diverged").exists());
-}
-
-#[tokio::test]
-async fn disk_from_before_the_cluster_grew_does_not_fork_it() {
-    let mut cluster = Cluster::create(3, None).await;
-    cluster.configured_count = 1;
-    cluster.start_origins([0]).await;
-    cluster.bootstrap().await;
-    cluster.back_up_disk(0);
-    cluster.configured_count = 3;
-    cluster.start_origins([1, 2]).await;
-    for added in &cluster.endpoints[1..] {
-        wait_until("the origin is added", async || {
-            admin::add_origin(&cluster.client, &cluster.endpoints, added)
-                .await
-                .is_ok()
-        })
-        .await;
-    }
-    crate::membership::wait_for_voters(&cluster, &[0, 1, 2]).await;
-    cluster.write_key(1, "a").await;
-    cluster.stop_origins(0..3).await;
-    cluster.restore_disk(0);
-    cluster.start_origins([0]).await;
-    assert_refused(&cluster, 0, "recovery waits for origin-1, origin-2").await;
-    cluster.start_origins([1, 2]).await;
-    cluster.assert_key_everywhere("a").await;
 }

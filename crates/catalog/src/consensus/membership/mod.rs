@@ -16,10 +16,9 @@ use super::{
     barrier::wait_for_barrier,
     leader::COMMIT_TIMEOUT,
     node::Node,
+    recovery::report::describe_divergence,
     transport::{IncarnationRequest, RETRY_INTERVAL, Request, run_with_timeout},
-    types::{
-        Member, Membership, NodeId, Raft, RaftMetrics, get_epoch, get_name, get_newest_members,
-    },
+    types::{Member, Membership, NodeId, Raft, RaftMetrics, get_name, get_newest_members},
 };
 
 /// A learner that is more entries behind the leader than this is not promoted.
@@ -139,12 +138,16 @@ impl Node {
             let applied = wait_for_barrier(self).await?;
             self.check_format_support([endpoint], applied.catalog.get_format_version())
                 .await?;
-            if !applied.progress.history.has_prefix(report.applied) {
-                let epoch = report.applied.map(|log_id| get_epoch(&log_id.leader_id));
-                ensure!(
-                    epoch <= Some(get_epoch(&metrics.vote.leader_id)),
-                    "{name} has a different catalog from a later recovery; empty its data directory to let it join"
-                );
+            let history = &applied.progress.history;
+            let needs_discard = !history.has_prefix(report.applied);
+            let has_all_commands = (report.details.as_ref())
+                .is_some_and(|details| history.has_prefix(details.last_command));
+            if report.has_diverged_from(name, history, current)
+                || needs_discard && !has_all_commands
+            {
+                bail!(describe_divergence(name));
+            }
+            if needs_discard {
                 let request =
                     Request::ToIncarnation(report.node_id, IncarnationRequest::DiscardStorage);
                 self.transport

@@ -10,7 +10,10 @@ use splitkey_link::Endpoint;
 
 use crate::consensus::{
     barrier::Position,
-    recovery::plan::{Obstacle, Plan, RecoveryOverride, Report, plan_recovery},
+    recovery::{
+        plan::{Obstacle, Plan, RecoveryOverride, plan_recovery},
+        report::Report,
+    },
     storage::DiskCondition,
     types::{LeaderId, LogId, Member, Membership, TERMS_PER_EPOCH},
 };
@@ -412,6 +415,7 @@ impl Cluster {
                 last_log_id: get_last_log_id(&disk.log),
                 applied: None,
                 membership: convert_membership(&disk.log),
+                details: None,
             };
             (id.0.to_string(), report)
         }));
@@ -419,7 +423,6 @@ impl Cluster {
         let lost_origins = names.filter(|name| !reports.contains_key(name)).collect();
         plan_recovery(
             &reports,
-            &[],
             &RecoveryOverride {
                 lost_origins,
                 accept_data_loss: false,

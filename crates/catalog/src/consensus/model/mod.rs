@@ -2,6 +2,7 @@
 //! and the barrier's rule are the shipped functions.
 
 mod cluster;
+mod membership_history;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 

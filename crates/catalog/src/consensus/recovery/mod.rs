@@ -1,35 +1,35 @@
 //! Starts a new epoch when no quorum of incarnations is left, and at bootstrap.
 //!
-//! The origin with the most up-to-date log coordinates. It fences every voter, which stops its
+//! The origin with the most up-to-date log coordinates. It fences every origin, which stops its
 //! incarnation and reports its final log. If the coordinator's log is still the most up to date, it
 //! appends a membership of the new incarnations, and an ordinary election follows.
 
 pub mod plan;
+pub mod report;
+mod survey;
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
 use tokio::time::Instant;
 
 pub use self::plan::RecoveryOverride;
-use self::plan::{Obstacle, Plan, Report, Reports, plan_bootstrap, plan_recovery};
+use self::{
+    plan::{Obstacle, Plan, plan_bootstrap, plan_recovery},
+    report::{Report, Reports, describe_divergence, list_diverged_origins},
+    survey::Survey,
+};
 use super::{
     barrier::wait_for_barrier,
     metrics::METRICS,
     node::Node,
     storage::DiskCondition,
     transport::{IncarnationRequest, Request, encode_message, retry_until},
-    types::{
-        Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH, generate_node_id,
-        get_newest_members,
-    },
+    types::{Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH},
 };
 use crate::state::{Command, FormatVersion};
 
@@ -56,82 +56,16 @@ pub struct Fence {
     is_bootstrap: bool,
 }
 
-/// The origins that one origin knows of, by name, and the reports of those that answered.
-pub struct Survey {
-    pub endpoints: BTreeMap<String, Endpoint>,
-    pub reports: Reports,
-}
-
 impl Node {
-    pub fn get_report(&self) -> anyhow::Result<Report> {
-        ensure!(
-            self.get_raft().is_some(),
-            "{} is loading or recovering its catalog",
-            self.endpoint.name
-        );
-        Ok(self.build_report())
-    }
-
-    fn build_report(&self) -> Report {
-        let (log, applied) = (&self.storage.log, self.storage.state.get_applied());
-        let (metadata, progress) = (log.get_metadata(), &applied.progress);
-        // The log lags behind a snapshot that was just installed.
-        let is_log_current = log.get_last_log_id() >= progress.log_id;
-        let membership = log.find_last_membership().filter(|_| is_log_current);
-        Report {
-            node_id: self.get_position().node_id,
-            condition: metadata.condition,
-            epoch: metadata.epoch,
-            last_log_id: log.get_last_log_id().max(progress.log_id),
-            applied: progress.log_id,
-            membership: membership.unwrap_or_else(|| progress.membership.membership().clone()),
-        }
-    }
-
-    pub async fn fetch_report(&self, endpoint: &Endpoint) -> anyhow::Result<Report> {
-        if endpoint.name == self.endpoint.name {
-            return self.get_report();
-        }
-        self.transport
-            .call(
-                endpoint,
-                &Request::GetReport,
-                self.transport.request_timeout,
-            )
-            .await
-    }
-
-    /// Asks the members, the configured origins and `other_origins` for their reports.
-    pub async fn survey_origins(&self, other_origins: &[Endpoint]) -> Survey {
-        let membership = self.build_report().membership;
-        let members = get_newest_members(&membership);
-        let endpoints: BTreeMap<_, _> = (other_origins.iter())
-            .chain(members.values().map(|(_, member)| &member.endpoint))
-            .chain(&self.transport.configured)
-            .map(|endpoint| (endpoint.name.clone(), endpoint.clone()))
-            .collect();
-        let results = join_all(
-            endpoints
-                .values()
-                .map(|endpoint| self.fetch_report(endpoint)),
-        )
-        .await;
-        let results = endpoints.keys().cloned().zip(results);
-        let reports = results
-            .filter_map(|(name, result)| Some((name, result.ok()?)))
-            .collect();
-        Survey { endpoints, reports }
-    }
-
     /// Attempts a recovery whenever there is no leader.
     pub async fn run_recovery(&self) {
         loop {
-            let mut obstacle = None;
+            let (mut obstacle, mut is_diverged) = (None, false);
             if self.find_leader().is_none() {
                 let survey = self.survey_origins(&[]).await;
                 let options = RecoveryOverride::default();
-                let make_plan =
-                    |reports: &_| plan_recovery(reports, &self.transport.configured, &options);
+                let make_plan = |reports: &_| plan_recovery(reports, &options);
+                is_diverged = list_diverged_origins(&survey.reports).contains(&self.endpoint.name);
                 obstacle = match make_plan(&survey.reports) {
                     _ if self.find_leader().is_some() => None,
                     Ok(plan) if plan.coordinator == self.endpoint.name => {
@@ -142,10 +76,13 @@ impl Node {
                             .err()
                             .map(|error| format!("recovery was interrupted: {error:#}"))
                     }
-                    Ok(_) | Err(Obstacle::QuorumIsRunning) => None,
+                    Ok(_) | Err(Obstacle::QuorumIsRunning) => {
+                        is_diverged.then(|| describe_divergence(&self.endpoint.name))
+                    }
                     Err(obstacle) => Some(obstacle.to_string()),
                 };
             }
+            METRICS.is_diverged.set(is_diverged.into());
             let previous = std::mem::replace(&mut *self.recovery_obstacle.lock(), obstacle.clone());
             if let Some(obstacle) = obstacle.filter(|obstacle| Some(obstacle) != previous.as_ref())
             {
@@ -164,7 +101,7 @@ impl Node {
                 "{name} is not an origin of this cluster"
             );
         }
-        let make_plan = |reports: &_| plan_recovery(reports, &self.transport.configured, options);
+        let make_plan = |reports: &_| plan_recovery(reports, options);
         let coordinator = make_plan(&survey.reports)?.coordinator;
         if coordinator != self.endpoint.name {
             let request = Request::Recover(options.clone());
@@ -247,7 +184,8 @@ impl Node {
                             .await?
                     }
                 };
-                anyhow::Ok((name, report))
+                let details = report.details.or_else(|| reports[&name].details.clone());
+                anyhow::Ok((name, Report { details, ..report }))
             };
             let fenced = Reports::from_iter(
                 try_join_all(plan.participants.clone().into_iter().map(fence_origin)).await?,
@@ -260,12 +198,11 @@ impl Node {
 
             let mut history = self.storage.state.get_applied().progress.history.clone();
             self.storage.log.extend_history(&mut history);
-            // An ID that nobody has makes the leader check and admit that origin later.
+            let diverged = list_diverged_origins(&reports);
             let get_node_id = |name: &str| {
-                let report = fenced
-                    .get(name)
-                    .filter(|report| history.has_prefix(report.applied));
-                report.map_or_else(generate_node_id, |report| report.node_id)
+                let report = fenced.get(name)?;
+                (history.has_prefix(report.applied) && diverged.iter().all(|other| other != name))
+                    .then_some(report.node_id)
             };
             let own_report = &fenced[&plan.coordinator];
             let mut index = own_report.last_log_id.next_index();

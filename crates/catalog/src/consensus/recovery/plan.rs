@@ -1,43 +1,24 @@
 //! Decides whether a recovery may proceed, who coordinates it and what it writes. No I/O.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
 
+use super::report::{Reports, find_newest_report, list_diverged_origins};
 use crate::consensus::{
     membership::plan::MAX_VOTERS,
     storage::DiskCondition,
-    types::{
-        LogId, Member, Membership, NodeId, get_name, get_newest_members, get_voter_names,
-        is_majority, is_quorum,
-    },
+    types::{Member, Membership, NodeId, get_newest_members, get_voter_names, is_majority},
 };
-
-/// What an origin knows without a quorum.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
-    pub node_id: NodeId,
-    pub condition: DiskCondition,
-    pub epoch: u64,
-    pub last_log_id: Option<LogId>,
-    pub applied: Option<LogId>,
-    /// The last membership in the log, committed or not.
-    pub membership: Membership,
-}
-
-/// Reports by origin name.
-pub type Reports = BTreeMap<String, Report>;
 
 /// What an operator permits beyond automatic recovery.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecoveryOverride {
     /// Origins that are stopped for good.
     pub lost_origins: BTreeSet<String>,
-    /// Proceed even if the lost, empty and damaged disks are a majority of the voters.
+    /// Proceed even if the lost, empty and damaged disks are a majority of the voters, or if two
+    /// logs have diverged.
     pub accept_data_loss: bool,
 }
 
@@ -60,6 +41,16 @@ pub enum Obstacle {
         .0.join(", ")
     )]
     MajorityLost(Vec<String>),
+    #[error(
+        "the catalogs of {} have diverged from that of {newest}, and both may hold confirmed \
+         publishes; stop the origins of one side and move their catalog directories away, or run \
+         `splitkey recover --accept-data-loss` to continue with that of {newest}",
+        diverged.join(", ")
+    )]
+    Diverged {
+        diverged: Vec<String>,
+        newest: String,
+    },
     #[error("{0} is running, so it cannot be left out")]
     NotLost(String),
     #[error("{0} already has a catalog")]
@@ -74,43 +65,28 @@ pub enum Obstacle {
 #[derive(Debug, PartialEq)]
 pub struct Plan {
     pub coordinator: String,
-    /// The origins that must be fenced.
+    /// The origins that must be fenced: all that answered, whatever their role.
     pub participants: BTreeSet<String>,
     pub voter_sets: Vec<BTreeSet<String>>,
     pub members: Vec<Endpoint>,
 }
 
-impl Report {
-    fn is_voter(&self, name: &str) -> bool {
-        self.membership
-            .voter_ids()
-            .any(|voter| get_name(&self.membership, &voter) == name)
-    }
-
-    fn can_win_election(&self, reports: &Reports) -> bool {
-        let would_grant_vote = |voter: &NodeId| {
-            reports
-                .values()
-                .any(|other| other.node_id == *voter && other.last_log_id <= self.last_log_id)
-        };
-        self.membership
-            .voter_ids()
-            .any(|voter| voter == self.node_id)
-            && is_quorum(self.membership.get_joint_config(), would_grant_vote)
-    }
+/// Returns the origins that could hold a newer log than `reports` show: the members of the most
+/// up-to-date log, and the origins in any configuration file.
+pub fn list_known_origins(reports: &Reports) -> BTreeMap<&str, &Endpoint> {
+    let members = (find_newest_report(reports).into_iter())
+        .flat_map(|(_, newest)| get_newest_members(&newest.membership).into_values())
+        .map(|(_, member)| &member.endpoint);
+    let configured = (reports.values())
+        .flat_map(|report| &report.details)
+        .flat_map(|details| &details.configured);
+    (members.chain(configured))
+        .map(|endpoint| (endpoint.name.as_str(), endpoint))
+        .collect()
 }
 
-/// `configured` lists the origins in the configuration file, which no disk rollback affects.
-pub fn plan_recovery(
-    reports: &Reports,
-    configured: &[Endpoint],
-    options: &RecoveryOverride,
-) -> Result<Plan, Obstacle> {
-    let (coordinator, newest) = reports
-        .iter()
-        .filter(|(_, report)| report.last_log_id.is_some())
-        .max_by_key(|(name, report)| (report.last_log_id, report.is_voter(name), Reverse(*name)))
-        .ok_or(Obstacle::NoCatalog)?;
+pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Plan, Obstacle> {
+    let (coordinator, newest) = find_newest_report(reports).ok_or(Obstacle::NoCatalog)?;
     if reports
         .values()
         .any(|report| report.can_win_election(reports))
@@ -124,22 +100,22 @@ pub fn plan_recovery(
     let members = get_newest_members(&newest.membership);
     let mut voter_sets = get_voter_names(&newest.membership);
 
-    // The newest reported membership may still be old, as on a disk from before the cluster grew.
-    // So the configured origins that it does not know must not be able to hide a newer one.
-    let is_silent = |name: &&String| !reports.contains_key(*name) && !is_lost(name);
-    let configured_names = configured.iter().map(|endpoint| &endpoint.name);
-    let reporting_count = configured_names
-        .clone()
-        .filter(|name| reports.contains_key(*name))
-        .count();
-    let unknown_names = configured_names.filter(|name| !members.contains_key(name.as_str()));
-    let mut silent = BTreeSet::from_iter(unknown_names.filter(is_silent));
-    if silent.len() < reporting_count {
-        silent.clear();
-    }
-    silent.extend(voter_sets.iter().flatten().filter(is_silent));
+    // Every reported membership may be obsolete, so the role that it gives a silent origin proves
+    // nothing: a learner or a nonmember may have become a voter since.
+    let known_names = list_known_origins(reports).into_keys().map(str::to_owned);
+    let silent =
+        Vec::from_iter(known_names.filter(|name| !reports.contains_key(name) && !is_lost(name)));
     if !silent.is_empty() {
-        return Err(Obstacle::Unreachable(silent.into_iter().cloned().collect()));
+        return Err(Obstacle::Unreachable(silent));
+    }
+
+    let diverged = list_diverged_origins(reports);
+    let was_left_out = |name: &String| newest.has_left_out(name, &reports[name]);
+    if !diverged.iter().all(was_left_out) && !options.accept_data_loss {
+        return Err(Obstacle::Diverged {
+            diverged,
+            newest: coordinator.clone(),
+        });
     }
 
     let lacks_data = |name: &String| {
@@ -163,7 +139,7 @@ pub fn plan_recovery(
 
     voter_sets
         .iter_mut()
-        .for_each(|voters| voters.retain(|name| !is_lost(name)));
+        .for_each(|voters| voters.retain(|name| !is_lost(name) && !diverged.contains(name)));
     voter_sets.retain(|voters| !voters.is_empty());
     voter_sets.dedup();
     // Only a voter can be elected. The leader drops this extra set with its next membership change.
@@ -172,7 +148,7 @@ pub fn plan_recovery(
     }
     Ok(Plan {
         coordinator: coordinator.clone(),
-        participants: voter_sets.iter().flatten().cloned().collect(),
+        participants: reports.keys().cloned().collect(),
         voter_sets,
         members: members
             .into_values()
@@ -213,19 +189,22 @@ pub fn plan_bootstrap(
 
 impl Plan {
     /// Builds the membership entry at `index`. `coordinator` need not be among `self.members`.
+    /// An origin for which `get_node_id` returns `None` gets a placeholder, so that the leader
+    /// checks and admits it later.
     pub fn build_membership(
         &self,
         coordinator: &Endpoint,
         index: u64,
-        get_node_id: impl Fn(&str) -> NodeId,
+        get_node_id: impl Fn(&str) -> Option<NodeId>,
     ) -> Membership {
         let endpoints = [coordinator].into_iter().chain(&self.members);
-        let members = BTreeMap::from_iter(endpoints.map(|endpoint| {
+        let members = BTreeMap::from_iter(endpoints.zip(1..).map(|(endpoint, placeholder_id)| {
             let member = Member {
                 endpoint: endpoint.clone(),
                 admission_index: index,
             };
-            (&endpoint.name, (get_node_id(&endpoint.name), member))
+            let node_id = get_node_id(&endpoint.name).unwrap_or(placeholder_id);
+            (&endpoint.name, (node_id, member))
         }));
         let get_node_ids =
             |names: &BTreeSet<String>| names.iter().map(|name| members[name].0).collect();

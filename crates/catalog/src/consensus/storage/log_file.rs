@@ -123,8 +123,14 @@ impl LogFile {
             file.set_len(length)?;
         }
         // After a process crash, entries may be in the page cache only, and Raft acknowledges
-        // entries that it already has without writing them again.
+        // entries that it already has without writing them again. A failed `fsync` of the previous
+        // process has marked their pages as clean, so they are written again before this one.
+        let mut unconfirmed = vec![0; length.saturating_sub(durable_length) as usize];
+        file.read_exact_at(&mut unconfirmed, durable_length)?;
+        file.write_all_at(&unconfirmed, durable_length)?;
         file.sync_data()?;
+        // The previous process may have stopped between renaming a file and syncing the directory.
+        directory.handle.sync_all()?;
         // A disk that refuses writes is not damaged, and the next append updates the header too.
         let _ = write_frames(&file, 0, [length.to_le_bytes()]);
         Ok(Self { file, length })

@@ -119,6 +119,14 @@ impl LogStore {
             })
     }
 
+    /// Compacted entries count as commands.
+    pub fn find_last_command(&self) -> Option<LogId> {
+        let LogContent { metadata, entries } = &self.0.lock().content;
+        let is_command = |entry: &&Entry| matches!(entry.payload, EntryPayload::Normal(_));
+        let entry = entries.iter().rfind(is_command);
+        entry.map(|entry| entry.log_id).or(metadata.purged)
+    }
+
     pub fn extend_history(&self, history: &mut LogHistory) {
         self.0
             .lock()

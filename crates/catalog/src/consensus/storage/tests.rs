@@ -84,6 +84,37 @@ async fn torn_append_is_dropped_and_is_not_damage() {
     );
 }
 
+/// Returns the number of bytes that this thread has passed to write system calls.
+fn count_written_bytes() -> usize {
+    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+    let mut lines = counters.lines();
+    let count = lines.find_map(|line| line.strip_prefix("wchar: "));
+    count.unwrap().parse().unwrap()
+}
+
+/// After a failed `fsync`, the page cache holds such entries as clean pages that the disk lacks.
+#[tokio::test]
+async fn entries_past_the_durable_length_are_written_again_at_load() {
+    let (storage, _directory) = load_files(&[]);
+    let versions = write_entries(&storage).await;
+    let (durable, unconfirmed) = (&versions[0], &versions[2][versions[0].len()..]);
+    let count_bytes_written_by_load = |content: &[u8]| {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(LOG_FILE), content).unwrap();
+        let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+        let count_before = count_written_bytes();
+        storage.load();
+        let count = count_written_bytes() - count_before;
+        let loaded = fs::read(directory.path().join(LOG_FILE)).unwrap();
+        assert_eq!(loaded, versions[2]);
+        count
+    };
+    assert_eq!(
+        count_bytes_written_by_load(&[durable, unconfirmed].concat()),
+        count_bytes_written_by_load(&versions[2]) + unconfirmed.len()
+    );
+}
+
 #[tokio::test]
 async fn any_damage_to_either_file_is_detected() {
     let (mut storage, directory) = load_files(&[]);

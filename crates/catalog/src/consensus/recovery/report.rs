@@ -1,0 +1,142 @@
+//! What origins tell each other without a quorum, and how their logs compare. No I/O.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use splitkey_link::Endpoint;
+
+use crate::consensus::{
+    storage::DiskCondition,
+    types::{
+        LogHistory, LogId, Membership, NodeId, get_name, get_newest_members, is_placeholder_id,
+        is_quorum,
+    },
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub node_id: NodeId,
+    pub condition: DiskCondition,
+    pub epoch: u64,
+    pub last_log_id: Option<LogId>,
+    pub applied: Option<LogId>,
+    /// The last membership in the log, committed or not.
+    pub membership: Membership,
+    /// A message of its own, which an origin of version 0.1.0 does not send.
+    #[serde(skip)]
+    pub details: Option<ReportDetails>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReportDetails {
+    /// The origins in its configuration file, which no rollback of the data directory affects.
+    pub configured: Vec<Endpoint>,
+    /// Its whole log, committed or not.
+    pub history: LogHistory,
+    /// No later entry holds a command.
+    pub last_command: Option<LogId>,
+}
+
+/// Reports by origin name.
+pub type Reports = BTreeMap<String, Report>;
+
+impl Report {
+    pub fn is_voter(&self, name: &str) -> bool {
+        self.membership
+            .voter_ids()
+            .any(|voter| get_name(&self.membership, &voter) == name)
+    }
+
+    pub fn can_win_election(&self, reports: &Reports) -> bool {
+        let would_grant_vote = |voter: &NodeId| {
+            reports
+                .values()
+                .any(|other| other.node_id == *voter && other.last_log_id <= self.last_log_id)
+        };
+        self.membership
+            .voter_ids()
+            .any(|voter| voter == self.node_id)
+            && is_quorum(self.membership.get_joint_config(), would_grant_vote)
+    }
+
+    /// Returns whether the origin `name`, which sent this report, holds a command that may have been
+    /// committed and that the cluster with `history` and `membership` has dropped.
+    pub fn has_diverged_from(
+        &self,
+        name: &str,
+        history: &LogHistory,
+        membership: &Membership,
+    ) -> bool {
+        let Some(ReportDetails {
+            history: own_history,
+            last_command: Some(command),
+            ..
+        }) = &self.details
+        else {
+            return false;
+        };
+        // If the origin took part in the recovery that dropped the command, its disk lacked the
+        // command then. So this disk is a backup, which may end with an uncommitted entry.
+        let is_backup = own_history.has_same_bootstrap(history)
+            && (get_newest_members(membership).get(name))
+                .is_some_and(|(node_id, _)| !is_placeholder_id(*node_id));
+        history.has_dropped(*command, own_history) && (Some(*command) <= self.applied || !is_backup)
+    }
+
+    /// Returns whether an operator chose to continue this log without the origin `name`, and that
+    /// origin, which sent `report`, has started no epoch of its own since.
+    pub fn has_left_out(&self, name: &str, report: &Report) -> bool {
+        let (Some(own), Some(other)) = (&self.details, &report.details) else {
+            return false;
+        };
+        let members = get_newest_members(&self.membership);
+        (members.get(name)).is_some_and(|(node_id, _)| is_placeholder_id(*node_id))
+            && (other.last_command)
+                .is_none_or(|command| own.history.has_epoch_of(command, &other.history))
+    }
+}
+
+/// Returns the report with the most up-to-date log. Among equal logs it prefers a voter's.
+pub fn find_newest_report(reports: &Reports) -> Option<(&String, &Report)> {
+    let with_log = reports
+        .iter()
+        .filter(|(_, report)| report.last_log_id.is_some());
+    with_log
+        .rev()
+        .max_by_key(|(name, report)| (report.last_log_id, report.is_voter(name)))
+}
+
+/// Returns the report that stands for the cluster: that of a running quorum or, without one, the
+/// most up-to-date log.
+pub fn find_cluster_report(reports: &Reports) -> Option<&Report> {
+    reports.values().max_by_key(|report| {
+        let has_details = report.details.is_some();
+        (
+            report.can_win_election(reports),
+            report.last_log_id,
+            has_details,
+        )
+    })
+}
+
+pub fn list_diverged_origins(reports: &Reports) -> Vec<String> {
+    let Some(Report {
+        details: Some(details),
+        membership,
+        ..
+    }) = find_cluster_report(reports)
+    else {
+        return Vec::new();
+    };
+    let diverged = reports
+        .iter()
+        .filter(|(name, report)| report.has_diverged_from(name, &details.history, membership));
+    diverged.map(|(name, _)| name.clone()).collect()
+}
+
+pub fn describe_divergence(name: &str) -> String {
+    format!(
+        "{name} keeps catalog entries that the cluster has dropped, and they may include confirmed \
+         publishes; to let it join without them, stop it and move its catalog directory away"
+    )
+}
