@@ -1,25 +1,48 @@
-//! Paths that renew, revoke and check credentials.
+//! Requests that renew, revoke and check credentials.
 
-use splitkey_link::Role;
+use splitkey_link::{
+    Rate, Role,
+    rpc::{Limits, Route, Rpc},
+};
 
-/// An edge's name to `()`.
-pub const REVOKE_PATH: &str = "/admin/revoke";
+/// Takes an edge's name.
+pub struct RevokeEdge;
 
-/// Returns the path that takes `()` and returns a new PEM certificate for a caller with `role`.
-pub fn get_renewal_path(role: Role) -> String {
-    format!("{}/renew", get_path_prefix(role))
+impl Rpc for RevokeEdge {
+    const ROUTE: Route = Route {
+        path: "/admin/revoke",
+        roles: &[Role::Origin, Role::Publisher],
+        limits: Limits::TRUSTED,
+    };
+    type Request = String;
+    type Reply = ();
 }
 
-/// Returns the path that takes and returns `()` if the origin has a quorum and accepts a caller with `role`.
-pub fn get_probe_path(role: Role) -> String {
-    format!("{}/probe", get_path_prefix(role))
+/// Returns a new PEM certificate for the caller.
+pub struct RenewCertificate;
+
+impl Rpc for RenewCertificate {
+    const ROUTE: Route = Route {
+        path: "/{role}/renew",
+        roles: &Role::ALL,
+        limits: Limits {
+            rate: Rate::new(2, 20),
+            ..Limits::CONTROL
+        },
+    };
+    type Request = ();
+    type Reply = String;
 }
 
-fn get_path_prefix(role: Role) -> &'static str {
-    match role {
-        Role::Origin => "/origin",
-        Role::Edge => "/edge",
-        Role::Publisher => "/admin",
-        Role::Steering => "/steering",
-    }
+/// Succeeds if the origin has a quorum and accepts the caller.
+pub struct ProbeQuorum;
+
+impl Rpc for ProbeQuorum {
+    const ROUTE: Route = Route {
+        path: "/{role}/probe",
+        roles: &Role::ALL,
+        limits: Limits::CONTROL,
+    };
+    type Request = ();
+    type Reply = ();
 }

@@ -2,11 +2,24 @@
 
 use serde::{Deserialize, Serialize};
 use splitkey_catalog::ClusterView;
-use splitkey_link::fleet::EdgeStatus;
+use splitkey_link::{
+    Role,
+    fleet::EdgeStatus,
+    rpc::{Limits, Route, Rpc},
+};
 use splitkey_tls::CertificateSummary;
 
-/// `()` to [`OriginReport`].
-pub const REPORT_PATH: &str = "/admin/report";
+pub struct GetReport;
+
+impl Rpc for GetReport {
+    const ROUTE: Route = Route {
+        path: "/admin/report",
+        roles: &[Role::Origin, Role::Publisher],
+        limits: Limits::TRUSTED,
+    };
+    type Request = ();
+    type Reply = OriginReport;
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct OriginReport {

@@ -8,10 +8,10 @@ use std::{
 
 use futures::future::join_all;
 use serde::Serialize;
-use splitkey_link::{Endpoint, Role, fleet, rpc};
+use splitkey_link::{Endpoint, fleet, rpc};
 use splitkey_tls::{CertificateSummary, KeyType};
 
-use crate::report::{EdgeStatistics, OriginReport, REPORT_PATH};
+use crate::report::{EdgeStatistics, GetReport, OriginReport};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -91,7 +91,7 @@ pub struct EdgeStatus {
 /// Asks `origins`, and any further members that they name, for their reports.
 pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteStatus {
     let fetch_report = |origin: Endpoint| async move {
-        let call = client.call::<OriginReport>(&origin, Role::Origin, REPORT_PATH, &());
+        let call = client.invoke(GetReport, &origin, &());
         let result = match tokio::time::timeout(REPORT_TIMEOUT, call).await {
             Ok(result) => result.map_err(|error| error.to_string()),
             Err(_) => Err(format!("no reply within {REPORT_TIMEOUT:?}")),

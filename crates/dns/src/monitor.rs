@@ -9,8 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 use splitkey_link::{
-    Role,
-    fleet::{EdgeStatus, FleetStatus, STEERING_PATH},
+    fleet::{EdgeStatus, GetFleetStatus},
     rpc,
 };
 use tokio::time::{sleep, timeout};
@@ -59,7 +58,7 @@ impl Monitor {
         loop {
             let settings = self.shared.settings.load_full();
             let origin = &settings.origins[origin_index % settings.origins.len()];
-            let call = client.call::<FleetStatus>(origin, Role::Origin, STEERING_PATH, &());
+            let call = client.invoke(GetFleetStatus, origin, &());
             match async { anyhow::Ok(timeout(POLL_TIMEOUT, call).await??) }.await {
                 Ok(fleet) => {
                     for origin in settings.origins.iter().chain(&fleet.origins) {

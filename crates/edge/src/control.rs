@@ -15,8 +15,8 @@ use splitkey_link::{
     Credentials, Endpoint, PeerIdentity, Role,
     digest::{TOKEN_LIFETIME, TokenKey, TokenKeyId},
     fleet::{
-        Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, HEARTBEAT_PATH, Heartbeat, HeartbeatReply,
-        Member, MembershipDelta,
+        Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Member,
+        MembershipDelta, SendHeartbeat,
     },
     rpc,
 };
@@ -208,9 +208,7 @@ impl HeartbeatSender {
             load: (self.get_load)(),
             cursor: is_source.then(|| self.shared.membership.lock().cursor),
         };
-        let call = self
-            .client
-            .call(origin, Role::Origin, HEARTBEAT_PATH, &heartbeat);
+        let call = self.client.invoke(SendHeartbeat, origin, &heartbeat);
         let HeartbeatReply { token_key, delta } = timeout(HEARTBEAT_TIMEOUT, call).await??;
         self.shared.token_keys.send_modify(|keys| {
             keys.retain(|_, (_, receive_time)| receive_time.elapsed() < TOKEN_LIFETIME * 2);

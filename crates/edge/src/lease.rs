@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use splitkey_link::{Credentials, Endpoint, Role, digest::LEASE_PATH, rpc};
+use splitkey_link::{Credentials, Endpoint, digest::RenewLeases, rpc};
 use splitkey_store::BlobRef;
 use tokio::{
     sync::watch,
@@ -30,7 +30,8 @@ impl LeaseRenewer {
                 let requests = blobs.chunks(BLOBS_PER_REQUEST).flat_map(|blobs| {
                     let client = &client;
                     origins.iter().map(move |origin| async move {
-                        let request = client.call::<()>(origin, Role::Origin, LEASE_PATH, &blobs);
+                        let blobs = blobs.to_vec();
+                        let request = client.invoke(RenewLeases, origin, &blobs);
                         timeout(RENEWAL_INTERVAL, request).await
                     })
                 });

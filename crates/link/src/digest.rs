@@ -9,7 +9,10 @@ use aws_lc_rs::{
 use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobHash, BlobRef};
 
-use crate::PeerIdentity;
+use crate::{
+    PeerIdentity, Rate, Role,
+    rpc::{Limits, Route, Rpc},
+};
 
 /// ALPN identifier of HTTP/1.1 with manifests, from a client through an edge to an origin.
 pub const MANIFEST_ALPN: &str = "splitkey-manifest/1";
@@ -19,10 +22,28 @@ pub const BLOB_ALPN: &str = "splitkey-blob/1";
 pub const BODY_HEADER: &str = "splitkey-body";
 /// A read must start within this time of its manifest, and may then take any time.
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
-/// An edge lists the blobs that its clients are reading, so that the origin keeps them.
-pub const LEASE_PATH: &str = "/edge/leases";
+pub const LEASE_PATH: &str = RenewLeases::ROUTE.path;
 
 const TOKEN_CONTEXT: &[u8] = b"splitkey read token 1\0";
+
+/// An edge lists the blobs that its clients are reading, so that the origin keeps them.
+pub struct RenewLeases;
+
+impl Rpc for RenewLeases {
+    const ROUTE: Route = Route {
+        path: "/edge/leases",
+        roles: &[Role::Edge],
+        // 1,024 blobs in a request, and 250,000 every 5 s.
+        limits: Limits {
+            max_request_size: 64 << 10,
+            rate: Rate::new(50, 256),
+            max_concurrency: 256,
+            ..Limits::CONTROL
+        },
+    };
+    type Request = Vec<BlobRef>;
+    type Reply = ();
+}
 
 /// Describes a response body as the concatenation of `parts`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,12 +4,41 @@ use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoint, digest::TokenKey};
+use crate::{
+    Endpoint, Rate, Role,
+    digest::TokenKey,
+    rpc::{Limits, Route, Rpc},
+};
 
-/// [`Heartbeat`] to [`HeartbeatReply`].
-pub const HEARTBEAT_PATH: &str = "/edge/heartbeat";
-/// `()` to [`FleetStatus`].
-pub const STEERING_PATH: &str = "/steering/fleet";
+pub struct SendHeartbeat;
+
+impl Rpc for SendHeartbeat {
+    const ROUTE: Route = Route {
+        path: "/edge/heartbeat",
+        roles: &[Role::Edge],
+        limits: Limits::CONTROL,
+    };
+    type Request = Heartbeat;
+    type Reply = HeartbeatReply;
+}
+
+pub struct GetFleetStatus;
+
+impl Rpc for GetFleetStatus {
+    const ROUTE: Route = Route {
+        path: "/steering/fleet",
+        roles: &[Role::Origin, Role::Publisher, Role::Steering],
+        // Several DNS servers may share one credential.
+        limits: Limits {
+            rate: Rate::new(200, 1000),
+            max_concurrency: 256,
+            ..Limits::CONTROL
+        },
+    };
+    type Request = ();
+    type Reply = FleetStatus;
+}
+
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An edge, as its peers know it.

@@ -13,6 +13,7 @@ pub mod fleet;
 pub mod frame;
 mod identity;
 mod listener;
+mod rate;
 mod relay_stream;
 pub mod rpc;
 mod supervision;
@@ -24,5 +25,6 @@ pub use credentials::{
 };
 pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
 pub use listener::NodeListener;
+pub use rate::{Rate, RateLimiter};
 pub use relay_stream::RelayStream;
 pub use supervision::spawn_supervised;

@@ -8,7 +8,7 @@ use http::StatusCode;
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, PeerIdentity, Protocol, Role,
     digest::{TOKEN_LIFETIME, Token, TokenKey, TokenSigner},
-    rpc::{self, Postcard},
+    rpc::{self, Limits, Postcard, Route, Routes},
 };
 use splitkey_store::BlobRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,8 +24,19 @@ fn start_server(credentials: Credentials) -> Result<Endpoint> {
     let address = listener.local_addr()?.to_string();
     let router = Router::new()
         .fallback(async |Extension(peer): Extension<PeerIdentity>| Postcard(peer.name));
+    let create_route = |path, roles| Route {
+        path,
+        roles,
+        limits: Limits::CONTROL,
+    };
+    let routes = Routes::from(router)
+        .declare_route(create_route("/edge/x", &[Role::Origin, Role::Edge]))
+        .declare_route(create_route(
+            "/steering/x",
+            &[Role::Origin, Role::Publisher, Role::Steering],
+        ));
     tokio::spawn(listener.serve(
-        router,
+        routes,
         |peer| &*peer.name == "revoked",
         |_, _, mut stream| {
             tokio::spawn(async move { stream.write_u8(1).await });

@@ -4,7 +4,11 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use splitkey_catalog::Catalog;
-use splitkey_link::{Credentials, NodeListener, Protocol, Role, digest::TokenSigner, rpc};
+use splitkey_link::{
+    Credentials, NodeListener, Protocol, Role,
+    digest::{RenewLeases, TokenSigner},
+    rpc::{self, Rpc},
+};
 use splitkey_replication::Replicator;
 use splitkey_store::BlobStore;
 use splitkey_tls::SiteCertificates;
@@ -97,28 +101,28 @@ impl OriginNode {
                 fill::prefetch(&client, &store, fleet.get_edges(), blobs, timeout).await
             }
         };
-        let edge_router =
-            fill::router(store.clone(), admission, catalog.subscribe()).merge(fleet.router());
-        let router = catalog
-            .router()
+        let edge_routes = fleet
+            .create_routes(admission.clone())
+            .merge(fill::router(store.clone(), admission, catalog.subscribe()))
+            .map_router(|router| operations::require_revocation_list(router, catalog.clone()));
+        let routes = edge_routes
+            .merge(catalog.router())
             .merge(reporter.start()?)
-            .merge(operations::create_router(catalog.clone()))
-            .merge(operations::create_renewal_router(config, catalog.clone())?)
+            .merge(operations::create_routes(catalog.clone()))
+            .merge(operations::create_renewal_routes(config, catalog.clone())?)
             .merge(splitkey_replication::router(replicator, prefetch))
             .merge(lease::build_router(store))
-            .merge(operations::require_revocation_list(
-                edge_router,
-                catalog.clone(),
-            ));
+            .declare_route(RenewLeases::ROUTE);
         let state = catalog.subscribe();
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         splitkey_link::spawn_supervised(listener.serve(
-            router,
+            routes,
             move |peer| peer.role == Role::Edge && state.borrow().is_revoked(&peer.name),
             move |protocol, peer, stream| match protocol {
                 Protocol::Relay => stream_relay.accept_link(peer, stream),
                 Protocol::Consensus => stream_catalog.serve_connection(stream),
-                Protocol::Http => unreachable!("the listener serves HTTP itself"),
+                // The listener serves HTTP itself.
+                Protocol::Http => {}
             },
         ));
         Ok(Self {

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use splitkey_admin_api::credentials::get_renewal_path;
+use splitkey_admin_api::credentials::RenewCertificate;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Role, read_pem, rpc};
 
 use crate::files::{PUBLIC_MODE, write_file_durably};
@@ -121,6 +121,5 @@ async fn request_certificate(
 ) -> Result<String, rpc::Error> {
     // A pooled connection could still be authenticated by an earlier, expired certificate.
     let client = rpc::Client::new(credentials.clone());
-    let path = get_renewal_path(credentials.identity().role);
-    client.call(origin, Role::Origin, &path, &()).await
+    client.invoke(RenewCertificate, origin, &()).await
 }

@@ -9,7 +9,7 @@ use splitkey_harness::{Cluster, Mode, Node, RunCommand, wait_until};
 use splitkey_link::{
     CredentialFiles, Credentials, Endpoint, PeerIdentity, Role,
     digest::BLOB_ALPN,
-    fleet::{HEARTBEAT_PATH, Heartbeat, HeartbeatReply},
+    fleet::{Heartbeat, SendHeartbeat},
     rpc,
 };
 use splitkey_store::BlobRef;
@@ -187,8 +187,7 @@ fn restarted_nodes_refuse_a_revoked_edge_before_they_have_caught_up() -> Result<
                     result => result.is_ok(),
                 }
             };
-            let reply =
-                client.call::<HeartbeatReply>(&origin, Role::Origin, HEARTBEAT_PATH, &heartbeat);
+            let reply = client.invoke(SendHeartbeat, &origin, &heartbeat);
             let renewal = client.call::<String>(&origin, Role::Origin, "/edge/renew", &());
             [
                 reply.await.is_ok(),

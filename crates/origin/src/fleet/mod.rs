@@ -7,22 +7,27 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Extension, Router, extract::State, routing::post};
 use http::StatusCode;
 use parking_lot::Mutex;
 use splitkey_catalog::{Catalog, state::CatalogState};
 use splitkey_link::{
     PeerIdentity,
     digest::TokenSigner,
-    fleet::{EdgeStatus, FleetStatus, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, STEERING_PATH},
-    rpc::{self, Postcard},
+    fleet::{EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat},
+    rpc::{self, Rejection, Routes},
 };
 use tokio::sync::watch;
 
 use self::registry::Registry;
-use crate::metrics::{SentKind, count_sent_bytes};
+use crate::{
+    admission::Admission,
+    metrics::{SentKind, count_sent_bytes},
+};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The uplink cap leaves room for replies up to this length.
+const MAX_UNCHARGED_REPLY_LENGTH: usize = 256;
 
 #[derive(Clone)]
 pub struct Fleet {
@@ -60,14 +65,14 @@ impl Fleet {
         fleet
     }
 
-    pub fn router(&self) -> Router {
-        Router::new()
-            .route(HEARTBEAT_PATH, post(handle_heartbeat))
-            .route(
-                STEERING_PATH,
-                post(async |State(fleet): State<Self>| Postcard(fleet.get_status())),
-            )
-            .with_state(self.clone())
+    /// A heartbeat's reply that is longer than usual waits for the edge's share of the uplink.
+    pub fn create_routes(&self, admission: Admission) -> Routes {
+        let (heartbeat_fleet, fleet) = (self.clone(), self.clone());
+        Routes::default()
+            .add_rpc(SendHeartbeat, async move |edge, heartbeat| {
+                handle_heartbeat(&heartbeat_fleet, &admission, &edge, heartbeat).await
+            })
+            .add_rpc(GetFleetStatus, async move |_, ()| Ok(fleet.get_status()))
     }
 
     /// Returns the edges heard from in the last day, sorted by name.
@@ -81,10 +86,11 @@ impl Fleet {
 }
 
 async fn handle_heartbeat(
-    State(fleet): State<Fleet>,
-    Extension(edge): Extension<PeerIdentity>,
-    Postcard(heartbeat): Postcard<Heartbeat>,
-) -> Result<Postcard<HeartbeatReply>, (StatusCode, String)> {
+    fleet: &Fleet,
+    admission: &Admission,
+    edge: &PeerIdentity,
+    heartbeat: Heartbeat,
+) -> Result<HeartbeatReply, Rejection> {
     let result = {
         let mut registry = fleet.registry.lock();
         // An edge serves its peers after its first snapshot, which must have every revocation.
@@ -96,6 +102,11 @@ async fn handle_heartbeat(
         token_key: fleet.token_signer.get_public_key(),
         delta,
     };
-    count_sent_bytes(SentKind::Control, rpc::estimate_wire_length(&reply));
-    Ok(Postcard(reply))
+    let length = rpc::estimate_wire_length(&reply);
+    if length > MAX_UNCHARGED_REPLY_LENGTH {
+        let share = admission.get_edge_share(&edge.name);
+        share.acquire_uplink(length, false, Instant::now()).await;
+    }
+    count_sent_bytes(SentKind::Control, length);
+    Ok(reply)
 }

@@ -3,11 +3,10 @@
 use std::{sync::Arc, time::SystemTime};
 
 use anyhow::Context;
-use axum::{Extension, Router, extract::State, routing::post};
 use http::StatusCode;
-use splitkey_admin_api::credentials::get_renewal_path;
+use splitkey_admin_api::credentials::RenewCertificate;
 use splitkey_catalog::Catalog;
-use splitkey_link::{Authority, PeerIdentity, Role, read_pem, rpc::Postcard};
+use splitkey_link::{Authority, PeerIdentity, Role, read_pem, rpc::Routes};
 
 use super::{Rejection, reject_as_unavailable};
 use crate::config::OriginConfig;
@@ -17,7 +16,7 @@ struct Renewer {
     catalog: Catalog,
 }
 
-pub fn create_renewal_router(config: &OriginConfig, catalog: Catalog) -> anyhow::Result<Router> {
+pub fn create_renewal_routes(config: &OriginConfig, catalog: Catalog) -> anyhow::Result<Routes> {
     let load_authority = |path| {
         Authority::from_pem(
             &read_pem(&config.credentials.ca_certificate)?,
@@ -30,16 +29,13 @@ pub fn create_renewal_router(config: &OriginConfig, catalog: Catalog) -> anyhow:
         .map(load_authority)
         .transpose())
     .context("key `ca_private_key`")?;
-    let router = (Role::ALL.into_iter()).fold(Router::new(), |router, role| {
-        router.route(&get_renewal_path(role), post(renew_certificate))
-    });
-    Ok(router.with_state(Arc::new(Renewer { authority, catalog })))
+    let renewer = Arc::new(Renewer { authority, catalog });
+    Ok(Routes::default().add_rpc(RenewCertificate, |peer, ()| {
+        renew_certificate(renewer, peer)
+    }))
 }
 
-async fn renew_certificate(
-    State(renewer): State<Arc<Renewer>>,
-    Extension(peer): Extension<PeerIdentity>,
-) -> Result<Postcard<String>, Rejection> {
+async fn renew_certificate(renewer: Arc<Renewer>, peer: PeerIdentity) -> Result<String, Rejection> {
     let authority = (renewer.authority.as_ref())
         .ok_or_else(|| reject_as_unavailable("this origin has no `ca_private_key`"))?;
     // The listener checked the expiry at the handshake only, and revocation against a possibly stale state.
@@ -58,6 +54,5 @@ async fn renew_certificate(
     }
     authority
         .issue_certificate(peer.role, &peer.name, &peer.public_key, peer.get_lifetime())
-        .map(Postcard)
         .map_err(reject_as_unavailable)
 }

@@ -5,12 +5,11 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use axum::{Router, routing::post};
 use parking_lot::Mutex;
 use prometheus::{register_int_gauge, register_int_gauge_vec};
-use splitkey_admin_api::report::{CatalogSummary, OriginReport, REPORT_PATH, TrafficRates};
+use splitkey_admin_api::report::{CatalogSummary, GetReport, OriginReport, TrafficRates};
 use splitkey_catalog::Catalog;
-use splitkey_link::rpc::Postcard;
+use splitkey_link::rpc::Routes;
 use splitkey_tls::SiteCertificates;
 
 use super::traffic::TrafficWindow;
@@ -27,8 +26,8 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    /// Starts sampling on the current tokio runtime, and returns the route of [`REPORT_PATH`].
-    pub fn start(self) -> prometheus::Result<Router> {
+    /// Starts sampling on the current tokio runtime, and returns the route of [`GetReport`].
+    pub fn start(self) -> prometheus::Result<Routes> {
         let edge_counts = register_int_gauge_vec!(
             "splitkey_origin_edges",
             "Edges heard from in the last day, by whether their heartbeats arrive.",
@@ -66,11 +65,11 @@ impl Reporter {
                 tokio::time::sleep(SAMPLE_INTERVAL).await;
             }
         });
-        let send_report = move || async move {
+        let send_report = async move |_, ()| {
             let rates = reported_traffic.lock().get_rates();
-            Postcard(reporter.create_report(rates).await)
+            Ok(reporter.create_report(rates).await)
         };
-        Ok(Router::new().route(REPORT_PATH, post(send_report)))
+        Ok(Routes::default().add_rpc(GetReport, send_report))
     }
 
     async fn create_report(&self, rates: TrafficRates) -> OriginReport {

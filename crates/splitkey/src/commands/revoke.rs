@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use splitkey_admin_api::{credentials::REVOKE_PATH, status::collect_status};
-use splitkey_link::{Role, validate_name};
+use splitkey_admin_api::{credentials::RevokeEdge, status::collect_status};
+use splitkey_link::validate_name;
 use splitkey_publisher::Session;
 
 use crate::admin::{Admin, AdminArguments};
@@ -48,9 +48,7 @@ pub async fn run(
     let (client, edge_name) = (&session.client, &edge_name);
     session
         .run_with_failover(|origin| async move {
-            Ok(client
-                .call::<()>(origin, Role::Origin, REVOKE_PATH, edge_name)
-                .await?)
+            Ok(client.invoke(RevokeEdge, origin, edge_name).await?)
         })
         .await?;
     print_outcome!("Revoked {edge_name}.");

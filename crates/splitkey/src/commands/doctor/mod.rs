@@ -15,7 +15,7 @@ use anyhow::Context;
 use futures::{StreamExt, future::join_all, stream};
 use rustix::process::{Resource, getrlimit};
 use splitkey_admin_api::{
-    credentials::get_probe_path,
+    credentials::ProbeQuorum,
     status::{CertificateStatus, EdgeStatus, collect_status},
 };
 use splitkey_edge::config::EdgeConfig;
@@ -103,7 +103,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     check_key_permissions(&mut findings, &config.credentials.private_key);
 
     let client = rpc::Client::new(credentials.clone());
-    check_quorum(&mut findings, &client, &config.origins, identity.role).await;
+    check_quorum(&mut findings, &client, &config.origins).await;
     if matches!(identity.role, Role::Origin | Role::Publisher) {
         let status = collect_status(&client, &config.origins).await;
         check_edges(&mut findings, &credentials, &status.edges).await;
@@ -259,25 +259,17 @@ fn check_descriptor_limit(findings: &mut Findings, recommended_limit: u64) {
     );
 }
 
-async fn check_quorum(
-    findings: &mut Findings,
-    client: &rpc::Client,
-    origins: &[Endpoint],
-    role: Role,
-) {
-    let path = get_probe_path(role);
-    let probe_origin = async |origin| match timeout(
-        NETWORK_TIMEOUT,
-        client.call(origin, Role::Origin, &path, &()),
-    )
-    .await?
-    {
-        // In TLS 1.3 a client learns that its certificate was refused only from the closed connection.
-        Err(error @ rpc::Error::Transport(_)) => {
-            Err(error).context("closed the connection, as it does for a revoked credential")
-        }
-        result => Ok(result?),
-    };
+async fn check_quorum(findings: &mut Findings, client: &rpc::Client, origins: &[Endpoint]) {
+    let probe_origin =
+        async |origin| match timeout(NETWORK_TIMEOUT, client.invoke(ProbeQuorum, origin, &()))
+            .await?
+        {
+            // In TLS 1.3 a client learns that its certificate was refused only from the closed connection.
+            Err(error @ rpc::Error::Transport(_)) => {
+                Err(error).context("closed the connection, as it does for a revoked credential")
+            }
+            result => Ok(result?),
+        };
     let results = join_all(origins.iter().map(probe_origin)).await;
     for (origin, result) in origins.iter().zip(&results) {
         match result {

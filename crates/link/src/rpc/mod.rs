@@ -1,5 +1,8 @@
 //! Requests between nodes: HTTP/2 over mutual TLS, with postcard or streamed bodies.
 
+mod route;
+mod server;
+
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use axum::{
@@ -15,11 +18,13 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
+pub use self::route::{Limits, Rejection, Route, Routes, Rpc};
+pub(crate) use self::server::RpcServer;
 use crate::{Credentials, Endpoint, PeerIdentity, Protocol, Role};
 
-pub(crate) const MAX_FRAME_SIZE: u32 = 256 << 10;
+const MAX_FRAME_SIZE: u32 = 256 << 10;
 /// Lets one socket write carry a whole HTTP/2 frame.
-pub(crate) const WRITE_BUFFER_SIZE: usize = 288 << 10;
+const WRITE_BUFFER_SIZE: usize = 288 << 10;
 const MAX_ERROR_LENGTH: usize = 64 << 10;
 
 /// Returns the size limit of a postcard message whose sender has `role`.
@@ -110,6 +115,17 @@ impl Client {
             credentials,
             connections: Arc::default(),
         }
+    }
+
+    /// Calls `rpc` at `endpoint`.
+    pub async fn invoke<R: Rpc>(
+        &self,
+        _rpc: R,
+        endpoint: &Endpoint,
+        request: &R::Request,
+    ) -> Result<R::Reply, Error> {
+        let path = R::ROUTE.format_path(self.credentials.identity().role);
+        self.call(endpoint, R::SERVER, &path, request).await
     }
 
     /// Posts `message` to a handler that takes and returns [`Postcard`].

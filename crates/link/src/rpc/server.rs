@@ -1,0 +1,331 @@
+//! Serves HTTP/2 connections, and is the one place that enforces each route's roles and limits.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    pin::{Pin, pin},
+    sync::{Arc, LazyLock, Weak},
+    task::{Context, Poll, ready},
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Router,
+    body::{Body, HttpBody},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use http::{Request, StatusCode};
+use http_body_util::Limited;
+use hyper::body::{Frame, Incoming, SizeHint};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
+use prometheus::{IntCounterVec, register_int_counter_vec};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tower::ServiceExt;
+
+use super::{Limits, MAX_FRAME_SIZE, Rejection, Routes, WRITE_BUFFER_SIZE};
+use crate::{PeerIdentity, Rate, RateLimiter, Role, ServerStream, fill::hold_until_sent};
+
+/// An edge needs a few to each node. Each can buffer one flow-control window of requests.
+const MAX_CONNECTIONS_PER_EDGE: usize = 64;
+const MAX_REQUESTS_PER_CONNECTION: u32 = 1024;
+
+/// A refusal costs bytes too. Beyond this rate, the peer's connections are not read.
+const REFUSAL_RATE: Rate = Rate::new(200, 2000);
+
+/// The period at which a connection is checked for a revocation and for stalled responses.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The `route` label of the paths without a declaration.
+const UNDECLARED_LABEL: &str = "undeclared";
+
+static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    register_int_counter_vec!(
+        "splitkey_link_refusals_total",
+        "Requests of other nodes that a route's roles or limits refused.",
+        &["role", "route"]
+    )
+    .expect("the metric's name is valid and unique")
+});
+
+type AccountKey = (Role, Arc<str>);
+
+struct Entry {
+    label: String,
+    roles: &'static [Role],
+    limits: Limits,
+}
+
+/// What one credential is spending, over all its connections.
+struct Account {
+    connections: Semaphore,
+    refusals: Mutex<RateLimiter>,
+    /// Indexed like `RpcServer::entries`.
+    routes: Vec<(Mutex<RateLimiter>, Arc<Semaphore>)>,
+}
+
+/// One request, until the last byte of its response has left the HTTP/2 library.
+struct Exchange {
+    timeout: Duration,
+    /// `None` until the response has a head.
+    progressed_at: Mutex<Option<Instant>>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Exchange {
+    fn record_progress(&self) {
+        *self.progressed_at.lock() = Some(Instant::now());
+    }
+
+    fn is_stalled(&self) -> bool {
+        (self.progressed_at.lock()).is_some_and(|time| time.elapsed() > self.timeout)
+    }
+}
+
+struct Connection {
+    peer: PeerIdentity,
+    account: Arc<Account>,
+    exchanges: Mutex<Vec<Weak<Exchange>>>,
+}
+
+impl Connection {
+    fn has_stalled_response(&self) -> bool {
+        let mut exchanges = self.exchanges.lock();
+        exchanges.retain(|exchange| exchange.strong_count() > 0);
+        (exchanges.iter().filter_map(Weak::upgrade)).any(|exchange| exchange.is_stalled())
+    }
+}
+
+pub(crate) struct RpcServer {
+    router: Router,
+    /// Gives an index of `entries`.
+    paths: matchit::Router<usize>,
+    /// Starts with the undeclared paths: those outside `/admin/`, and those inside.
+    entries: Vec<Entry>,
+    is_revoked: Box<dyn Fn(&PeerIdentity) -> bool + Send + Sync>,
+    /// Only the cluster's CA can add a key.
+    accounts: Mutex<HashMap<AccountKey, Arc<Account>>>,
+}
+
+impl RpcServer {
+    pub fn new(
+        routes: Routes,
+        is_revoked: impl Fn(&PeerIdentity) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let undeclared_roles: [&[Role]; 2] = [&[Role::Origin], &[Role::Origin, Role::Publisher]];
+        let mut entries = Vec::from(undeclared_roles.map(|roles| Entry {
+            label: UNDECLARED_LABEL.to_owned(),
+            roles,
+            limits: Limits {
+                max_request_size: usize::MAX,
+                ..Limits::TRUSTED
+            },
+        }));
+        let mut paths = matchit::Router::new();
+        let segments = super::Route {
+            path: crate::fill::SEGMENT_ROUTE,
+            roles: &[Role::Origin, Role::Edge],
+            limits: Limits::FILL,
+        };
+        for route in routes.declarations.into_iter().chain([segments]) {
+            for (path, roles) in route.list_paths() {
+                (paths.insert(&path, entries.len())).expect("each path is valid and declared once");
+                // The series that exist from the start list what each role can reach.
+                for role in roles {
+                    REFUSALS.with_label_values(&[role.as_str(), &path]);
+                }
+                entries.push(Entry {
+                    label: path,
+                    roles,
+                    limits: route.limits,
+                });
+            }
+        }
+        Self {
+            router: routes.router.with_state(()),
+            paths,
+            entries,
+            is_revoked: Box::new(is_revoked),
+            accounts: Mutex::default(),
+        }
+    }
+
+    pub fn check_revocation(&self, peer: &PeerIdentity) -> anyhow::Result<()> {
+        let (role, name) = (peer.role, &peer.name);
+        anyhow::ensure!(!(self.is_revoked)(peer), "{role} {name} is revoked");
+        Ok(())
+    }
+
+    fn get_account(&self, peer: &PeerIdentity) -> Arc<Account> {
+        let create_account = || {
+            let now = Instant::now();
+            let routes = self.entries.iter().map(|Entry { limits, .. }| {
+                let permits = Arc::new(Semaphore::new(limits.max_concurrency));
+                (Mutex::new(RateLimiter::new(limits.rate, now)), permits)
+            });
+            Arc::new(Account {
+                connections: Semaphore::new(match peer.role {
+                    Role::Origin | Role::Publisher => Semaphore::MAX_PERMITS,
+                    Role::Edge | Role::Steering => MAX_CONNECTIONS_PER_EDGE,
+                }),
+                refusals: Mutex::new(RateLimiter::new(REFUSAL_RATE, now)),
+                routes: routes.collect(),
+            })
+        };
+        let mut accounts = self.accounts.lock();
+        let entry = accounts.entry((peer.role, peer.name.clone()));
+        entry.or_insert_with(create_account).clone()
+    }
+
+    /// Ending the connection ends its handlers, and frees all that they hold.
+    pub async fn serve_connection(
+        self: &Arc<Self>,
+        peer: PeerIdentity,
+        mut stream: ServerStream,
+    ) -> anyhow::Result<()> {
+        let account = self.get_account(&peer);
+        let Ok(_permit) = account.connections.try_acquire() else {
+            let (role, name) = (peer.role, &peer.name);
+            anyhow::bail!("{role} {name} already has {MAX_CONNECTIONS_PER_EDGE} connections");
+        };
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
+        let window = match peer.role {
+            Role::Origin | Role::Publisher => 16 << 20,
+            Role::Edge | Role::Steering => 256 << 10,
+        };
+        let connection = Arc::new(Connection {
+            peer,
+            account: account.clone(),
+            exchanges: Mutex::default(),
+        });
+        let service = hyper::service::service_fn(|request| {
+            self.clone().answer_request(connection.clone(), request)
+        });
+        let mut serving = pin!(
+            hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+                .auto_date_header(false)
+                .initial_connection_window_size(window)
+                .initial_stream_window_size(window / 2)
+                .max_frame_size(MAX_FRAME_SIZE)
+                .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
+                .serve_connection(TokioIo::new(stream), service)
+        );
+        loop {
+            // A paused connection is polled again after the next check.
+            let paced_serving = std::future::poll_fn(|context| {
+                if account.refusals.lock().get_delay(Instant::now()).is_zero() {
+                    serving.as_mut().poll(context)
+                } else {
+                    Poll::Pending
+                }
+            });
+            let peer = &connection.peer;
+            if let Ok(result) = tokio::time::timeout(CHECK_INTERVAL, paced_serving).await {
+                tracing::debug!(peer = %peer.name, ?result, "link connection closed");
+                return Ok(());
+            }
+            self.check_revocation(peer)?;
+            anyhow::ensure!(
+                !connection.has_stalled_response(),
+                "a response to {} {} made no progress within its route's timeout",
+                peer.role,
+                peer.name
+            );
+        }
+    }
+
+    async fn answer_request(
+        self: Arc<Self>,
+        connection: Arc<Connection>,
+        request: Request<Incoming>,
+    ) -> Result<Response, Infallible> {
+        let path = request.uri().path();
+        let index = match self.paths.at(path) {
+            Ok(route) => *route.value,
+            Err(_) => usize::from(path.starts_with("/admin/")),
+        };
+        let result = self.run_handler(&connection, index, request).await;
+        Ok(result.unwrap_or_else(|rejection| {
+            let labels = [connection.peer.role.as_str(), &self.entries[index].label];
+            REFUSALS.with_label_values(&labels).inc();
+            connection
+                .account
+                .refusals
+                .lock()
+                .record_event(Instant::now());
+            rejection.into_response()
+        }))
+    }
+
+    async fn run_handler(
+        &self,
+        connection: &Connection,
+        index: usize,
+        request: Request<Incoming>,
+    ) -> Result<Response, Rejection> {
+        let (peer, Entry { roles, limits, .. }) = (&connection.peer, &self.entries[index]);
+        let (limiter, permits) = &connection.account.routes[index];
+        (self.check_revocation(peer))
+            .map_err(|error| (StatusCode::FORBIDDEN, error.to_string()))?;
+        if !roles.contains(&peer.role) {
+            let message = format!("role {} may only request its own routes", peer.role);
+            return Err((StatusCode::FORBIDDEN, message));
+        }
+        if request.body().size_hint().lower() > limits.max_request_size as u64 {
+            let message = format!("the body exceeds {} bytes", limits.max_request_size);
+            return Err((StatusCode::PAYLOAD_TOO_LARGE, message));
+        }
+        let permit = permits.clone().try_acquire_owned().map_err(|_| {
+            let message = format!("{} requests are in progress", limits.max_concurrency);
+            (StatusCode::TOO_MANY_REQUESTS, message)
+        })?;
+        if !limiter.lock().try_record_event(Instant::now()) {
+            let message = format!("over {} requests per second", limits.rate.per_second);
+            return Err((StatusCode::TOO_MANY_REQUESTS, message));
+        }
+        let exchange = Arc::new(Exchange {
+            timeout: limits.timeout,
+            progressed_at: Mutex::new(None),
+            _permit: permit,
+        });
+        connection.exchanges.lock().push(Arc::downgrade(&exchange));
+        let mut request = request.map(|body| Limited::new(body, limits.max_request_size));
+        request.extensions_mut().insert(peer.clone());
+        let handling = tokio::time::timeout(limits.timeout, self.router.clone().oneshot(request));
+        let Ok(response) = handling.await.map_err(|_| {
+            let message = format!("no response within {:?}", limits.timeout);
+            (StatusCode::REQUEST_TIMEOUT, message)
+        })?;
+        exchange.record_progress();
+        Ok(response.map(|body| Body::new(ResponseBody { body, exchange })))
+    }
+}
+
+struct ResponseBody {
+    body: Body,
+    exchange: Arc<Exchange>,
+}
+
+impl HttpBody for ResponseBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        self.exchange.record_progress();
+        let attach_exchange = |data| hold_until_sent(data, self.exchange.clone());
+        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(attach_exchange))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
