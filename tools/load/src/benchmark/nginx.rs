@@ -16,7 +16,13 @@ use crate::generator::raise_descriptor_limit;
 
 /// Every nginx that this process starts has the same certificate, so that one client can use several.
 static SITE_KEY: LazyLock<rcgen::CertifiedKey<rcgen::KeyPair>> = LazyLock::new(|| {
-    rcgen::generate_simple_self_signed(["localhost".into()]).expect("the name is valid")
+    let create_key = || {
+        let signing_key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let cert =
+            rcgen::CertificateParams::new(["localhost".into()])?.self_signed(&signing_key)?;
+        Ok::<_, rcgen::Error>(rcgen::CertifiedKey { cert, signing_key })
+    };
+    create_key().expect("the algorithm and the name are valid")
 });
 
 pub struct NginxSettings {
