@@ -14,7 +14,7 @@ fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
     // The history and the logs stay for diagnosis.
     let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/faults");
     let report = Command::new(find_binary("splitkey-faults")?)
-        .args("run --seed 1 --faults 28 --origins 3 --edges 2 --clients 24".split(' '))
+        .args("run --seed 1 --faults 34 --origins 3 --edges 2 --clients 24".split(' '))
         .args(["--output-directory", output_directory])
         .run_checked()?;
     let sources = [
@@ -41,6 +41,6 @@ fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
     ] {
         assert!(report.contains(name), "no {name} in\n{report}");
     }
-    assert!(report.contains(" 28  faults\n"), "{report}");
+    assert!(report.contains(" 34  faults\n"), "{report}");
     Ok(())
 }

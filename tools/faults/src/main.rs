@@ -57,6 +57,7 @@ fn main() -> Result<()> {
             let machines = Machines::start(
                 faults.origins,
                 faults.edges + 1,
+                faults.regions,
                 faults.previous_binary.as_deref(),
                 &options.output_directory,
             )?;

@@ -46,11 +46,13 @@ impl RunCommand for Command {
     }
 }
 
+pub const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+
 /// Runs `program` with libfaketime, which shifts its wall clock as the `FAKETIME*` variables say.
 pub fn create_faketime_command(program: &Path) -> Command {
     let mut command = Command::new(program);
     command
-        .env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+        .env("LD_PRELOAD", FAKETIME_LIBRARY)
         .env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     command
 }

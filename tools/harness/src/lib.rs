@@ -18,7 +18,9 @@ pub mod tls;
 
 pub use client::{Client, Response, read_head};
 pub use cluster::Cluster;
-pub use command::{CommandOutput, RunCommand, create_faketime_command, remove_faketime_files};
+pub use command::{
+    CommandOutput, FAKETIME_LIBRARY, RunCommand, create_faketime_command, remove_faketime_files,
+};
 pub use content::{Content, identify_version, write_file};
 pub use dev_cluster::{
     ClusterOptions, Metrics, Node, PortRange, Process, ProcessGroup, Signal, TIMEOUT,

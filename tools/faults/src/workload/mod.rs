@@ -140,8 +140,9 @@ impl<'a> Workload<'a> {
         };
         std::thread::scope(|scope| {
             let mut threads = vec![scope.spawn(|| {
-                // Expiry is drawn rarely, and even a short run must have one.
+                // Expiry and snapshots are drawn rarely, and even a short run must have them.
                 publisher.expire_path(tree::IMMUTABLE_PATH)?;
+                publisher.attempt_forbidden_write(true)?;
                 repeat_step(&mut || publisher.commit_random_change(options.max_write_delay))
             })];
             let kinds = HTTP_CLIENT_KINDS.into_iter().cycle().take(options.clients);

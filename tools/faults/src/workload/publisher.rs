@@ -14,6 +14,8 @@ use super::committer::{Committer, Tree};
 use super::tree::*;
 
 const DELETE_AFTER_SECONDS: u64 = 1;
+/// With paths of 1 kB, these fill more than the 1 MiB of log after which origins write a snapshot.
+const PADDING_FILE_COUNT: usize = 1500;
 
 pub struct Publisher<'a> {
     pub committer: Committer<'a>,
@@ -58,12 +60,26 @@ impl<'a> Publisher<'a> {
                     .commit_tree(&tree, &["publish", &directory.path().to_string_lossy()])
             }
             55..60 => {
-                let (_, directory) = self.write_new_version(IMMUTABLE_PATH)?;
-                self.committer
-                    .attempt_forbidden_write(&["publish", &directory.path().to_string_lossy()])
+                let has_padding = self.random.random_ratio(1, 20);
+                self.attempt_forbidden_write(has_padding)
             }
             choice => self.publish_tree(choice >= 96),
         }
+    }
+
+    /// Tries to replace the immutable file. Padding makes the origins write snapshots.
+    pub fn attempt_forbidden_write(&mut self, has_padding: bool) -> Result<()> {
+        let (_, directory) = self.write_new_version(IMMUTABLE_PATH)?;
+        if has_padding {
+            // It sorts before the immutable file, so it is staged before the rejection.
+            let padding_directory = directory.path().join(vec!["a".repeat(250); 4].join("/"));
+            fs::create_dir_all(&padding_directory)?;
+            for index in 0..PADDING_FILE_COUNT {
+                fs::write(padding_directory.join(index.to_string()), "")?;
+            }
+        }
+        self.committer
+            .attempt_forbidden_write(&["publish", &directory.path().to_string_lossy()])
     }
 
     pub fn publish_tree(&mut self, replaces_image: bool) -> Result<()> {

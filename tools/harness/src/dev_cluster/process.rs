@@ -137,6 +137,18 @@ impl Process {
         Ok(())
     }
 
+    /// Waits until SIGSTOP has taken effect on every thread.
+    pub fn wait_until_stopped(&self) -> Result<()> {
+        super::wait_until("the process has stopped", || {
+            let threads = fs::read_dir(format!("/proc/{}/task", self.pid));
+            threads.into_iter().flatten().flatten().all(|thread| {
+                fs::read_to_string(thread.path().join("status")).map_or(true, |status| {
+                    status.contains("State:\tT") || status.contains("State:\tZ")
+                })
+            })
+        })
+    }
+
     pub fn is_running(&self) -> bool {
         self.wait_for_exit(Duration::ZERO).is_err()
     }

@@ -1,32 +1,41 @@
 //! A local cluster in which each node has its own disk, clock and network paths.
 
+mod disk;
+mod membership;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rand::prelude::*;
+use disk::{DISK_SIZE, copy_directory};
+pub use disk::{clear_directory, corrupt_files, fill_disk, free_disk};
 use splitkey_harness::dev_cluster::DevCluster;
 use splitkey_harness::{
-    ClusterOptions, Direction, Node, ProcessGroup, Proxy, RunCommand, create_faketime_command,
-    find_binary, remove_faketime_files,
+    ClusterOptions, Direction, FAKETIME_LIBRARY, Node, ProcessGroup, Proxy, RunCommand,
+    create_faketime_command, find_binary, remove_faketime_files,
 };
 
 use crate::workload::Site;
 
 /// Low enough that refilling emptied edges approaches it.
 const UPLINK_MEGABITS_PER_SECOND: u64 = 200;
-const DISK_SIZE: &str = "4G";
+/// Origins per region.
+pub const REGION_SIZE: usize = 2;
+pub const MAX_VOTER_COUNT: usize = 5;
+/// Enough to replace a majority of the voters.
+const MAX_LEARNER_COUNT: usize = 3;
+const AUDIT_INTERVAL_KEY: &str = "publishing.audit_interval";
 
 /// Garbage collection, scrubbing, eviction and voter replacement all happen within a short run.
-const ORIGIN_SETTINGS: [&str; 6] = [
+const ORIGIN_SETTINGS: [&str; 5] = [
     "workers=2",
     "drain_timeout=2s",
     "tagging.memory_cache_size=64MiB",
     "publishing.minimum_retention=30s",
-    "publishing.audit_interval=2s",
     "consensus.voter_replacement_timeout=2s",
 ];
 const EDGE_SETTINGS: [&str; 5] = [
@@ -49,6 +58,11 @@ struct NetworkPath {
 /// Node indexes count the origins first, and then the edges. The last edge is the one to revoke.
 pub struct Machines {
     pub cluster: DevCluster,
+    /// The later origins are spares: stopped, and members only while the cluster has grown.
+    pub origin_count: usize,
+    pub has_regions: bool,
+    /// Each origin's `origins` key with the spares.
+    origin_lists: Vec<Vec<toml::Value>>,
     paths: Vec<NetworkPath>,
     previous_binary: Option<PathBuf>,
 }
@@ -57,6 +71,7 @@ impl Machines {
     pub fn start(
         origin_count: usize,
         edge_count: usize,
+        has_regions: bool,
         previous_binary: Option<&Path>,
         log_directory: &Path,
     ) -> Result<Self> {
@@ -69,10 +84,16 @@ impl Machines {
             year == "2001\n",
             "libfaketime has no effect: install the faketime package"
         );
+        // A small cluster grows by adding voters, and a larger one replaces them with learners.
+        let spare_count = match origin_count {
+            ..MAX_VOTER_COUNT => MAX_VOTER_COUNT - origin_count,
+            _ => (MAX_VOTER_COUNT + MAX_LEARNER_COUNT).saturating_sub(origin_count),
+        };
         let options = ClusterOptions {
             origin_set: ORIGIN_SETTINGS.map(Into::into).into(),
             edge_set: EDGE_SETTINGS.map(Into::into).into(),
-            ..ClusterOptions::new(origin_count, edge_count).with_regions(edge_count.min(2))
+            ..ClusterOptions::new(origin_count + spare_count, edge_count)
+                .with_regions(edge_count.min(2))
         }
         .with_origin_setting(&format!(
             "admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}"
@@ -83,11 +104,15 @@ impl Machines {
         let first_binary = previous_binary.unwrap_or(&binary);
         let mut machines = Self {
             cluster: DevCluster::start(first_binary, &options, empty_tree.path(), group)?,
+            origin_count,
+            has_regions,
+            origin_lists: Vec::new(),
             paths: Vec::new(),
             previous_binary: previous_binary.map(Into::into),
         };
+        machines.build_clock_library()?;
         machines.list_nodes().try_for_each(Node::kill)?;
-        for index in 0..origin_count + edge_count {
+        for index in 0..machines.list_nodes().count() {
             let paths = machines.insert_proxies(index)?;
             machines.paths.extend(paths);
             let node = machines.get_node(index);
@@ -101,13 +126,39 @@ impl Machines {
                 .run_checked()?;
             machines.restore_disk(node)?;
             machines.set_clock_offset(node, 0)?;
+            fs::write(
+                machines.get_file_path(node, "stopped-clock"),
+                0_i64.to_ne_bytes(),
+            )?;
+        }
+        for (index, node) in machines.cluster.origins.iter().enumerate() {
+            let origins = node.read_config()?["origins"].clone();
+            machines.origin_lists.push(origins.try_into()?);
+            if has_regions && index < origin_count {
+                node.set_config("region", format!("region-{}", index / REGION_SIZE))?;
+            }
         }
         machines
             .list_nodes()
             .try_for_each(|node| machines.start_node(node))?;
         machines.list_nodes().try_for_each(Node::wait_until_ready)?;
+        machines.remove_spare_origins()?;
         machines.cluster.binary = binary;
         Ok(machines)
+    }
+
+    fn get_clock_library_path(&self) -> PathBuf {
+        self.cluster.group.directory.join("stopped_clock.so")
+    }
+
+    fn build_clock_library(&self) -> Result<()> {
+        let source_path = self.get_clock_library_path().with_extension("c");
+        fs::write(&source_path, include_str!("stopped_clock.c"))?;
+        Command::new("cc")
+            .args(["-O2", "-shared", "-fPIC", "-o"])
+            .args([self.get_clock_library_path(), source_path])
+            .run_checked()
+            .map(drop)
     }
 
     fn insert_proxies(&self, index: usize) -> Result<Vec<NetworkPath>> {
@@ -151,9 +202,7 @@ impl Machines {
             revocable_edge: target.addresses.pop(),
             target,
             admin_config: self.cluster.admin_config.clone(),
-            origin_metrics: self
-                .cluster
-                .origins
+            origin_metrics: self.cluster.origins[..self.origin_count]
                 .iter()
                 .map(|origin| origin.metrics_address)
                 .collect(),
@@ -179,47 +228,54 @@ impl Machines {
             .join(format!("{}-{suffix}", node.name))
     }
 
-    /// Repeats `splitkey ARGUMENTS` until it succeeds, or fails with `accepted_error`.
-    pub fn run_admin_command(
-        &self,
-        arguments: &[&str],
-        accepted_error: Option<&str>,
-    ) -> Result<()> {
-        let mut command = Command::new(&self.cluster.binary);
-        command
-            .args(arguments)
-            .arg("--config")
-            .arg(&self.cluster.admin_config);
-        splitkey_harness::wait_until(&format!("{arguments:?} succeeds"), || {
-            let Err(error) = command.run_checked() else {
-                return true;
-            };
-            eprintln!("{error}");
-            accepted_error.is_some_and(|text| error.to_string().contains(text))
-        })
+    pub fn start_node(&self, node: &Node) -> Result<()> {
+        if node.name.starts_with("origin") {
+            node.set_config(AUDIT_INTERVAL_KEY, "2s")?;
+        }
+        self.start_process(node)
+    }
+
+    /// Frequent audits would hide a defect that lasts until the next one.
+    pub fn start_origin_without_audits(&self, node: &Node) -> Result<()> {
+        node.set_config(AUDIT_INTERVAL_KEY, "10m")?;
+        self.start_process(node)
     }
 
     /// With a previous binary, the first origin and the first edge are never upgraded.
-    pub fn start_node(&self, node: &Node) -> Result<()> {
-        let previous_binary = self
-            .previous_binary
-            .as_ref()
-            .filter(|_| node.name.ends_with("-0"));
+    fn start_process(&self, node: &Node) -> Result<()> {
+        let previous_binary = (self.previous_binary.as_ref()).filter(|_| node.name.ends_with("-0"));
+        let subcommand = if node.name.starts_with("edge") {
+            "edge"
+        } else {
+            "origin"
+        };
+        let libraries = format!(
+            "{} {FAKETIME_LIBRARY}",
+            self.get_clock_library_path().display()
+        );
         remove_faketime_files(node.get_process().pid);
         node.start_command(
             create_faketime_command(previous_binary.unwrap_or(&self.cluster.binary))
-                .args([
-                    if node.region.is_some() {
-                        "edge"
-                    } else {
-                        "origin"
-                    },
-                    "--config",
-                ])
+                .args([subcommand, "--config"])
                 .arg(&node.config)
+                .env("LD_PRELOAD", libraries)
+                .env(
+                    "STOPPED_CLOCK_FILE",
+                    self.get_file_path(node, "stopped-clock"),
+                )
                 .env("FAKETIME_TIMESTAMP_FILE", self.get_file_path(node, "clock"))
                 .env("FAKETIME_CACHE_DURATION", "1"),
         )
+    }
+
+    /// Sets back the monotonic clock of a node that has been paused for at least `duration`.
+    pub fn hide_pause(&self, node: &Node, duration: Duration) -> Result<()> {
+        let path = self.get_file_path(node, "stopped-clock");
+        let file = fs::File::options().read(true).write(true).open(path)?;
+        let mut bytes = [0; 8];
+        file.read_exact_at(&mut bytes, 0)?;
+        let offset = i64::from_ne_bytes(bytes) + duration.as_nanos() as i64;
+        Ok(file.write_all_at(&offset.to_ne_bytes(), 0)?)
     }
 
     /// Fails if the node has exited, unless it refused to start because its clock was past the
@@ -291,99 +347,5 @@ impl Drop for Machines {
                 .arg(&node.data_directory)
                 .output();
         }
-    }
-}
-
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    fs::create_dir_all(destination)?;
-    clear_directory(destination)?;
-    Command::new("cp")
-        .arg("-aT")
-        .args([source, destination])
-        .run_checked()
-        .map(drop)
-}
-
-pub fn clear_directory(directory: &Path) -> Result<()> {
-    Command::new("find")
-        .arg(directory)
-        .args(["-mindepth", "1", "-delete"])
-        .run_checked()
-        .map(drop)
-}
-
-/// Shrinks the node's file system to what it holds, so that writes fail with ENOSPC.
-pub fn fill_disk(node: &Node) -> Result<()> {
-    // The remount fails if the node has allocated more since `df` ran.
-    splitkey_harness::wait_until("the disk is shrunk", || {
-        let output = Command::new("df")
-            .args(["--output=used", "-B1"])
-            .arg(&node.data_directory)
-            .run_checked();
-        output
-            .and_then(|output| {
-                resize_disk(
-                    node,
-                    output
-                        .split_whitespace()
-                        .nth(1)
-                        .filter(|size| *size != "0")
-                        .unwrap_or("1"),
-                )
-            })
-            .is_ok()
-    })
-}
-
-pub fn free_disk(node: &Node) -> Result<()> {
-    resize_disk(node, DISK_SIZE)
-}
-
-fn resize_disk(node: &Node, size: &str) -> Result<()> {
-    let options = format!("remount,size={size}");
-    Command::new("mount")
-        .args(["--options-mode=ignore", "-o", &options])
-        .arg(&node.data_directory)
-        .run_checked()
-        .map(drop)
-}
-
-/// Flips a bit of, truncates, zeroes or deletes each nonempty file of the node that `is_selected` accepts.
-pub fn corrupt_files(
-    node: &Node,
-    random: &mut StdRng,
-    is_selected: impl Fn(&Path) -> bool,
-) -> Result<()> {
-    let entries = walkdir::WalkDir::new(&node.data_directory)
-        .sort_by_file_name()
-        .into_iter()
-        .flatten();
-    for entry in entries.filter(|entry| entry.file_type().is_file() && is_selected(entry.path())) {
-        match corrupt_file(entry.path(), random) {
-            // A running node may have deleted it.
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
-            result => {
-                result.with_context(|| format!("cannot corrupt {}", entry.path().display()))?
-            }
-        }
-    }
-    Ok(())
-}
-
-fn corrupt_file(path: &Path, random: &mut StdRng) -> std::io::Result<()> {
-    let bytes = fs::read(path)?;
-    if bytes.is_empty() {
-        return Ok(());
-    }
-    let file = fs::File::options().write(true).open(path)?;
-    let offset = random.random_range(..bytes.len());
-    match random.random_range(0..4) {
-        0 => file.write_all_at(
-            &[bytes[offset] ^ 1 << random.random_range(0..8)],
-            offset as u64,
-        ),
-        1 => file.set_len(offset as u64),
-        2 => file.write_all_at(&vec![0; (bytes.len() - offset).min(4096)], offset as u64),
-        _ => fs::remove_file(path),
     }
 }

@@ -4,20 +4,26 @@
 //! not wait for recovery, except that an origin loses data only when all origins were ready before
 //! the round, and never together with a majority.
 
+mod kind;
+mod procedures;
+
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::ValueEnum;
+use kind::FaultKind::{self, *};
 use rand::prelude::*;
 use splitkey_checker::history::Event;
-use splitkey_harness::wait_until;
+use splitkey_harness::{Metrics, wait_until};
 
-use crate::machines::{Machines, clear_directory, corrupt_files, fill_disk, free_disk};
+use crate::machines::{
+    MAX_VOTER_COUNT, Machines, REGION_SIZE, clear_directory, corrupt_files, fill_disk, free_disk,
+};
 use crate::recorder::Recorder;
 
-const MAX_VOTER_COUNT: usize = 5;
 /// Exceeds `relay.link_timeout` and the silence after which an edge leaves the fleet.
 const LONG_FAULT_DURATION: Duration = Duration::from_secs(12);
 
@@ -29,6 +35,9 @@ pub struct InjectorOptions {
     /// Number of edge processes, apart from one that is revoked
     #[arg(long, default_value_t = 4)]
     pub edges: usize,
+    /// Give each pair of origins a region, and so regional barriers
+    #[arg(long)]
+    pub regions: bool,
     /// Start the nodes with this earlier build. A restart upgrades a node, but not origin-0 or edge-0
     #[arg(long)]
     pub previous_binary: Option<PathBuf>,
@@ -38,92 +47,6 @@ pub struct InjectorOptions {
     /// Kinds of fault [default: all]
     #[arg(long, value_delimiter = ',')]
     kinds: Vec<FaultKind>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-enum FaultKind {
-    KillOrigin,
-    TerminateOrigin,
-    PauseOrigin,
-    /// From the other origins. Edges and the publisher still reach it
-    PartitionOrigin,
-    PartitionOriginOneWay,
-    /// Each direction between two nodes is blocked with probability 1/3
-    PartitionRandomly,
-    DelayOrigin,
-    ResetOriginConnections,
-    SkewOriginClock,
-    FullOriginDisk,
-    OldOriginDisk,
-    EmptyOriginDisk,
-    CorruptOriginDisk,
-    /// With `origins remove`. It runs until the round ends, and is then added with an empty disk
-    RemoveOrigin,
-    KillOriginMajority,
-    KillAllNodes,
-    KillEdge,
-    TerminateEdge,
-    PauseEdge,
-    PartitionEdge,
-    PartitionEdgeOneWay,
-    SkewEdgeClock,
-    FullEdgeDisk,
-    OldEdgeDisk,
-    /// Of all edges but one at once
-    EmptyEdgeDisks,
-    CorruptEdgeDisk,
-    CorruptRunningEdgeDisk,
-    /// With `revoke`, always of the same edge. Clients keep trying it
-    RevokeEdge,
-}
-
-use FaultKind::*;
-
-impl FaultKind {
-    fn loses_origin_data(self) -> bool {
-        matches!(
-            self,
-            OldOriginDisk | EmptyOriginDisk | CorruptOriginDisk | RemoveOrigin
-        )
-    }
-
-    /// Such a fault starts a round, so that its command can succeed.
-    fn needs_quorum(self) -> bool {
-        matches!(self, RemoveOrigin | RevokeEdge)
-    }
-
-    fn is_partition(self) -> bool {
-        matches!(
-            self,
-            PartitionOrigin
-                | PartitionOriginOneWay
-                | PartitionRandomly
-                | PartitionEdge
-                | PartitionEdgeOneWay
-        )
-    }
-
-    fn stops_nodes(self) -> bool {
-        self.loses_origin_data()
-            || matches!(
-                self,
-                KillOrigin
-                    | TerminateOrigin
-                    | KillOriginMajority
-                    | KillAllNodes
-                    | KillEdge
-                    | TerminateEdge
-                    | OldEdgeDisk
-                    | EmptyEdgeDisks
-                    | CorruptEdgeDisk
-            )
-    }
-
-    fn can_overlap(self, other: Self) -> bool {
-        !(self.needs_quorum()
-            || self.loses_origin_data() && other.loses_origin_data()
-            || self.is_partition() && other.is_partition())
-    }
 }
 
 pub struct Injector<'a> {
@@ -137,6 +60,8 @@ pub struct Injector<'a> {
     revoked_index: Option<usize>,
     /// Indexes of the origins that this round has removed from the cluster.
     removed_indexes: Vec<usize>,
+    /// Since when each suspended origin has been stopped.
+    suspension_times: HashMap<usize, Instant>,
 }
 
 impl<'a> Injector<'a> {
@@ -145,7 +70,8 @@ impl<'a> Injector<'a> {
             machines,
             recorder,
             random: StdRng::seed_from_u64(seed),
-            stopped_indexes: Vec::new(),
+            stopped_indexes: (machines.origin_count..machines.cluster.origins.len()).collect(),
+            suspension_times: HashMap::new(),
             has_corrupted_blobs: false,
             revoked_index: None,
             removed_indexes: Vec::new(),
@@ -182,7 +108,10 @@ impl<'a> Injector<'a> {
     }
 
     fn run_round(&mut self, kinds: &[FaultKind]) -> Result<()> {
-        if kinds.iter().any(|kind| kind.loses_origin_data()) {
+        if kinds
+            .iter()
+            .any(|kind| kind.loses_origin_data() || kind.is_procedure())
+        {
             self.wait_until_all_ready()?;
         }
         self.sleep_randomly(Duration::from_secs(2));
@@ -225,20 +154,7 @@ impl<'a> Injector<'a> {
         let removed_indexes = std::mem::take(&mut self.removed_indexes);
         removed_indexes
             .into_iter()
-            .try_for_each(|index| self.add_origin(index))
-    }
-
-    fn add_origin(&self, index: usize) -> Result<()> {
-        let node = self.machines.get_node(index);
-        node.kill()?;
-        clear_directory(&node.data_directory)?;
-        self.machines.start_node(node)?;
-        let config = node.read_config()?;
-        let address = config["link_address"]
-            .as_str()
-            .context("link_address is not a string")?;
-        self.machines
-            .run_admin_command(&["origins", "add", &node.name, address], None)
+            .try_for_each(|index| self.machines.add_origin(self.machines.get_node(index)))
     }
 
     fn sleep_randomly(&mut self, max_duration: Duration) {
@@ -255,11 +171,10 @@ impl<'a> Injector<'a> {
     }
 
     fn wait_until_all_ready(&self) -> Result<()> {
-        for node in self
-            .machines
-            .list_nodes()
-            .take(self.revoked_index.unwrap_or(usize::MAX))
-        {
+        let nodes = self.machines.list_nodes().enumerate().filter(|(index, _)| {
+            Some(*index) != self.revoked_index && !self.stopped_indexes.contains(index)
+        });
+        for (_, node) in nodes {
             let mut result = Ok(());
             wait_until(&format!("{} is ready", node.name), || {
                 result = self.ensure_nodes_running();
@@ -270,31 +185,38 @@ impl<'a> Injector<'a> {
         // A corrupt copy counts toward a blob's majority until it is read.
         wait_until("every origin has every blob", || {
             !self.has_corrupted_blobs
-                || self
-                    .machines
-                    .cluster
-                    .read_metrics()
+                || Metrics::fetch(self.machines.describe_site().origin_metrics)
                     .is_ok_and(|metrics| metrics.sum("splitkey_origin_missing_blobs") == 0.0)
         })
     }
 
     fn choose_nodes(&self, kind: FaultKind, random: &mut StdRng) -> Vec<usize> {
         let (origin_count, node_count) = (
-            self.machines.cluster.origins.len(),
+            self.machines.origin_count,
             self.machines.list_nodes().count(),
         );
+        let first_edge_index = self.machines.cluster.origins.len();
         let revocable_index = node_count - 1;
         let minority = (origin_count.min(MAX_VOTER_COUNT) - 1) / 2;
         let (candidates, count) = match kind {
-            KillAllNodes | PartitionRandomly => (0..node_count, node_count),
+            KillAllNodes | PartitionRandomly => {
+                return (0..origin_count)
+                    .chain(first_edge_index..node_count)
+                    .collect();
+            }
+            _ if kind.is_procedure() => return Vec::new(),
+            PartitionRegion | SuspendRegion | KillRegion => {
+                let start = random.random_range(..origin_count / REGION_SIZE) * REGION_SIZE;
+                (start..start + REGION_SIZE, REGION_SIZE)
+            }
             KillOriginMajority => (
                 0..origin_count,
                 random.random_range(origin_count / 2 + 1..=origin_count),
             ),
             RevokeEdge => (revocable_index..node_count, 1),
             EmptyEdgeDisks => (
-                origin_count..revocable_index,
-                (revocable_index - origin_count - 1).max(1),
+                first_edge_index..revocable_index,
+                (revocable_index - first_edge_index - 1).max(1),
             ),
             KillEdge
             | TerminateEdge
@@ -305,7 +227,7 @@ impl<'a> Injector<'a> {
             | FullEdgeDisk
             | OldEdgeDisk
             | CorruptEdgeDisk
-            | CorruptRunningEdgeDisk => (origin_count..revocable_index, 1),
+            | CorruptRunningEdgeDisk => (first_edge_index..revocable_index, 1),
             _ => (0..origin_count, random.random_range(1..=minority)),
         };
         candidates.sample(random, count)
@@ -318,10 +240,15 @@ impl<'a> Injector<'a> {
         random: &mut StdRng,
     ) -> Result<()> {
         let machines = self.machines;
-        if kind.is_partition() {
-            self.start_partition(kind, indexes, random);
+        match kind {
+            RestartOriginsInTurn => return self.restart_origins_in_turn(random),
+            RestartAfterVoterChange => return self.restart_after_voter_change(random),
+            _ if kind.is_partition() => self.start_partition(kind, indexes, random),
+            _ => {}
         }
         if kind.stops_nodes() {
+            self.suspension_times
+                .retain(|index, _| !indexes.contains(index));
             for node in indexes.iter().map(|index| machines.get_node(*index)) {
                 if matches!(kind, TerminateOrigin | TerminateEdge) {
                     node.resume();
@@ -336,6 +263,13 @@ impl<'a> Injector<'a> {
             match kind {
                 KillOrigin | KillEdge | KillAllNodes => machines.save_disk(node)?,
                 PauseOrigin | PauseEdge => node.pause(),
+                SuspendOrigin | SuspendRegion if !self.stopped_indexes.contains(&index) => {
+                    node.pause();
+                    node.get_process().wait_until_stopped()?;
+                    self.suspension_times
+                        .entry(index)
+                        .or_insert_with(Instant::now);
+                }
                 DelayOrigin => machines.list_proxies(index).for_each(|proxy| {
                     proxy.set_delay(Duration::from_millis(random.random_range(20..400)))
                 }),
@@ -355,8 +289,7 @@ impl<'a> Injector<'a> {
                 EmptyOriginDisk | EmptyEdgeDisks => clear_directory(&node.data_directory)?,
                 CorruptEdgeDisk | CorruptRunningEdgeDisk => corrupt_files(node, random, |_| true)?,
                 RemoveOrigin => {
-                    let arguments = ["origins", "remove", &node.name];
-                    machines.run_admin_command(&arguments, Some("is not a member"))?;
+                    machines.remove_origin(node)?;
                     self.removed_indexes.push(index);
                 }
                 RevokeEdge => {
@@ -382,8 +315,7 @@ impl<'a> Injector<'a> {
         let name_hash = blake3::hash(path.file_name().unwrap_or_default().as_encoded_bytes());
         path.parent()
             .is_some_and(|directory| directory.ends_with("catalog"))
-            || usize::from(name_hash.as_bytes()[0]) % self.machines.cluster.origins.len()
-                == origin_index
+            || usize::from(name_hash.as_bytes()[0]) % self.machines.origin_count == origin_index
     }
 
     fn start_partition(&self, kind: FaultKind, indexes: &[usize], random: &mut StdRng) {
@@ -394,7 +326,7 @@ impl<'a> Injector<'a> {
         let blocks_outgoing: bool = random.random();
         self.machines.set_partition(|sender, receiver| match kind {
             PartitionRandomly => random.random_ratio(1, 3),
-            PartitionOrigin | PartitionOriginOneWay
+            PartitionOrigin | PartitionOriginOneWay | PartitionRegion
                 if !is_origin(sender) || !is_origin(receiver) =>
             {
                 false
@@ -409,7 +341,12 @@ impl<'a> Injector<'a> {
     fn end_fault(&mut self, kind: FaultKind, index: usize) -> Result<()> {
         let (machines, node) = (self.machines, self.machines.get_node(index));
         match kind {
-            PauseOrigin | PauseEdge => node.resume(),
+            PauseOrigin | PauseEdge | SuspendOrigin | SuspendRegion => {
+                if let Some(start) = self.suspension_times.remove(&index) {
+                    machines.hide_pause(node, start.elapsed())?;
+                }
+                node.resume();
+            }
             DelayOrigin => machines
                 .list_proxies(index)
                 .for_each(|proxy| proxy.set_delay(Duration::ZERO)),

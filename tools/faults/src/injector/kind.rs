@@ -1,0 +1,108 @@
+//! The kinds of fault, and which of them may overlap.
+
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    KillOrigin,
+    TerminateOrigin,
+    PauseOrigin,
+    /// From the other origins. Edges and the publisher still reach it
+    PartitionOrigin,
+    PartitionOriginOneWay,
+    /// Each direction between two nodes is blocked with probability 1/3
+    PartitionRandomly,
+    DelayOrigin,
+    ResetOriginConnections,
+    SkewOriginClock,
+    FullOriginDisk,
+    OldOriginDisk,
+    EmptyOriginDisk,
+    CorruptOriginDisk,
+    /// With `origins remove`. It runs until the round ends, and is then added with an empty disk
+    RemoveOrigin,
+    /// Their monotonic clocks stop too
+    SuspendOrigin,
+    /// One after another, with links that stall for a second
+    RestartOriginsInTurn,
+    /// Origins are added and voters replaced. Then all restart, those with old or empty disks first
+    RestartAfterVoterChange,
+    /// A pair of origins, from the other origins
+    PartitionRegion,
+    SuspendRegion,
+    KillRegion,
+    KillOriginMajority,
+    KillAllNodes,
+    KillEdge,
+    TerminateEdge,
+    PauseEdge,
+    PartitionEdge,
+    PartitionEdgeOneWay,
+    SkewEdgeClock,
+    FullEdgeDisk,
+    OldEdgeDisk,
+    /// Of all edges but one at once
+    EmptyEdgeDisks,
+    CorruptEdgeDisk,
+    CorruptRunningEdgeDisk,
+    /// With `revoke`, always of the same edge. Clients keep trying it
+    RevokeEdge,
+}
+
+use FaultKind::*;
+
+impl FaultKind {
+    pub fn loses_origin_data(self) -> bool {
+        matches!(
+            self,
+            OldOriginDisk | EmptyOriginDisk | CorruptOriginDisk | RemoveOrigin
+        )
+    }
+
+    /// Such a fault starts a round, so that its command can succeed.
+    pub fn needs_quorum(self) -> bool {
+        matches!(self, RemoveOrigin | RevokeEdge)
+    }
+
+    /// Such a fault has several steps, and a round of its own.
+    pub fn is_procedure(self) -> bool {
+        matches!(self, RestartOriginsInTurn | RestartAfterVoterChange)
+    }
+
+    pub fn is_partition(self) -> bool {
+        matches!(
+            self,
+            PartitionOrigin
+                | PartitionOriginOneWay
+                | PartitionRegion
+                | PartitionRandomly
+                | PartitionEdge
+                | PartitionEdgeOneWay
+        )
+    }
+
+    pub fn stops_nodes(self) -> bool {
+        self.loses_origin_data()
+            || matches!(
+                self,
+                KillOrigin
+                    | TerminateOrigin
+                    | KillRegion
+                    | KillOriginMajority
+                    | KillAllNodes
+                    | KillEdge
+                    | TerminateEdge
+                    | OldEdgeDisk
+                    | EmptyEdgeDisks
+                    | CorruptEdgeDisk
+            )
+    }
+
+    pub fn can_overlap(self, other: Self) -> bool {
+        !(self.needs_quorum()
+            || self.is_procedure()
+            || other.is_procedure()
+            || self.loses_origin_data() && other.loses_origin_data()
+            || self.is_partition() && other.is_partition())
+    }
+}

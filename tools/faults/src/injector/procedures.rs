@@ -1,0 +1,127 @@
+//! Faults of several steps, in which an operator restarts origins or changes the membership.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::prelude::*;
+use splitkey_harness::wait_until;
+
+use super::Injector;
+use crate::machines::{MAX_VOTER_COUNT, REGION_SIZE, clear_directory};
+
+/// Lets a restarted origin load its snapshot well before it learns what the log has dropped since.
+const LINK_STALL_DURATION: Duration = Duration::from_secs(1);
+/// Lets the origins that start first recover and serve, if they wrongly can.
+const STAGGER_DURATION: Duration = Duration::from_secs(5);
+
+impl Injector<'_> {
+    /// Follows docs/replication.md, twice. After the first restart an origin runs no audit.
+    pub(super) fn restart_origins_in_turn(&mut self, random: &mut StdRng) -> Result<()> {
+        let machines = self.machines;
+        let mut indexes = Vec::from_iter(0..machines.origin_count);
+        for has_audits in [false, true] {
+            indexes.shuffle(random);
+            for &index in &indexes {
+                let node = machines.get_node(index);
+                node.terminate()?;
+                if has_audits {
+                    machines.start_node(node)?;
+                } else {
+                    machines.set_partition(|sender, receiver| {
+                        [sender, receiver].contains(&Some(index))
+                    });
+                    machines.start_origin_without_audits(node)?;
+                    std::thread::sleep(LINK_STALL_DURATION);
+                    machines.set_partition(|_, _| false);
+                }
+                node.wait_until_ready()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves votes to other origins, and then restarts all origins. Those whose disks are from
+    /// before the move start first.
+    pub(super) fn restart_after_voter_change(&mut self, random: &mut StdRng) -> Result<()> {
+        let machines = self.machines;
+        for node in &machines.cluster.origins[..machines.origin_count] {
+            node.pause();
+            node.get_process().wait_until_stopped()?;
+            machines.save_disk(node)?;
+            node.resume();
+        }
+        let old_voters = machines.read_voters()?;
+        let member_count = machines.cluster.origins.len();
+        let absent = self.replace_voters(&old_voters, random)?;
+        machines.wait_for_publishes()?;
+        let voters = machines.read_voters()?;
+        for node in &machines.cluster.origins {
+            node.kill()?;
+        }
+
+        // At most a minority of the present voters loses data, and any number of learners.
+        let remaining_voters = old_voters
+            .intersection(&voters)
+            .copied()
+            .filter(|index| !absent.contains(index));
+        let mut outdated = remaining_voters.sample(random, (voters.len() - 1) / 2);
+        outdated.extend(
+            absent
+                .iter()
+                .skip(1)
+                .filter(|index| !voters.contains(index)),
+        );
+        for node in outdated.iter().map(|index| machines.get_node(*index)) {
+            if random.random_bool(0.6) {
+                machines.restore_disk(node)?;
+            } else {
+                clear_directory(&node.data_directory)?;
+            }
+        }
+        let (first, last): (Vec<_>, Vec<_>) = (0..member_count).partition(|index| {
+            outdated.contains(index) || absent.contains(index) || random.random_bool(0.1)
+        });
+        eprintln!(
+            "voters {old_voters:?} became {voters:?}; disks of {outdated:?} are lost; {first:?} start first"
+        );
+        for (indexes, delay) in [(first, STAGGER_DURATION), (last, Duration::ZERO)] {
+            for index in indexes {
+                machines.start_node(machines.get_node(index))?;
+            }
+            std::thread::sleep(delay);
+        }
+        for node in &machines.cluster.origins {
+            node.wait_until_ready()?;
+        }
+        machines.remove_spare_origins()
+    }
+
+    /// Adds the spare origins, and kills one voter after another while learners can take their
+    /// votes. Returns the killed origins, in that order.
+    fn replace_voters(&self, voters: &BTreeSet<usize>, random: &mut StdRng) -> Result<Vec<usize>> {
+        let machines = self.machines;
+        let learner_count = machines.cluster.origins.len() - MAX_VOTER_COUNT;
+        let mut absent = Vec::from_iter(voters.iter().copied());
+        absent.shuffle(random);
+        if machines.has_regions {
+            // A region that is silent as a whole stops all publishes.
+            let mut regions = BTreeSet::new();
+            absent.retain(|index| regions.insert(index / REGION_SIZE));
+        }
+        absent.truncate(learner_count.max(1));
+        for (absent_count, &index) in absent.iter().enumerate() {
+            machines.get_node(index).kill()?;
+            if absent_count == 0 {
+                machines.add_spare_origins()?;
+            }
+            wait_until("other origins have become voters", || {
+                (machines.read_voters()).is_ok_and(|voters| {
+                    voters.len() == MAX_VOTER_COUNT
+                        && (learner_count == 0 || !voters.contains(&index))
+                })
+            })?;
+        }
+        Ok(absent)
+    }
+}
