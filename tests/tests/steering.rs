@@ -57,7 +57,7 @@ impl Deployment {
         )?;
         let config = format!(
             r#"
-            listen_addresses = ["127.0.0.1:{dns_port}"]
+            listen_addresses = ["0.0.0.0:{dns_port}"]
             metrics_address = "127.0.0.1:{metrics_port}"
             origins = {origins}
             credentials = {{ ca_certificate = "{credentials}/cluster-ca.pem", certificate = "{credentials}/steering.pem", private_key = "{credentials}/steering.key" }}
@@ -67,7 +67,11 @@ impl Deployment {
             hostnames = ["localhost", "mirror.example"]
             name_servers = ["ns1.example.org"]
             caa = ["{CAA}"]
-            records = ["_acme-challenge CNAME challenge.example.org."]
+            records = [
+                "_acme-challenge CNAME challenge.example.org.",
+                "child NS ns.child", "ns.child A 192.0.2.9",
+                "*.wild TXT wildcard", "named.wild A 192.0.2.10",
+            ]
             "#,
             metrics_port = dns_port + 1,
             origins = cluster.edges[0].read_config()?["origins"],
@@ -94,7 +98,8 @@ impl Deployment {
     fn run_dig(&self, arguments: &str) -> Result<String> {
         let port = self.dns_port.to_string();
         Command::new("dig")
-            .args(["@127.0.0.1", "-p", &port])
+            // The routing table would send the reply from 127.0.0.1, and dig would ignore it.
+            .args(["@127.0.0.2", "-b", "127.0.0.1", "-p", &port])
             .args(arguments.split(' '))
             .run_checked()
     }
@@ -194,6 +199,30 @@ fn zone_has_its_static_records_and_negative_answers() -> Result<()> {
             "aa rd; QUERY: 1, ANSWER: 0, AUTHORITY: 1",
         ),
         ("absent.mirror.example A", "status: NXDOMAIN"),
+        ("+dnssec mirror.example A", "flags: do;"),
+        (
+            "+subnet=192.0.2.0/24 absent.mirror.example A",
+            "CLIENT-SUBNET: 192.0.2.0/24/0",
+        ),
+        (
+            "+subnet=192.0.2.0/24 mirror.example AAAA",
+            "CLIENT-SUBNET: 192.0.2.0/24/0",
+        ),
+        (
+            "a.child.mirror.example TXT",
+            "flags: qr rd; QUERY: 1, ANSWER: 0, AUTHORITY: 1, ADDITIONAL: 2",
+        ),
+        (
+            "child.mirror.example NS",
+            "flags: qr rd; QUERY: 1, ANSWER: 0, AUTHORITY: 1",
+        ),
+        ("child.mirror.example DS", "aa rd; QUERY: 1, ANSWER: 0"),
+        ("+short a.b.wild.mirror.example TXT", "wildcard"),
+        (
+            "named.wild.mirror.example TXT",
+            "aa rd; QUERY: 1, ANSWER: 0",
+        ),
+        ("a.named.wild.mirror.example TXT", "status: NXDOMAIN"),
         ("other.example A", "status: REFUSED"),
         (
             "+edns=1 +noednsnegotiation mirror.example A",

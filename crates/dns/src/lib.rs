@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod caa;
 pub mod cidr_map;
 mod config;
 mod health;
@@ -10,6 +11,7 @@ mod monitor;
 mod probe;
 mod selection;
 mod server;
+mod udp;
 mod zone;
 
 pub use config::{DnsConfig, HealthConfig, LocationConfig, RegionConfig, ZoneConfig};

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr, TcpListener, UdpSocket},
+    net::{IpAddr, SocketAddr, TcpListener},
     sync::Arc,
     time::Duration,
 };
@@ -36,7 +36,8 @@ use crate::{
     monitor::Monitor,
     probe::Prober,
     selection::{Candidate, EdgeTable},
-    zone::Zone,
+    udp::UdpListener,
+    zone::{Answer, Zone},
 };
 
 const TCP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -84,7 +85,8 @@ impl DnsServer {
         }));
         let mut server = Server::new(handler.clone());
         for address in &config.listen_addresses {
-            register_sockets(&mut server, *address)
+            handler
+                .listen(&mut server, *address)
                 .with_context(|| format!("key `listen_addresses`: cannot listen on {address}"))?;
         }
         splitkey_link::spawn_supervised(async move {
@@ -98,6 +100,14 @@ impl DnsServer {
             rpc::Client::new(credentials),
         ));
         Ok(handler)
+    }
+
+    fn listen(&self, tcp_server: &mut Server<Self>, address: SocketAddr) -> io::Result<()> {
+        let listener = TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        tcp_server.register_listener(listener.try_into()?, TCP_TIMEOUT, TCP_RESPONSE_QUEUE_LENGTH);
+        splitkey_link::spawn_supervised(UdpListener::bind(address)?.serve(self.clone()));
+        Ok(())
     }
 
     /// Applies everything but the listen addresses. On an error nothing changes.
@@ -126,12 +136,12 @@ impl DnsServer {
         })
     }
 
-    /// Returns the zone's SOA record, and the answer unless the name does not exist.
+    /// Returns the zone's SOA record, and the answer.
     fn resolve_query(
         &self,
         request: &Request,
         client: IpAddr,
-    ) -> Result<(Record, Option<Vec<Record>>), ResponseCode> {
+    ) -> Result<(Record, Answer), ResponseCode> {
         if request.metadata.op_code != OpCode::Query {
             return Err(ResponseCode::NotImp);
         }
@@ -153,7 +163,7 @@ impl DnsServer {
             .filter(|_| query.query_class() == DNSClass::IN && record_type != RecordType::AXFR)
             .ok_or(ResponseCode::Refused)?;
         if *name != zone.soa.name || !record_type.is_ip_addr() {
-            return Ok((zone.soa.clone(), zone.find_records(name, record_type)));
+            return Ok((zone.soa.clone(), zone.find_answer(name, record_type)));
         }
         // A resolver would cache an empty answer. After SERVFAIL it asks the next name server.
         if !self.is_ready() {
@@ -164,17 +174,8 @@ impl DnsServer {
             .into_iter();
         let records =
             addresses.map(|address| Record::from_rdata(name.clone(), zone.soa.ttl, address.into()));
-        Ok((zone.soa.clone(), Some(records.collect())))
+        Ok((zone.soa.clone(), Answer::Records(records.collect())))
     }
-}
-
-fn register_sockets(server: &mut Server<DnsServer>, address: SocketAddr) -> io::Result<()> {
-    let (socket, listener) = (UdpSocket::bind(address)?, TcpListener::bind(address)?);
-    socket.set_nonblocking(true)?;
-    listener.set_nonblocking(true)?;
-    server.register_socket(socket.try_into()?);
-    server.register_listener(listener.try_into()?, TCP_TIMEOUT, TCP_RESPONSE_QUEUE_LENGTH);
-    Ok(())
 }
 
 #[async_trait::async_trait]
@@ -184,42 +185,63 @@ impl RequestHandler for DnsServer {
         request: &Request,
         mut responder: R,
     ) -> ResponseInfo {
-        let mut edns = Edns::new();
-        edns.set_max_payload(request.max_payload().min(MAX_UDP_PAYLOAD));
-        let mut client = request.src().ip();
-        if let Some(EdnsOption::Subnet(subnet)) = request
-            .edns
-            .as_ref()
-            .and_then(|edns| edns.option(EdnsCode::Subnet))
-        {
-            let prefix_length = subnet.source_prefix();
-            edns.options_mut()
-                .insert(EdnsOption::Subnet(ClientSubnet::new(
-                    subnet.addr(),
-                    prefix_length,
-                    prefix_length,
-                )));
-            if prefix_length > 0 {
-                client = subnet.addr();
-            }
-        }
+        let subnet =
+            request
+                .edns
+                .as_ref()
+                .and_then(|edns| match edns.option(EdnsCode::Subnet)? {
+                    EdnsOption::Subnet(subnet) => Some(subnet),
+                    _ => None,
+                });
+        let client = subnet
+            .filter(|subnet| subnet.source_prefix() > 0)
+            .map_or(request.src().ip(), |subnet| subnet.addr());
 
         let mut metadata = Metadata::response_from_request(&request.metadata);
         let result = self.resolve_query(request, client);
         metadata.authoritative = result.is_ok();
-        let (response_code, answers, soa) = match result {
-            Ok((soa, Some(records))) if records.is_empty() => {
-                (ResponseCode::NoError, records, Some(soa))
+        let (mut answers, mut authorities, mut additionals) = (Vec::new(), Vec::new(), Vec::new());
+        let mut depends_on_client = false;
+        match result {
+            Ok((soa, Answer::Records(records))) if records.is_empty() => authorities.push(soa),
+            Ok((soa, Answer::Records(records))) => {
+                depends_on_client =
+                    records[0].name == soa.name && records[0].record_type().is_ip_addr();
+                answers = records;
             }
-            Ok((_, Some(records))) => (ResponseCode::NoError, records, None),
-            Ok((soa, None)) => (ResponseCode::NXDomain, Vec::new(), Some(soa)),
-            Err(code) => (code, Vec::new(), None),
-        };
-        metadata.response_code = response_code;
+            Ok((_, Answer::Referral { name_servers, glue })) => {
+                metadata.authoritative = false;
+                (authorities, additionals) = (name_servers, glue);
+            }
+            Ok((soa, Answer::NoSuchName)) => {
+                metadata.response_code = ResponseCode::NXDomain;
+                authorities.push(soa);
+            }
+            Err(code) => metadata.response_code = code,
+        }
+
+        let mut edns = Edns::new();
+        edns.set_max_payload(request.max_payload().min(MAX_UDP_PAYLOAD));
+        edns.set_dnssec_ok(
+            request
+                .edns
+                .as_ref()
+                .is_some_and(|edns| edns.flags().dnssec_ok),
+        );
+        if let Some(subnet) = subnet {
+            // With scope 0, a resolver caches the answer for all clients (RFC 7871, section 7.4).
+            let scope = if depends_on_client {
+                subnet.source_prefix()
+            } else {
+                0
+            };
+            let subnet = ClientSubnet::new(subnet.addr(), subnet.source_prefix(), scope);
+            edns.options_mut().insert(EdnsOption::Subnet(subnet));
+        }
         let builder =
             MessageResponseBuilder::new(&request.queries, request.edns.as_ref().map(|_| &edns));
         let result = responder
-            .send_response(builder.build(metadata, &answers, [], &soa, []))
+            .send_response(builder.build(metadata, &answers, &authorities, [], &additionals))
             .await;
         result.unwrap_or_else(|_| {
             Header {

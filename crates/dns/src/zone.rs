@@ -1,6 +1,6 @@
 //! The records of a zone other than the edges' addresses.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hickory_server::proto::{
     rr::{
         Name, RData, Record, RecordType,
@@ -9,7 +9,7 @@ use hickory_server::proto::{
     serialize::txt::Parser,
 };
 
-use crate::ZoneConfig;
+use crate::{ZoneConfig, caa::find_caa_weakness};
 
 const STATIC_TTL: u32 = 3600;
 
@@ -17,6 +17,17 @@ pub(crate) struct Zone {
     pub soa: Record,
     /// Includes `soa`.
     pub records: Vec<Record>,
+}
+
+pub(crate) enum Answer {
+    /// Empty if the name exists, but has no record of the type.
+    Records(Vec<Record>),
+    /// The name is delegated. `glue` has the addresses of name servers within the zone.
+    Referral {
+        name_servers: Vec<Record>,
+        glue: Vec<Record>,
+    },
+    NoSuchName,
 }
 
 impl Zone {
@@ -84,18 +95,74 @@ impl Zone {
                     .with_context(|| format!("key `zone.records`: {line:?}"))?,
             );
         }
+        for record in &records {
+            if let RData::CAA(caa) = &record.data
+                && let Some(weakness) = find_caa_weakness(caa)
+            {
+                bail!(
+                    "key `zone.caa` or `zone.records`: {weakness}, so an edge could obtain a certificate for {}; \
+                     expected \"CA_DOMAIN; accounturi=ACCOUNT_URL; validationmethods=dns-01\"",
+                    record.name
+                );
+            }
+        }
         Ok(Self { soa, records })
     }
 
-    /// Returns `None` if neither `name` nor a name below it exists.
-    pub fn find_records(&self, name: &Name, record_type: RecordType) -> Option<Vec<Record>> {
-        let is_match = |record: &&Record| {
-            record.name == *name
-                && (record_type == RecordType::ANY
-                    || [record_type, RecordType::CNAME].contains(&record.record_type()))
+    pub fn find_answer(&self, name: &Name, record_type: RecordType) -> Answer {
+        if let Some(referral) = self.find_referral(name, record_type) {
+            return referral;
+        }
+        let Some(owner) = self.find_owner(name) else {
+            return Answer::NoSuchName;
         };
-        let exists = self.records.iter().any(|record| name.zone_of(&record.name));
-        exists.then(|| self.records.iter().filter(is_match).cloned().collect())
+        let mut records = self.copy_records(&owner, |other_type| {
+            record_type == RecordType::ANY || [record_type, RecordType::CNAME].contains(&other_type)
+        });
+        records
+            .iter_mut()
+            .for_each(|record| record.name = name.clone());
+        Answer::Records(records)
+    }
+
+    fn copy_records(&self, name: &Name, has_type: impl Fn(RecordType) -> bool) -> Vec<Record> {
+        let is_match = |record: &&Record| record.name == *name && has_type(record.record_type());
+        self.records.iter().filter(is_match).cloned().collect()
+    }
+
+    fn find_referral(&self, name: &Name, record_type: RecordType) -> Option<Answer> {
+        let cuts = self.records.iter().filter(|record| {
+            record.record_type() == RecordType::NS
+                && record.name != self.soa.name
+                && record.name.zone_of(name)
+        });
+        let cut = &cuts.min_by_key(|record| record.name.num_labels())?.name;
+        // The parent zone holds the DS record of a delegation (RFC 4035, section 3.1.4.1).
+        if record_type == RecordType::DS && cut == name {
+            return None;
+        }
+        let name_servers = self.copy_records(cut, |other_type| other_type == RecordType::NS);
+        let glue = name_servers.iter().flat_map(|record| match &record.data {
+            RData::NS(NS(server)) => self.copy_records(server, RecordType::is_ip_addr),
+            _ => Vec::new(),
+        });
+        Some(Answer::Referral {
+            glue: glue.collect(),
+            name_servers,
+        })
+    }
+
+    /// Returns `name` if it or a name below it has a record, and otherwise the wildcard that
+    /// stands for it (RFC 4592, section 3.3.1). `name` must be in the zone.
+    fn find_owner(&self, name: &Name) -> Option<Name> {
+        let exists = |name: &Name| self.records.iter().any(|record| name.zone_of(&record.name));
+        let mut ancestors =
+            std::iter::successors(Some(name.clone()), |name| Some(name.base_name()));
+        let closest_encloser = ancestors.find(exists)?;
+        if closest_encloser == *name {
+            return Some(closest_encloser);
+        }
+        closest_encloser.prepend_label("*").ok().filter(exists)
     }
 }
 
@@ -131,4 +198,53 @@ fn parse_records(line: &str, apex: &Name) -> anyhow::Result<Vec<Record>> {
         );
     }
     Ok(records)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SAFE_VALUE: &str =
+        "ca.example; accounturi=https://ca.example/1; validationmethods=dns-01";
+
+    fn find_error(caa: &str, records: &[&str]) -> Option<String> {
+        let config = ZoneConfig {
+            hostnames: vec!["mirror.example".into()],
+            name_servers: vec!["ns.example".into()],
+            caa: vec![caa.into()],
+            records: records.iter().map(|record| record.to_string()).collect(),
+            ttl: Default::default(),
+        };
+        Zone::create_all(&config)
+            .err()
+            .map(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn caa_value_that_lets_an_edge_obtain_a_certificate_is_refused() {
+        assert_eq!(find_error(SAFE_VALUE, &[]), None);
+        assert_eq!(
+            find_error(";", &["@ CAA 0 iodef \"mailto:a@example.org\""]),
+            None
+        );
+        let method = "does not limit validationmethods";
+        for (caa, records, expected) in [
+            ("ca.example", &[][..], "has no accounturi"),
+            (
+                "ca.example; validationmethods=dns-01",
+                &[],
+                "has no accounturi",
+            ),
+            ("ca.example; accounturi=https://ca.example/1", &[], method),
+            (&format!("{SAFE_VALUE},http-01"), &[], method),
+            (
+                SAFE_VALUE,
+                &["@ CAA 0 issue \"other.example\""],
+                "has no accounturi",
+            ),
+        ] {
+            let error = find_error(caa, records).unwrap_or_default();
+            assert!(error.contains(expected), "{caa} {records:?}: {error}");
+        }
+    }
 }

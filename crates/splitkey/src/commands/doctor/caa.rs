@@ -1,7 +1,5 @@
-//! Decides whether an edge operator could obtain a certificate for one of the site's names.
-//!
-//! An edge answers on the site's addresses, so it passes `http-01` and `tls-alpn-01` validation
-//! unless the relevant CAA set (RFC 8659, section 3) restricts the account and the method (RFC 8657).
+//! Decides whether an edge operator could obtain a certificate for one of the site's names, from
+//! the relevant CAA set (RFC 8659, section 3).
 
 use std::net::SocketAddr;
 
@@ -11,6 +9,7 @@ use hickory_resolver::{
     config::{NameServerConfig, ResolverConfig},
     proto::rr::{Name, RData, RecordType},
 };
+use splitkey_dns::caa::{find_caa_weakness, is_issue_record};
 
 const MAX_ALIAS_COUNT: usize = 16;
 const RECOMMENDED_VALUE: &str = "letsencrypt.org; \
@@ -109,50 +108,13 @@ async fn check_aliases(
     bail!("{name} leads to more than {MAX_ALIAS_COUNT} CNAME records")
 }
 
-/// `issuewild` is not examined: CAs validate a wildcard through DNS only.
 fn find_weakness(records: &[RData]) -> Option<String> {
-    let mut values = records
-        .iter()
-        .filter_map(|record| match record {
-            RData::CAA(caa) if caa.tag.eq_ignore_ascii_case("issue") => {
-                Some(String::from_utf8_lossy(&caa.value))
-            }
-            _ => None,
-        })
-        .peekable();
-    if values.peek().is_none() {
+    let mut records = records.iter().filter_map(|record| match record {
+        RData::CAA(caa) => Some(caa),
+        _ => None,
+    });
+    if !records.clone().any(is_issue_record) {
         return Some("no CAA record has the tag `issue`".into());
     }
-    values.find_map(|value| {
-        Some(format!(
-            "CAA issue {value:?} {}",
-            find_value_weakness(&value)?
-        ))
-    })
-}
-
-fn find_value_weakness(value: &str) -> Option<&'static str> {
-    let (issuer, parameters) = value.split_once(';').unwrap_or((value, ""));
-    let get_values = |expected_key: &str| -> Vec<&str> {
-        let pairs = parameters
-            .split(';')
-            .filter_map(|parameter| parameter.split_once('='));
-        pairs
-            .filter(|(key, _)| key.trim() == expected_key)
-            .map(|(_, value)| value.trim())
-            .collect()
-    };
-    if issuer.trim().is_empty() {
-        None
-    } else if get_values("accounturi").concat().is_empty() {
-        Some("has no accounturi")
-    } else if !get_values("validationmethods")
-        .join(",")
-        .split(',')
-        .all(|method| method.starts_with("dns-"))
-    {
-        Some("does not limit validationmethods to DNS")
-    } else {
-        None
-    }
+    records.find_map(find_caa_weakness)
 }
