@@ -30,3 +30,32 @@ The 412 stays, because aria2 reads `Digest` only from the first response of a ru
 `Digest` that it did not ask for, so its `User-Agent` now selects the field too, and the same scenario passes. The committed
 test sends an empty `Want-Digest` instead, because aria2 1.36 lacks the option. Changing `--user-agent` as well still
 defeats the guard; closing that would make every client wait for the hash.
+
+## Letting fresh downloads through
+
+Once a path had changed, a new `aria2c -x4` got 412 for its segments for ever.
+
+- **aria2** is now exempt and gets `Digest` on every path. Sending it only on replaced paths is not enough for an
+  exemption: a run that began before the replacement ignores a field that first appears later.
+- **`bytes=0-0`** is exempt. No downloader has a one-byte segment.
+- **Multi-thread rclone and random-access readers** send ranges on fresh connections with no validator, cookie or checksum,
+  and drop redirects. Their requests are identical to a resumption, so only refusal is safe. Omitting `Content-Length` from
+  `HEAD` would make rclone use one stream, but rclone treats an unknown size as equal, so `--size-only` would keep a stale
+  file. Rejected from reading; not built.
+
+## lftp
+
+`pget -n 4` mixed versions on a path that had never changed: segments 2 to 4 finish, the first stalls after its head, a
+publish follows, and the retry has no `Range`.
+
+| Option | Result |
+|---|---|
+| Redirect lftp to `?version=ETAG` | By lftp's source: protects one run. A rerun with `-c` loads the status file, asks for the first segment without a range and is redirected to the new version |
+| Put the first body byte in the head's record, so that a retry has a range | By lftp's source: it learns the size, and starts the segments, even if an error makes it discard that byte |
+| **Refuse its segments** | Chosen. Only they have a last position. lftp continues with its first connection |
+
+The test then found a second fault, without any publish. A cut after the first byte is fatal for `pget` in lftp 4.9.2, which
+deletes its status file. The last segment has already given the file its full length, so `pget -c` resumes at the end, takes
+416 as success and leaves zeros. Refusing the segments under immutable prefixes too seemed to fix it, but only because the test's
+first run had `-c`. Without it lftp preallocates the file, and an edge that stalls the segments' refusals gets the same result.
+So lftp gets 412 instead of 416 from 2 MiB up. The cost is that `get -c` of such a complete file fails.

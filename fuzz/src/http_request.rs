@@ -26,7 +26,7 @@ pub fn check_input(input: &[u8]) {
     let Some(Ok(request)) = Request::parse(input) else {
         return;
     };
-    let mut response = SITE.create_response(&request, &STATE);
+    let mut response = SITE.create_response_without_barrier(&request, &STATE);
     match &mut response.body {
         Body::Listing(listing) => {
             while !listing.is_measured() {
@@ -48,10 +48,14 @@ pub fn check_input(input: &[u8]) {
         .headers
         .iter()
         .filter(|header| header.name.eq_ignore_ascii_case("content-length"));
+    let lengths = Vec::from_iter(lengths.map(|header| header.value));
+    let is_chunked = head
+        .headers
+        .iter()
+        .any(|header| header.name == "Transfer-Encoding");
     assert!(
-        lengths
-            .map(|header| header.value)
-            .eq(expected_length.iter().map(String::as_bytes))
+        lengths == Vec::from_iter(expected_length.iter().map(String::as_bytes))
+            || (is_chunked && lengths.is_empty())
     );
     let location = head.headers.iter().find(|header| header.name == "Location");
     assert!(location.is_none_or(|header| !matches!(header.value, [b'/', b'/' | b'\\', ..])));

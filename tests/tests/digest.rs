@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::{Ipv4Addr, SocketAddr, TcpStream},
+    net::{SocketAddr, TcpStream},
     path::Path,
     process::Command,
     thread,
@@ -47,17 +47,6 @@ fn create_get_command(
     let mut command = create_client_command(cluster, "get", &cluster.get_url(0, path), edges);
     command.current_dir(directory);
     command
-}
-
-/// Returns the proxy's URL.
-fn start_local_proxy(cluster: &Cluster, edges: &[SocketAddr]) -> Result<String> {
-    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, cluster.group.reserve_ports(1)?));
-    let mut command = create_client_command(cluster, "proxy", "localhost", edges);
-    cluster
-        .group
-        .spawn(command.arg(format!("--listen={address}")), "proxy")?;
-    wait_until("the proxy listens", || TcpStream::connect(address).is_ok())?;
-    Ok(format!("http://{address}"))
 }
 
 /// Puts a TCP proxy before each edge, which holds any connection at [`HOLD_OFFSET`].
@@ -305,7 +294,7 @@ fn proxy_hides_an_edge_crash_from_apt() -> Result<()> {
     let edges = HeldEdges::start(&cluster)?;
     let option = format!(
         "-oAcquire::http::Proxy::localhost={}",
-        start_local_proxy(&cluster, &edges.get_addresses())?
+        cluster.start_local_proxy(&edges.get_addresses())?
     );
     let apt = Apt::configure(
         "http://localhost/debian",
@@ -338,7 +327,7 @@ fn proxy_hides_an_edge_crash_from_dnf() -> Result<()> {
     let edges = HeldEdges::start(&cluster)?;
     let url = format!(
         "{}/localhost/fedora",
-        start_local_proxy(&cluster, &edges.get_addresses())?
+        cluster.start_local_proxy(&edges.get_addresses())?
     );
     let dnf = Dnf::configure(&url, &cluster.ca_certificate, cluster.create_directory()?)?;
     check_download_across_edge_kill(
@@ -354,7 +343,7 @@ fn proxy_hides_an_edge_crash_from_dnf() -> Result<()> {
 fn proxy_gives_the_bodies_of_split_mode_on_pooled_connections() -> Result<()> {
     let cluster = start_cluster(1)?;
     let edge = Proxy::start(cluster.addresses[0])?;
-    let url = start_local_proxy(&cluster, &[edge.address])?;
+    let url = cluster.start_local_proxy(&[edge.address])?;
     let output_file = cluster.create_directory()?.join("body");
     let run_curl = |arguments: &[&str]| {
         Command::new("curl")

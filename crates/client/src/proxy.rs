@@ -1,23 +1,24 @@
 //! A loopback HTTP endpoint that fetches the configured sites in digest mode.
 
-use std::net::IpAddr;
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use axum::{
     Router,
     body::Body,
-    extract::Request,
+    extract::{ConnectInfo, Request, connect_info::Connected},
     response::{IntoResponse, Response},
-    serve::ListenerExt,
+    serve::IncomingStream,
 };
 use futures::TryStreamExt;
 use http::{HeaderName, HeaderValue, Method, StatusCode, header, request::Parts, uri::Authority};
+use socket2::{SockRef, Socket};
 use tokio::net::TcpListener;
 use url::Url;
 
 use crate::{Client, Error, client::parse_server_name};
 
-const FORWARDED_HEADERS: [HeaderName; 8] = [
+const FORWARDED_HEADERS: [HeaderName; 9] = [
     header::ACCEPT,
     header::IF_MATCH,
     header::IF_MODIFIED_SINCE,
@@ -27,8 +28,29 @@ const FORWARDED_HEADERS: [HeaderName; 8] = [
     header::RANGE,
     // The origin's resume guard depends on which client will assemble the file.
     header::USER_AGENT,
+    HeaderName::from_static("want-digest"),
 ];
 const HOP_BY_HOP_HEADERS: [&str; 4] = ["connection", "keep-alive", "transfer-encoding", "upgrade"];
+
+/// A second descriptor of a local client's socket.
+#[derive(Clone)]
+struct ClientSocket(Arc<io::Result<Socket>>);
+
+impl Connected<IncomingStream<'_, TcpListener>> for ClientSocket {
+    fn connect_info(stream: IncomingStream<'_, TcpListener>) -> Self {
+        drop(stream.io().set_nodelay(true));
+        Self(Arc::new(SockRef::from(stream.io()).try_clone()))
+    }
+}
+
+impl ClientSocket {
+    /// Some clients take an orderly close for the end of the body, but none accepts a reset.
+    fn reset_on_close(&self) {
+        if let Ok(socket) = &*self.0 {
+            drop(socket.set_linger(Some(Duration::ZERO)));
+        }
+    }
+}
 
 /// Serves `sites` (each `https://HOST[:PORT]`) on `listener` until the future is dropped.
 ///
@@ -47,7 +69,10 @@ pub async fn serve(listener: TcpListener, client: Client, sites: Vec<Url>) -> an
             "site {site} has a path: expected https://HOST[:PORT]"
         );
     }
-    let handler = async move |request: Request| {
+    let handler = async move |ConnectInfo(socket): ConnectInfo<ClientSocket>, request: Request| {
+        if let Err(error) = &*socket.0 {
+            return (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")).into_response();
+        }
         let (head, _) = request.into_parts();
         if ![Method::GET, Method::HEAD].contains(&head.method) {
             let message = "this proxy accepts only GET and HEAD, for http:// URLs\n";
@@ -65,15 +90,16 @@ pub async fn serve(listener: TcpListener, client: Client, sites: Vec<Url>) -> an
             )
                 .into_response();
         };
-        forward_request(&client, head, &url, &path_prefix)
+        forward_request(&client, head, &url, &path_prefix, socket)
             .await
             .unwrap_or_else(|error| {
                 tracing::warn!(%url, "{error}");
                 create_error_response(&error)
             })
     };
-    let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
-    Ok(axum::serve(listener, Router::new().fallback(handler)).await?)
+    let router = Router::new().fallback(handler);
+    let service = router.into_make_service_with_connect_info::<ClientSocket>();
+    Ok(axum::serve(listener, service).await?)
 }
 
 /// Returns the site's URL for the request, and the prefix that was removed from its path.
@@ -115,6 +141,7 @@ async fn forward_request(
     head: Parts,
     url: &Url,
     path_prefix: &str,
+    socket: ClientSocket,
 ) -> Result<Response, Error> {
     let headers = head
         .headers
@@ -137,10 +164,10 @@ async fn forward_request(
     }
     let url = url.clone();
     Ok(response.map(|body| {
-        Body::from_stream(
-            body.into_stream()
-                .inspect_err(move |error| tracing::warn!(%url, "{error}")),
-        )
+        Body::from_stream(body.into_stream().inspect_err(move |error| {
+            tracing::warn!(%url, "{error}");
+            socket.reset_on_close();
+        }))
     }))
 }
 

@@ -3,10 +3,12 @@
 #![forbid(unsafe_code)]
 
 mod conditions;
+mod framing;
 mod listing;
 mod range;
 mod request;
 mod response;
+mod resume_guard;
 mod site;
 mod target;
 #[cfg(test)]
@@ -48,7 +50,18 @@ pub struct HttpConfig {
 
 impl Default for HttpConfig {
     fn default() -> Self {
-        let agents = ["zsync", "dnf", "libdnf", "librepo", "ZYpp", "pacman"];
+        let agents = [
+            "zsync",
+            "dnf",
+            "libdnf",
+            "librepo",
+            "ZYpp",
+            "pacman",
+            "Pamac",
+            "PackageKit",
+            "rpm-ostree",
+            "libostree",
+        ];
         Self {
             listings: true,
             resume_guard_exempt_agents: agents.map(String::from).into(),

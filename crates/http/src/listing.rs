@@ -26,6 +26,8 @@ pub struct ListingBody {
     cursor: Cursor,
     length: u64,
     is_measured: bool,
+    /// Framing that follows the last slice and is not part of `length`.
+    pub(super) suffix: &'static str,
 }
 
 impl ListingBody {
@@ -36,6 +38,7 @@ impl ListingBody {
             cursor: Cursor::Start,
             length: 0,
             is_measured: false,
+            suffix: "",
         }
     }
 
@@ -51,7 +54,17 @@ impl ListingBody {
         self.is_measured
     }
 
-    pub(super) fn get_length(&self) -> u64 {
+    /// Listings with equal keys have equal lengths.
+    pub fn get_cache_key(&self) -> (Vec<u8>, u64) {
+        (self.path.clone(), self.listing.last_modified)
+    }
+
+    /// Ends the measurement with the `length` of a listing that has the same cache key.
+    pub fn set_length(&mut self, length: u64) {
+        (self.cursor, self.length, self.is_measured) = (Cursor::Start, length, true);
+    }
+
+    pub fn get_length(&self) -> u64 {
         assert!(self.is_measured, "the listing has not been measured");
         self.length
     }
@@ -88,6 +101,7 @@ impl ListingBody {
             }
         }
         output.push_str("</pre><hr></body>\n</html>\n");
+        output.push_str(self.suffix);
         Cursor::End
     }
 

@@ -4,6 +4,8 @@ use std::mem::MaybeUninit;
 
 use http::StatusCode;
 
+use super::framing::{Framing, select_framing};
+
 /// Longest request line and header section: a 4,096-byte path in percent escapes and 512 ranges fit.
 pub const MAX_HEAD_LENGTH: usize = 32 * 1024;
 const MAX_TARGET_LENGTH: usize = 16 * 1024;
@@ -53,7 +55,8 @@ pub struct Request<'a> {
     pub referer: Option<&'a [u8]>,
     /// Bytes of input that the head occupies.
     pub length: usize,
-    pub(super) has_want_digest: bool,
+    pub(super) framing: Framing,
+    pub(super) want_digest: Option<&'a [u8]>,
     pub(super) range: Option<&'a [u8]>,
     pub(super) if_range: Option<&'a [u8]>,
     pub(super) if_match: Vec<&'a [u8]>,
@@ -119,7 +122,7 @@ impl<'a> Request<'a> {
                 b"if-match" => request.if_match.push(value),
                 b"if-none-match" => request.if_none_match.push(value),
                 b"user-agent" => request.user_agent = Some(value),
-                b"want-digest" => request.has_want_digest |= !value.is_empty(),
+                b"want-digest" if !value.is_empty() => request.want_digest = Some(value),
                 b"referer" => request.referer = Some(value),
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {
@@ -145,7 +148,17 @@ impl<'a> Request<'a> {
         }
         // A body is never read, so that it cannot be mistaken for the next request.
         request.keep_alive &= !has_close_option && !has_body;
+        if !is_http_1_0 {
+            let user_agent = request.user_agent.unwrap_or_default();
+            request.framing = select_framing(head.headers, user_agent, request.target);
+        }
         Ok(request)
+    }
+
+    /// Whether `User-Agent` starts with `prefix`, in any case.
+    pub(super) fn has_user_agent(&self, prefix: &str) -> bool {
+        (self.user_agent.unwrap_or_default().get(..prefix.len()))
+            .is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()))
     }
 
     pub fn get_protocol(&self) -> &'static str {

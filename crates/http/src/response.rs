@@ -6,7 +6,13 @@ use http::StatusCode;
 use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
 
-use super::{ListingBody, Request};
+use super::{
+    ListingBody, Request,
+    framing::{CHUNKED_BODY_END, Framing, encode_chunks},
+};
+
+/// micromamba ignores `no-cache`, and revalidates only with `max-age=0`.
+pub(super) const REVALIDATE_CACHE_CONTROL: &str = "no-cache, max-age=0";
 
 pub enum Body {
     /// A 304 response, which has no `Content-Length` either.
@@ -34,7 +40,7 @@ impl Body {
     }
 }
 
-/// A response whose head can only be obtained from [`Response::finish`], with its `Content-Length`.
+/// A response whose head can only be obtained from [`Response::finish`], with its framing.
 pub struct Response {
     pub status: StatusCode,
     pub body: Body,
@@ -62,7 +68,7 @@ impl Response {
     pub fn with_message(status: StatusCode, message: &str) -> Self {
         let mut response = Self::new(status, Body::Text(format!("{status}\n{message}\n").into()));
         response.add_field("Content-Type", &[b"text/plain"]);
-        response.add_field("Cache-Control", &[b"no-cache"]);
+        response.add_field("Cache-Control", &[REVALIDATE_CACHE_CONTROL.as_bytes()]);
         response
     }
 
@@ -93,7 +99,15 @@ impl Response {
     /// Returns the head and the body to send. A text body is appended to the head.
     pub fn finish(mut self, request: &Request, date: &str) -> (Vec<u8>, Body) {
         self.add_field("Date", &[date.as_bytes()]);
-        if !matches!(self.body, Body::None) {
+        // A text body shares a TLS record with the head, so it cannot be truncated.
+        let framing = match self.body {
+            Body::Blob(..) | Body::Listing(_) if request.method != "HEAD" => request.framing,
+            _ => Framing::Length,
+        };
+        if framing != Framing::Length {
+            self.add_field("Transfer-Encoding", &[b"chunked"]);
+        }
+        if framing != Framing::Chunked && !matches!(self.body, Body::None) {
             let length = self.body.get_length();
             self.add_field(
                 "Content-Length",
@@ -111,6 +125,15 @@ impl Response {
             Body::Text(text) => {
                 self.head.extend(text);
                 Body::None
+            }
+            Body::Blob(blob, parts) if framing != Framing::Length => {
+                Body::Blob(blob, encode_chunks(parts, &mut self.head))
+            }
+            Body::Listing(mut listing) if framing != Framing::Length => {
+                self.head
+                    .extend(format!("{:x}\r\n", listing.get_length()).as_bytes());
+                listing.suffix = CHUNKED_BODY_END;
+                Body::Listing(listing)
             }
             body => body,
         };

@@ -5,7 +5,10 @@ use std::ops::Range;
 use anyhow::ensure;
 use http::{HeaderValue, StatusCode};
 use percent_encoding::percent_encode;
-use splitkey_catalog::state::{CatalogState, Listing, Resolution, ResolvedFile};
+use splitkey_catalog::{
+    FreshState,
+    state::{CatalogState, Listing, Resolution, ResolvedFile},
+};
 use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
 
@@ -13,13 +16,10 @@ use super::{
     Body, HttpConfig, ListingBody, Request, Response,
     conditions::{RangeVersion, Validators, to_http_date},
     range::parse_ranges,
+    response::REVALIDATE_CACHE_CONTROL,
+    resume_guard::{Hazard, find_hazard, is_aria2},
     target::{Target, URL_ESCAPES},
 };
-
-const RESUME_GUARD_MESSAGE: &str = "This path has held other content, and the request does not say \
-    which version it resumes, so the result could mix two versions.\n\
-    Delete the partial file and download it again with one connection, or identify the version: \
-    send If-Range or If-Match, or append ?version=ETAG to the URL.";
 
 /// The HTTP behaviour of the site.
 #[derive(Clone)]
@@ -40,7 +40,21 @@ impl Site {
         &self.0
     }
 
-    pub fn create_response(&self, request: &Request, state: &CatalogState) -> Response {
+    /// `state` proves that a read barrier began after the request arrived.
+    pub fn create_response(&self, request: &Request, state: &FreshState) -> Response {
+        self.select_response(request, state)
+    }
+
+    #[cfg(feature = "fuzzing")]
+    pub fn create_response_without_barrier(
+        &self,
+        request: &Request,
+        state: &CatalogState,
+    ) -> Response {
+        self.select_response(request, state)
+    }
+
+    pub(super) fn select_response(&self, request: &Request, state: &CatalogState) -> Response {
         if !matches!(request.method, "GET" | "HEAD") {
             let message = "Only GET and HEAD are supported.";
             let mut response = Response::with_message(StatusCode::METHOD_NOT_ALLOWED, message);
@@ -92,38 +106,22 @@ impl Site {
                 let Some(ranges) = get_ranges(request, range_version, blob.size) else {
                     return create_blob_response(StatusCode::OK, blob, 0..blob.size, content_type);
                 };
-                // An unsatisfiable range is guarded too: wget and curl take 416 to mean that their
-                // partial file, which may be of another version, is complete.
-                let is_whole_file = matches!(&ranges[..], [range] if *range == (0..blob.size));
-                if !is_whole_file
-                    && range_version == RangeVersion::Unknown
-                    && !self.is_exempt_from_resume_guard(request)
-                    && state.has_held_other_content(&target.path)
-                {
-                    return Response::with_message(
-                        StatusCode::PRECONDITION_FAILED,
-                        RESUME_GUARD_MESSAGE,
-                    );
+                let hazard = find_hazard(request, &ranges, blob.size, &self.0);
+                match hazard.filter(|_| range_version == RangeVersion::Unknown) {
+                    Some(hazard @ (Hazard::Gap | Hazard::Preallocation)) => {
+                        hazard.create_response()
+                    }
+                    Some(_) if state.has_held_other_content(&target.path) => {
+                        Hazard::EarlierVersion.create_response()
+                    }
+                    _ => create_range_response(blob, &ranges, content_type),
                 }
-                create_range_response(blob, &ranges, content_type)
             },
         );
-        // aria2 fills a missing first segment from a request without a range, which no range rule can
-        // refuse. It verifies the assembled file against a digest, even one that it did not ask for.
-        let verifies_digest = request.has_want_digest
-            || request
-                .user_agent
-                .is_some_and(|agent| agent.starts_with(b"aria2/"));
-        response.needs_digest = verifies_digest && state.has_held_other_content(&target.path);
+        // aria2 needs the field before the path changes too: it ignores one that first appears later
+        // in its run.
+        response.needs_digest = request.want_digest.is_some() || is_aria2(request);
         response
-    }
-
-    fn is_exempt_from_resume_guard(&self, request: &Request) -> bool {
-        let user_agent = request.user_agent.unwrap_or_default();
-        self.0.resume_guard_exempt_agents.iter().any(|agent| {
-            (user_agent.get(..agent.len()))
-                .is_some_and(|prefix| prefix.eq_ignore_ascii_case(agent.as_bytes()))
-        })
     }
 
     fn get_content_type(&self, path: &[u8]) -> &str {
@@ -171,7 +169,7 @@ fn respond_conditionally(
         let cache_control = if is_immutable {
             "public, max-age=31536000, immutable"
         } else {
-            "no-cache"
+            REVALIDATE_CACHE_CONTROL
         };
         response.add_field("Cache-Control", &[cache_control.as_bytes()]);
     }
@@ -276,7 +274,7 @@ fn serve_listing(request: &Request, target: Target, listing: Listing) -> Respons
         // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.
         let ranges = get_ranges(request, range_version, u64::MAX).unwrap_or_default();
         if range_version == RangeVersion::Unknown && ranges.iter().any(|range| range.start > 0) {
-            return Response::with_message(StatusCode::PRECONDITION_FAILED, RESUME_GUARD_MESSAGE);
+            return Hazard::EarlierVersion.create_response();
         }
         let body = ListingBody::new(target.path.clone(), listing);
         let mut response = Response::new(StatusCode::OK, Body::Listing(Box::new(body)));

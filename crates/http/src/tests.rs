@@ -68,7 +68,7 @@ fn send(state: &CatalogState, method: &str, target: &str, fields: &[&str]) -> Re
     let request = Request::parse(input.as_bytes()).unwrap().unwrap();
     let mut response = Site::new(&HttpConfig::default())
         .unwrap()
-        .create_response(&request, state);
+        .select_response(&request, state);
     if let Body::Listing(listing) = &mut response.body {
         while !listing.is_measured() {
             listing.measure_slice();
@@ -101,7 +101,7 @@ fn send(state: &CatalogState, method: &str, target: &str, fields: &[&str]) -> Re
     };
     if method == "HEAD" || status == 304 {
         assert_eq!(reply.body, "");
-    } else {
+    } else if reply.get_field("Transfer-Encoding").is_none() {
         assert_eq!(
             reply.get_field("Content-Length").unwrap(),
             body.len().to_string()
@@ -174,6 +174,12 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("Range: bytes=0-9,10-19", 412),
         ("Range: bytes=20-", 412),
         ("Range: bytes=0-", 206),
+        ("Range: bytes=0-0", 206),
+        ("Range: bytes=1-1", 412),
+        ("Range: bytes=5-|User-Agent: aria2/1.37.0", 206),
+        ("Range: bytes=20-|User-Agent: aria2/1.37.0", 412),
+        ("Range: bytes=5-|Want-Digest: SHA-256", 412),
+        ("Range: bytes=5-|User-Agent: PackageKit/1.2.6", 206),
         ("Range: bytes=5-|If-Match: *", 412),
         ("Range: bytes=5-|If-None-Match: \"x\"", 412),
         ("Range: bytes=5-|If-Unmodified-Since: not a date", 412),
@@ -203,6 +209,89 @@ fn conditions_and_the_resume_guard_select_the_status() {
         );
     }
     assert_eq!(get("/file?version=other", &[]).status, 412);
+}
+
+#[test]
+fn lftp_resumes_but_gets_no_segment() {
+    for (range, expected_status) in [
+        ("Range: bytes=5-", 206),
+        ("Range: bytes=5-19", 412),
+        ("Range: bytes=20-", 416),
+    ] {
+        let reply = get("/file", &[range, "User-Agent: lftp/4.9.2"]);
+        assert_eq!(reply.status, expected_status, "{range}");
+    }
+}
+
+#[test]
+fn framing_is_chunked_only_for_clients_that_ignore_truncation() {
+    use framing::Framing::*;
+    const PIP: &str =
+        "Host: h|User-Agent: pip/23.2|Accept-Encoding: gzip|Accept: */*|Connection: keep-alive";
+    for (target, fields, expected_framing) in [
+        ("/simple/a/", PIP, Chunked),
+        ("/a.whl", PIP, Length),
+        ("/", "Host: h|Accept-Encoding: identity", ChunkedWithLength),
+        (
+            "/",
+            "User-Agent: tool|Host: h|Accept: */*|Connection: keep-alive",
+            ChunkedWithLength,
+        ),
+        // wget, Node.js, and nginx as a reverse proxy for urllib and requests.
+        (
+            "/",
+            "Host: h|User-Agent: Wget|Accept: */*|Accept-Encoding: identity|Connection: Keep-Alive",
+            Length,
+        ),
+        (
+            "/",
+            "Accept-Encoding: identity|Host: h|Connection: close",
+            Length,
+        ),
+        (
+            "/",
+            "Host: h|Accept-Encoding: identity|User-Agent: Python-urllib/3.11",
+            Length,
+        ),
+        (
+            "/",
+            "Host: h|Connection: close|User-Agent: python-requests/2.28|Accept-Encoding: gzip|Accept: */*",
+            Length,
+        ),
+    ] {
+        let input = format!(
+            "GET {target} HTTP/1.1\r\n{}\r\n\r\n",
+            fields.replace('|', "\r\n")
+        );
+        let request = Request::parse(input.as_bytes()).unwrap().unwrap();
+        assert_eq!(request.framing, expected_framing, "{fields}");
+    }
+}
+
+#[test]
+fn chunked_bodies_decode_to_the_ordinary_ones() {
+    for (target, field) in [
+        ("/file", "A: b"),
+        ("/file", "Range: bytes=9-12,0-1"),
+        ("/pool/", "A: b"),
+    ] {
+        let reply = get(target, &["Accept-Encoding: identity", field]);
+        let (mut rest, mut decoded) = (&reply.body[..], String::new());
+        while rest != "0\r\n\r\n" {
+            let (size, data) = rest.split_once("\r\n").unwrap();
+            let (chunk, tail) = data.split_at(usize::from_str_radix(size, 16).unwrap());
+            decoded += chunk;
+            rest = tail.strip_prefix("\r\n").unwrap();
+        }
+        assert_eq!(decoded, get(target, &[field]).body);
+        assert_eq!(
+            reply.get_field("Content-Length").unwrap(),
+            decoded.len().to_string()
+        );
+    }
+    let (mut head, length) = (Vec::new(), 5 << 30);
+    let parts = framing::encode_chunks(vec![Part::Range { offset: 1, length }], &mut head);
+    assert_eq!((&head[..], parts.len()), (&b"3fffffff\r\n"[..], 12));
 }
 
 #[test]
@@ -345,7 +434,8 @@ proptest! {
     fn replaced_file_is_never_served_in_part_without_a_validator(specifiers in "([0-9]{0,2}-[0-9]{0,2} ?,?){1,3}") {
         let field = format!("Range: bytes={specifiers}");
         let reply = get("/replaced", &[&field]);
-        prop_assert!(reply.status == 412 || reply.body.as_bytes() == CONTENT);
+        prop_assert!(reply.status == 412 || reply.body.as_bytes() == CONTENT
+            || reply.get_field("Content-Range") == Some("bytes 0-0/20"));
         prop_assert!(matches!(get("/file", &[&field]).status, 200 | 206 | 416));
     }
 }

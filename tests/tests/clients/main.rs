@@ -1,5 +1,6 @@
 //! Unmodified clients download through a running cluster.
 
+mod indexes;
 mod load_generator;
 mod resume_guard;
 

@@ -3,6 +3,7 @@
 mod key_isolation;
 mod toward_clients;
 mod toward_nodes;
+mod truncation;
 
 use std::net::Ipv4Addr;
 

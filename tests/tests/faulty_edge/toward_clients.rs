@@ -220,12 +220,11 @@ fn splitkey_proxy_rejects_every_fault() -> Result<()> {
             .group
             .spawn(proxy.arg(format!("--listen={address}")), "proxy")?;
         wait_until("the proxy listens", || TcpStream::connect(address).is_ok())?;
-        let mut curl = create_isolated_command("curl", &directory);
-        curl.args([
-            "--fail",
-            "--remote-name",
-            &format!("http://{address}/image.iso"),
-        ]);
-        run_download(&mut curl, &directory, ".iso")
+        // This client takes an orderly close for the end of the body.
+        let script = "import shutil, sys, urllib.request\n\
+            shutil.copyfileobj(urllib.request.urlopen(sys.argv[1]), open('image.iso', 'wb'))";
+        let mut python = create_isolated_command("python3", &directory);
+        python.args(["-c", script, &format!("http://{address}/image.iso")]);
+        run_download(&mut python, &directory, ".iso")
     })
 }

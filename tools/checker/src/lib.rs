@@ -178,7 +178,7 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     let cache_control = if is_immutable {
         IMMUTABLE_CACHE_CONTROL
     } else {
-        "no-cache"
+        "no-cache, max-age=0"
     };
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet

@@ -43,7 +43,7 @@ fn create_edited_read(
         status: 200,
         etag: Some(format!("hash-{version}")),
         last_modified: Some(version.into()),
-        cache_control: Some("no-cache".into()),
+        cache_control: Some("no-cache, max-age=0".into()),
         content_length: Some(SIZE),
         received_bytes: SIZE,
         body: Body::Version(version),

@@ -1,6 +1,7 @@
 //! A cluster with the operations that tests need.
 
 use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -148,6 +149,20 @@ impl Cluster {
     /// Sends a GET on a new split-mode connection.
     pub fn get(&self, edge_index: usize, target: &str) -> Result<Response> {
         self.connect(edge_index, Mode::Sha256)?.get(target, &[])
+    }
+
+    /// Starts `splitkey proxy` with `edges` as the site's addresses, and returns its URL.
+    pub fn start_local_proxy(&self, edges: &[SocketAddr]) -> Result<String> {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.group.reserve_ports(1)?));
+        let mut command = Command::new(&self.binary);
+        command
+            .args(["proxy", &self.hostname, "--cacert"])
+            .arg(&self.ca_certificate)
+            .arg(format!("--listen={address}"))
+            .args(edges.iter().map(|edge| format!("--edge={edge}")));
+        self.group.spawn(&mut command, "proxy")?;
+        wait_until("the proxy listens", || TcpStream::connect(address).is_ok())?;
+        Ok(format!("http://{address}"))
     }
 
     /// Waits until a request through the edge gets a status below 500.

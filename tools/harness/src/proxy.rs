@@ -33,6 +33,7 @@ struct Shared {
     blocked: [watch::Sender<bool>; 2],
     forwarded_bytes: [AtomicU64; 2],
     is_corrupting: AtomicBool,
+    is_record_aligned: AtomicBool,
     next_byte_limit: Mutex<Option<u64>>,
     default_byte_limit: Mutex<Option<u64>>,
     upload_byte_limit: Mutex<Option<u64>>,
@@ -98,6 +99,13 @@ impl Proxy {
     /// Flips one bit of each chunk over 4 KiB, which leaves handshakes and requests intact.
     pub fn set_corrupting(&self, is_corrupting: bool) {
         self.shared.is_corrupting.store(is_corrupting, SeqCst);
+    }
+
+    /// Makes a byte limit end a connection before the TLS record that contains the limit.
+    pub fn set_record_aligned(&self, is_record_aligned: bool) {
+        self.shared
+            .is_record_aligned
+            .store(is_record_aligned, SeqCst);
     }
 
     /// Closes every open connection. New connections are still accepted.
@@ -211,6 +219,17 @@ async fn sleep_precisely_until(deadline: Instant) -> io::Result<()> {
     Ok(())
 }
 
+async fn read_record(reader: &mut (impl AsyncReadExt + Unpin)) -> io::Result<Vec<u8>> {
+    let mut record = vec![0; 5];
+    reader.read_exact(&mut record).await?;
+    record.resize(
+        5 + usize::from(u16::from_be_bytes([record[3], record[4]])),
+        0,
+    );
+    reader.read_exact(&mut record[5..]).await?;
+    Ok(record)
+}
+
 async fn forward_bytes(
     reader: ReadHalf<'_>,
     mut writer: WriteHalf<'_>,
@@ -231,7 +250,12 @@ async fn forward_bytes(
             drop(sender.reserve_many(free_slot_count).await);
             let mut chunk = Vec::with_capacity(CHUNK_SIZE);
             // A reset is forwarded as an end of stream (an empty chunk), after the bytes before it.
-            let length = reader.read_buf(&mut chunk).await.unwrap_or(0);
+            let length = if !shared.is_record_aligned.load(SeqCst) {
+                reader.read_buf(&mut chunk).await.unwrap_or(0)
+            } else {
+                chunk = read_record(&mut reader).await.unwrap_or_default();
+                chunk.len()
+            };
             if length > 4096 && shared.is_corrupting.load(SeqCst) {
                 chunk[length / 2] ^= 1;
             }

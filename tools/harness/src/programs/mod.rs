@@ -2,7 +2,9 @@
 
 mod apt;
 mod chromium;
+mod conda;
 mod dnf;
+mod python;
 
 use std::fs;
 use std::io::{BufReader, Read, Write};
@@ -13,7 +15,9 @@ use std::process::Command;
 use crate::http::format_request;
 use anyhow::{Context, Result, ensure};
 pub use apt::{Apt, write_apt_repository};
+pub use conda::{create_micromamba_command, write_conda_channel};
 pub use dnf::{Dnf, write_dnf_repository};
+pub use python::{PythonInstaller, write_python_index};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
@@ -34,11 +38,38 @@ pub fn create_isolated_command(program: &str, directory: &Path) -> Command {
     command
 }
 
+/// Like [`create_isolated_command`], with the variables through which programs find their CA.
+pub fn create_client_command(program: &str, ca_certificate: &Path, directory: &Path) -> Command {
+    let mut command = create_isolated_command(program, directory);
+    for name in [
+        "SSL_CERT_FILE",
+        "CURL_CA_BUNDLE",
+        "REQUESTS_CA_BUNDLE",
+        "NODE_EXTRA_CA_CERTS",
+        "PERL_LWP_SSL_CA_FILE",
+    ] {
+        command.env(name, ca_certificate);
+    }
+    command
+}
+
+/// Returns a command that runs the lftp `script`, and reconnects without lftp's delay of 30 s.
+pub fn create_lftp_command(script: &str, ca_certificate: &Path, directory: &Path) -> Command {
+    let mut command = create_isolated_command("lftp", directory);
+    command.arg("-c").arg(format!(
+        "set ssl:ca-file {ca_certificate:?}; set net:reconnect-interval-base 1; \
+         set net:max-retries 3; {script}"
+    ));
+    command
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Downloader {
     Curl,
     Wget,
     Aria2,
+    /// Its arguments are the lftp command, such as `pget -n 4`.
+    Lftp,
     Python,
     /// The URL must have a content type that a browser saves, such as that of `.iso`.
     Chromium,
@@ -54,15 +85,6 @@ pub struct Download {
 }
 
 impl Downloader {
-    pub const ALL: [Self; 6] = [
-        Self::Curl,
-        Self::Wget,
-        Self::Aria2,
-        Self::Python,
-        Self::Chromium,
-        Self::Rustls,
-    ];
-
     /// Saves `url` in `directory`, under the last segment of its path.
     pub fn download(self, url: &str, ca_certificate: &Path, directory: &Path) -> Result<Download> {
         self.download_with_arguments(url, ca_certificate, directory, &[])
@@ -80,23 +102,22 @@ impl Downloader {
             os.environ['SSL_CERT_FILE'], url = sys.argv[1:]\n\
             urllib.request.urlretrieve(url, os.path.basename(url))";
         let output_path = directory.join(url.rsplit_once('/').context("URL has no path")?.1);
-        let run_program = |program, options: &[&str]| -> Result<_> {
-            let mut command = create_isolated_command(program, directory);
-            let output = command
-                .args(options)
-                .arg(ca_certificate)
-                .args(arguments)
-                .arg(url)
-                .run_unchecked()?;
+        let run_command = |command: &mut Command| -> Result<_> {
+            let output = command.run_unchecked()?;
             // A missing program or a timeout must not pass as a rejected download.
             ensure!(
                 matches!(output.status.code(), Some(0..124)),
-                "{program} did not run to its end: {output:?}"
+                "{self:?} did not run to its end: {output:?}"
             );
             Ok((
                 output.status.success(),
                 format!("{}\n{}{}", output.status, output.stdout, output.stderr),
             ))
+        };
+        let run_program = |program, options: &[&str]| {
+            let mut command = create_isolated_command(program, directory);
+            command.args(options).arg(ca_certificate);
+            run_command(command.args(arguments).arg(url))
         };
         let (is_success, log) = match self {
             Self::Curl => run_program(
@@ -105,6 +126,10 @@ impl Downloader {
             )?,
             Self::Wget => run_program("wget", &["--progress=dot:giga", "--ca-certificate"])?,
             Self::Aria2 => run_program("aria2c", &["--ca-certificate"])?,
+            Self::Lftp => {
+                let script = format!("{} {url}", arguments.join(" "));
+                run_command(&mut create_lftp_command(&script, ca_certificate, directory))?
+            }
             Self::Python => run_program("python3", &["-c", PYTHON_SCRIPT])?,
             Self::Chromium => chromium::download_file(url, ca_certificate, directory)?,
             Self::Rustls => {

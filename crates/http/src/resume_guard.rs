@@ -1,0 +1,80 @@
+//! Refuses the range requests with which a client could join two versions of a file.
+//!
+//! See journal/resume-guard.md.
+
+use std::ops::Range;
+
+use http::StatusCode;
+
+use super::{HttpConfig, Request, Response};
+
+const ARIA2_WANT_DIGEST: &[u8] = b"SHA-512;q=1, SHA-256;q=1, SHA;q=0.1";
+/// Twice the default of `pget:min-chunk-size`.
+const LFTP_MIN_PREALLOCATED_SIZE: u64 = 2 << 20;
+
+/// Why a range request without a validator could produce a wrong file.
+#[derive(Clone, Copy)]
+pub(super) enum Hazard {
+    /// The client may hold bytes of an earlier version.
+    EarlierVersion,
+    /// lftp's segments leave a gap at the start of the file. It fills the gap with a request that has
+    /// no range and may get a later version, or, after a failure, takes the file for complete.
+    Gap,
+    /// lftp may hold a preallocated file, which 416 would confirm as complete.
+    Preallocation,
+}
+
+impl Hazard {
+    pub fn create_response(self) -> Response {
+        let message = match self {
+            Self::EarlierVersion => {
+                "This path has held other content, and the request does not say which version it \
+                 resumes, so the result could mix two versions.\n\
+                 Delete the partial file and download it again with one connection, or identify the \
+                 version: send If-Range or If-Match, or append ?version=ETAG to the URL."
+            }
+            Self::Gap => {
+                "This client's segments could produce a wrong file after a cut connection.\n\
+                 Download the file with one connection."
+            }
+            Self::Preallocation => {
+                "The local file has the full length, but this client may have preallocated it.\n\
+                 Verify its checksum, or delete it and download it again."
+            }
+        };
+        Response::with_message(StatusCode::PRECONDITION_FAILED, message)
+    }
+}
+
+/// aria2 verifies the assembled file against the `Digest` of the first response of each run, even
+/// one that it did not ask for.
+pub(super) fn is_aria2(request: &Request) -> bool {
+    request.has_user_agent("aria2/") || request.want_digest == Some(ARIA2_WANT_DIGEST)
+}
+
+/// Returns the hazard of answering with the satisfiable `ranges` of a file of `size` bytes, whatever
+/// the path's history. No range at all counts as a part, because wget and curl take 416
+/// to mean that their partial file is complete.
+pub(super) fn find_hazard(
+    request: &Request,
+    ranges: &[Range<u64>],
+    size: u64,
+    config: &HttpConfig,
+) -> Option<Hazard> {
+    // `bytes=0-0` asks for the size or for range support; no downloader has so short a segment.
+    let is_whole_file_or_probe =
+        matches!(ranges, [range] if *range == (0..size) || *range == (0..1));
+    let is_verified = (is_aria2(request) && !ranges.is_empty())
+        || (config.resume_guard_exempt_agents.iter()).any(|agent| request.has_user_agent(agent));
+    let is_lftp = request.has_user_agent("lftp/");
+    if is_whole_file_or_probe || is_verified {
+        None
+    } else if is_lftp && ranges.is_empty() && size >= LFTP_MIN_PREALLOCATED_SIZE {
+        Some(Hazard::Preallocation)
+    } else if is_lftp && request.range.is_some_and(|field| !field.ends_with(b"-")) {
+        // lftp resumes with `bytes=N-`. Only the segments of `pget` have a last position.
+        Some(Hazard::Gap)
+    } else {
+        Some(Hazard::EarlierVersion)
+    }
+}

@@ -1,0 +1,34 @@
+# Clients that accept a truncated body
+
+## Problem
+
+Every body had a `Content-Length`, and the docs listed urllib as the one library that ignores it. Cutting real clients
+after one body record (`tests/tests/faulty_edge/truncation.rs`, between records and inside one) gave exit status 0 for:
+
+| Client | Result |
+|---|---|
+| pip 23.0 | Installed version 1.0 from an index that also lists 2.0 |
+| urllib and `http.client` with `copyfileobj`; urllib3 1.26; requests on it | A prefix |
+| Java 17 `HttpURLConnection` (not known before; `java.net.http` fails properly) | A prefix |
+| The same libraries behind `splitkey proxy`, which closed the local connection in order | A prefix |
+
+apt, dnf, zypper 1.14.42, pacman, curl, wget, aria2, lftp, rclone, uv, micromamba, Node.js, Ruby 3.1 and Chromium failed properly.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Chunked for every client | Loses progress bars, segmented downloads and size checks everywhere |
+| Chunked without a length, for these libraries | `int(response.headers["Content-Length"])`, a common idiom, raises |
+| Both fields for every client | RFC 9112 forbids it, and Node.js and nginx reject it |
+| **Both fields for these libraries** | Chosen. They prefer the chunked framing and still expose the length. urllib3 logs a warning |
+
+pip shows urllib3's warnings, so it gets no length, except for archives, which it cannot unpack when truncated.
+
+`User-Agent` is a poor selector: scripts often replace it, and a reverse proxy forwards it and would answer 502. The order
+of fields is fixed by each library and changed by proxies, so it decides.
+
+A body is one chunk, so framing costs one more record and no tagging. Java parses chunk sizes as `int`, so chunks end at
+multiples of 1 GiB.
+
+The proxy needs no list of clients: it resets the local connection (`SO_LINGER` 0), which all of them report.
