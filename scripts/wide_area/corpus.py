@@ -1,11 +1,12 @@
 """Downloads Debian packages, and builds each job's repository from them.
 
-Every repository has its own bytes, so that one job never warms a cache for another. All but the
-RPM repository are deterministic.
+Every repository has its own bytes, so that one job never warms a cache for another. Every machine
+builds the same package files.
 """
 
 import hashlib
 import io
+import os
 import random
 import subprocess
 import tarfile
@@ -103,7 +104,10 @@ def write_dnf_repository(root: Path, packages: list[Path]) -> None:
         subprocess.run(
             ["rpmbuild", "-bb", "--quiet", f"{temporary}/all.spec"]
             + ["--define=_binary_payload w0.gzdio", f"--define=_topdir {temporary}"]
-            + [f"--define=_rpmdir {root}"],
+            + [f"--define=_rpmdir {root}", "--define=_buildhost localhost"]
+            + ["--define=use_source_date_epoch_as_buildtime 1"]
+            + ["--define=clamp_mtime_to_source_date_epoch 1"],
+            env=os.environ | {"SOURCE_DATE_EPOCH": "1"},
             check=True,
         )
     subprocess.run(["createrepo_c", "--quiet", root], check=True)

@@ -142,6 +142,10 @@ class Job:
     # Warm runs in each round.
     warm_run_count: int = 1
 
+    @property
+    def is_digest(self) -> bool:
+        return self.uses_proxy or self.configure_client is configure_get
+
     def list_packages(self, package_directory: Path) -> list[Path]:
         return self.select_packages(
             corpus.list_packages(package_directory, self.list_name)

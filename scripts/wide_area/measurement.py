@@ -29,9 +29,6 @@ def list_files(directory: Path) -> list[Path]:
 def compute_hashes(files: list[Path]) -> list[bytes]:
     def compute_hash(path: Path) -> bytes:
         with path.open("rb") as file:
-            # rpmbuild's headers differ between machines. dnf checks the whole file itself.
-            if path.suffix == ".rpm":
-                file.seek(-1024, os.SEEK_END)
             return hashlib.file_digest(file, "sha256").digest()
 
     return sorted(map(compute_hash, files))

@@ -20,9 +20,10 @@ def compute_floor(result: Result) -> float:
         EDGE_MACHINES[0], LAYOUTS[result["layout"]].nginx_origin_machine
     )
     round_trip = client_round_trip + origin_round_trip
-    handshake_time = client_round_trip + 2 * round_trip
+    handshake_time = client_round_trip + (1 if job.is_digest else 2) * round_trip
     transfer_time = result["bytes"] * 8e-6 / result["megabits_per_second"]
     request_time = round_trip + (origin_round_trip if result["state"] == "cold" else 0)
+    request_time += client_round_trip if job.is_digest else 0
     batch_count = math.ceil(result["file_count"] * job.requests_per_file / job.depth)
     if job.depth == 1:
         return handshake_time + batch_count * request_time + transfer_time
