@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::TaggingConfig;
+
 /// Lookahead of a new connection. Each drained byte adds one byte, which bounds the work that an
 /// abort wastes by the work that was useful.
 const INITIAL_LOOKAHEAD: u64 = 4 << 20;
@@ -14,6 +16,18 @@ const SLOW_GROWTH_LENGTH: u64 = 16 << 20;
 const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
 const MIN_RESERVE: u64 = 512 << 10;
+
+/// From this age, counted from its first credit, a connection's outage reserve is built along with
+/// that of another. Most aborts happen earlier.
+const OUTAGE_RESERVE_ALLOWED_AGE: Duration = Duration::from_millis(500);
+/// From this age it is built in any case. The delay lets downloads that began together share the work.
+const OUTAGE_RESERVE_DUE_AGE: Duration = Duration::from_millis(2750);
+/// The outage reserve is at most this multiple of the drained bytes, which bounds what an abort
+/// wastes. It lets a download build two minutes in its first 4 s.
+pub(super) const OUTAGE_RESERVE_FACTOR: u64 = 32;
+/// The time constant of the rate that sizes the outage reserve. It spans the pauses of clients that
+/// read in bursts.
+const MEAN_RATE_PERIOD: Duration = Duration::from_secs(20);
 
 /// Thresholds for the end of the tagged bytes, in ascending order.
 #[derive(Clone, Copy, Debug)]
@@ -30,9 +44,25 @@ pub(super) struct Demand {
     /// No work starts at or above this.
     pub limit: u64,
     pub bytes_per_second: f64,
+    /// With spare capacity, `due`, `refill` and `shared_limit` are this much higher, so that the
+    /// edge can continue while this origin is unreachable.
+    pub outage_reserve: u64,
+    /// Whether the connection starts sweeps for its outage reserve, or only follows others.
+    pub is_outage_reserve_due: bool,
 }
 
 impl Demand {
+    /// Returns the thresholds that apply with spare capacity.
+    pub fn add_outage_reserve(self) -> Self {
+        Self {
+            due: self.due + self.outage_reserve,
+            refill: self.refill + self.outage_reserve,
+            shared_limit: self.shared_limit + self.outage_reserve,
+            outage_reserve: 0,
+            ..self
+        }
+    }
+
     /// Converts stream positions to blob offsets, given that `position` corresponds to `offset`.
     pub fn convert_to_offsets(self, position: u64, offset: u64) -> Self {
         let convert = |threshold: u64| (threshold + offset).saturating_sub(position);
@@ -55,6 +85,10 @@ pub(super) struct DrainMeter {
     /// Drained bytes, decaying exponentially with [`RESERVE_DURATION`] as the time constant.
     recent_bytes: f64,
     updated_at: Option<Instant>,
+    /// Time from the first credit to the latest.
+    age: Duration,
+    /// Bytes per second after the first credit, which mostly reports what socket buffers took.
+    mean_rate: f64,
 }
 
 impl DrainMeter {
@@ -65,11 +99,29 @@ impl DrainMeter {
         let new_bytes = drained.saturating_sub(self.drained);
         self.recent_bytes = (self.recent_bytes + new_bytes as f64) / (1.0 + periods);
         self.drained += new_bytes;
+        if !self.age.is_zero() || !elapsed.is_zero() {
+            let earlier = self.age.min(MEAN_RATE_PERIOD).as_secs_f64();
+            self.mean_rate =
+                (self.mean_rate * earlier + new_bytes as f64) / (earlier + elapsed.as_secs_f64());
+            self.age += elapsed;
+        }
+    }
+
+    fn compute_outage_reserve(&self, config: &TaggingConfig) -> u64 {
+        if self.age < OUTAGE_RESERVE_ALLOWED_AGE {
+            return 0;
+        }
+        // The recent rate takes over when a download starts on a connection that was idle.
+        let rate = (self.mean_rate).max(self.recent_bytes / RESERVE_DURATION.as_secs_f64());
+        let length = rate * config.outage_reserve.as_secs_f64();
+        (length as u64)
+            .min(self.drained.saturating_mul(OUTAGE_RESERVE_FACTOR))
+            .min(config.max_outage_reserve.as_u64())
     }
 
     /// Returns the thresholds as positions in the connection's plaintext stream.
-    pub fn get_demand(&self, max_lookahead: u64) -> Demand {
-        let drained = self.drained;
+    pub fn get_demand(&self, config: &TaggingConfig) -> Demand {
+        let (drained, max_lookahead) = (self.drained, config.max_lookahead.as_u64());
         let lookahead = (INITIAL_LOOKAHEAD + drained).min(max_lookahead.max(INITIAL_LOOKAHEAD));
         let ideal_reserve = MIN_RESERVE + self.recent_bytes as u64;
         let reserve = ideal_reserve.min(lookahead / 2);
@@ -83,6 +135,8 @@ impl DrainMeter {
             shared_limit: drained + shared_lookahead.clamp(2 * reserve, lookahead),
             limit: drained + lookahead,
             bytes_per_second: ideal_reserve as f64 / RESERVE_DURATION.as_secs_f64(),
+            outage_reserve: self.compute_outage_reserve(config),
+            is_outage_reserve_due: self.age >= OUTAGE_RESERVE_DUE_AGE,
         }
     }
 }

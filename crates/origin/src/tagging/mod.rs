@@ -64,9 +64,15 @@ const BULK_NICE_INCREMENT: i32 = 5;
 pub struct TaggingConfig {
     /// Capacity of the memory cache of verified content.
     pub memory_cache_size: ByteSize,
-    /// How far the tags of one connection may run ahead of its client; values under 4 MiB act as
-    /// 4 MiB. A larger value lets more downloads share a disk read. An edge buffers up to 0.2% of it.
+    /// How far the tags of one connection may run ahead of its outage reserve; values under 4 MiB act
+    /// as 4 MiB. A larger value lets more downloads share a disk read. An edge buffers up to 0.2% of it.
     pub max_lookahead: ByteSize,
+    /// How long an established download can continue at its current rate without this origin. Only
+    /// spare capacity builds the reserve.
+    #[serde(with = "humantime_serde")]
+    pub outage_reserve: Duration,
+    /// The content that one connection's outage reserve covers at most.
+    pub max_outage_reserve: ByteSize,
 }
 
 impl Default for TaggingConfig {
@@ -74,6 +80,8 @@ impl Default for TaggingConfig {
         Self {
             memory_cache_size: ByteSize::gib(8),
             max_lookahead: ByteSize::mib(256),
+            outage_reserve: Duration::from_mins(2),
+            max_outage_reserve: ByteSize::gib(1),
         }
     }
 }
@@ -87,7 +95,7 @@ pub struct Tagging {
 
 struct Shared {
     cache: WindowCache,
-    max_lookahead: u64,
+    config: TaggingConfig,
     scheduler: Mutex<Scheduler>,
     bulk_task_ready: PerQueue<Condvar>,
     load_tasks: Mutex<VecDeque<LoadTask>>,
@@ -102,7 +110,7 @@ impl Tagging {
     pub fn new(config: &TaggingConfig, store: BlobStore) -> Self {
         let shared = Arc::new(Shared {
             cache: WindowCache::new(store, config.memory_cache_size.as_u64()),
-            max_lookahead: config.max_lookahead.as_u64(),
+            config: config.clone(),
             scheduler: Mutex::default(),
             bulk_task_ready: PerQueue::default(),
             load_tasks: Mutex::default(),

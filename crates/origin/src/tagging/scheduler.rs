@@ -12,6 +12,10 @@
 //! The later a sweep is, the less lookahead its tasks add. On a saturated origin, every download
 //! therefore receives a short refill every few seconds, instead of a long one after a long stall.
 //!
+//! Sweeps for the outage reserve are *optional*: they run only while no other sweep waits, are never
+//! late, and give way to a required sweep when their download runs low. A saturated origin therefore
+//! behaves as if it kept no reserve.
+//!
 //! A sweep that reaches uncached content moves to a second queue, which has its own threads, so
 //! that a slow disk does not delay cached content.
 
@@ -46,6 +50,8 @@ const TARGET_MEMBER_COUNT: usize = 16;
 /// How far a download follows other sweeps beyond its refill, in mean distances between downloads.
 /// It must exceed [`TARGET_MEMBER_COUNT`], or a leader would finish its sweep alone.
 const FOLLOWER_REACH: u64 = 32;
+/// The greatest distance over which downloads catch up with one that builds its outage reserve.
+const MAX_CATCH_UP_LENGTH: u64 = 64 << 20;
 /// An edge that has received this many more bytes of work cannot join another edge's late sweep.
 const FAIRNESS_TOLERANCE: u64 = 4 << 30;
 /// A sweep's virtual finish time is its deadline plus the duration of its refill at this rate in
@@ -91,6 +97,7 @@ struct Entry {
 /// Ordered by priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Sweep {
+    is_optional: bool,
     /// Fixed for the whole sweep. Interleaved sweeps would never reach each other's cursors, so
     /// sharing would collapse under overload.
     virtual_finish_time: Instant,
@@ -107,11 +114,18 @@ struct Sweep {
 
 impl Sweep {
     fn is_overdue(&self, now: Instant) -> bool {
-        self.deadline < now && self.virtual_finish_time + OVERLOAD_LATENESS < now
+        self.is_late(now) && self.virtual_finish_time + OVERLOAD_LATENESS < now
+    }
+
+    fn is_late(&self, now: Instant) -> bool {
+        !self.is_optional && self.deadline < now
     }
 
     /// Returns `max_offset` if the sweep is on time, falling linearly to `min_offset` as it gets late.
     fn limit_lookahead(&self, min_offset: u64, max_offset: u64, now: Instant) -> u64 {
+        if self.is_optional {
+            return max_offset;
+        }
         let lateness = (now - self.virtual_finish_time).div_duration_f64(MAX_LOOKAHEAD_LATENESS);
         max_offset - ((max_offset - min_offset) as f64 * lateness.min(1.0)) as u64
     }
@@ -298,7 +312,7 @@ impl Scheduler {
         let next_sweeps = &self.next_sweeps[queue as usize];
         let mut is_any_late = false;
         for (&link_index, sweep) in next_sweeps {
-            is_any_late |= sweep.deadline < now;
+            is_any_late |= sweep.is_late(now);
             if sweep.is_overdue(now) {
                 self.links[link_index]
                     .is_overloaded
@@ -307,6 +321,7 @@ impl Scheduler {
         }
         let (&link_index, &sweep) = next_sweeps.iter().min_by_key(|&(&link_index, sweep)| {
             (
+                sweep.is_optional,
                 is_any_late.then(|| self.get_virtual_time(link_index, queue)),
                 sweep,
             )
@@ -329,15 +344,20 @@ impl Scheduler {
     ) -> bool {
         let Entry { download, sweep } = &self.entries[index];
         let link = &self.links[download.link_index];
-        let demand = &download.demand;
+        let demand = if leader.is_optional {
+            download.demand.add_outage_reserve()
+        } else {
+            download.demand
+        };
         let max_offset = demand
             .shared_limit
             .min(demand.refill.saturating_add(useful_lookahead));
         let limit = leader.limit_lookahead(demand.due, max_offset, now);
         let has_excess_share = self.get_virtual_time(download.link_index, leader.queue)
             > self.virtual_times[leader.queue as usize] + FAIRNESS_TOLERANCE;
-        (sweep.is_some() || download.remaining.start < limit)
-            && !(link.is_paused || leader.deadline < now && has_excess_share)
+        let has_sweep = sweep.is_some_and(|sweep| sweep.is_optional <= leader.is_optional);
+        (has_sweep || download.remaining.start < limit)
+            && !(link.is_paused || leader.is_late(now) && has_excess_share)
     }
 
     /// Moves a download's offsets below `end`, and their sequence numbers, into a task.
@@ -390,8 +410,15 @@ impl Scheduler {
     fn start_sweep_if_due(&mut self, index: usize, now: Instant) {
         let Entry { download, sweep } = &self.entries[index];
         let Range { start: cursor, end } = download.remaining;
-        let demand = download.demand;
-        if sweep.is_some() || cursor >= demand.due.min(end) {
+        let is_optional = cursor >= download.demand.due.min(end);
+        let demand = if is_optional && download.demand.is_outage_reserve_due {
+            download.demand.add_outage_reserve()
+        } else {
+            download.demand
+        };
+        if cursor >= demand.due.min(end)
+            || sweep.is_some_and(|sweep| sweep.is_optional <= is_optional)
+        {
             return;
         }
         // Go beyond the refill only to reach other downloads, and only until there are enough.
@@ -404,7 +431,8 @@ impl Scheduler {
             cursor.saturating_sub(demand.drained) as f64 / demand.bytes_per_second;
         let deadline = now + Duration::from_secs_f64(buffered_seconds / 2.0);
         let refill_seconds = (demand.refill.min(end) - cursor) as f64 / GUARANTEED_RATE;
-        self.insert_sweep(Sweep {
+        let sweep = Sweep {
+            is_optional,
             virtual_finish_time: deadline
                 + Duration::from_secs_f64(refill_seconds).min(MAX_REFILL_DURATION),
             deadline,
@@ -413,7 +441,38 @@ impl Scheduler {
             min_goal: demand.due.min(end),
             max_goal: demand.refill.max(last_cursor).min(end),
             queue: Queue::Memory,
-        });
+        };
+        self.end_sweep(index);
+        self.insert_sweep(sweep);
+        if is_optional && sweep.is_urgent {
+            self.start_catch_up(sweep, cursor);
+        }
+    }
+
+    /// Before `sweep` builds an outage reserve from `cursor`, brings the downloads just behind it to
+    /// that offset, so that they can follow.
+    fn start_catch_up(&mut self, sweep: Sweep, cursor: u64) {
+        let blob = self.entries[sweep.leader_index].download.blob;
+        let can_catch_up = |&index: &usize| {
+            let Entry { download, sweep } = &self.entries[index];
+            sweep.is_none()
+                && cursor < (download.demand.add_outage_reserve().due).min(download.remaining.end)
+        };
+        let behind = (self.scans[&blob].cursors)
+            .range((cursor.saturating_sub(MAX_CATCH_UP_LENGTH), 0)..(cursor, 0));
+        let indexes = behind
+            .rev()
+            .take(8 * MAX_MEMBER_COUNT)
+            .map(|&(_, index)| index);
+        if let Some(leader_index) = indexes.filter(can_catch_up).take(MAX_MEMBER_COUNT).last() {
+            self.insert_sweep(Sweep {
+                virtual_finish_time: sweep.deadline,
+                leader_index,
+                min_goal: cursor,
+                max_goal: cursor,
+                ..sweep
+            });
+        }
     }
 
     fn insert_sweep(&mut self, sweep: Sweep) {

@@ -158,7 +158,7 @@ impl Stream {
                 range,
                 is_started,
             } => {
-                if self.position >= self.meter.get_demand(context.shared.max_lookahead).limit
+                if self.position >= self.meter.get_demand(&context.shared.config).limit
                     || self.undrained_pins.len() >= MAX_UNDRAINED_RANGE_COUNT
                 {
                     return None;
@@ -216,7 +216,7 @@ impl Stream {
     }
 
     fn schedule_range(&mut self, blob: BlobRef, range: Range<u64>, context: Context<'_>) {
-        let demand = self.meter.get_demand(context.shared.max_lookahead);
+        let demand = self.meter.get_demand(&context.shared.config);
         let demand = demand.convert_to_offsets(self.position, range.start);
         let recipient = Arc::new(Recipient {
             mailbox: Arc::clone(context.mailbox),
@@ -242,7 +242,7 @@ impl Stream {
         }));
     }
 
-    /// Returns true if the edge will soon need tags that may be waiting in the mailbox.
+    /// Returns true if the edge should have tags that may be waiting in the mailbox.
     pub fn handle_credit(&mut self, drained: u64, shared: &Shared, now: Instant) -> bool {
         let drained = drained.min(self.position);
         self.meter.record_credit(drained, now);
@@ -257,7 +257,7 @@ impl Stream {
         let offset = scheduled.unemitted.start;
         let demand = self
             .meter
-            .get_demand(shared.max_lookahead)
+            .get_demand(&shared.config)
             .convert_to_offsets(self.position, offset);
         scheduled
             .recipient
@@ -266,7 +266,7 @@ impl Stream {
         shared.update_scheduler(|scheduler| {
             scheduler.set_demand(scheduled.download_index, demand, now)
         });
-        offset < demand.due
+        offset < demand.add_outage_reserve().due
     }
 
     pub fn handle_loaded(&mut self, content: Bytes) {

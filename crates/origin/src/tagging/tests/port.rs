@@ -231,6 +231,7 @@ fn concurrent_ports_emit_correct_tags_in_order() {
         let config = TaggingConfig {
             memory_cache_size: ByteSize::mib(cache_size),
             max_lookahead: ByteSize::mib(cache_size),
+            ..TaggingConfig::default()
         };
         let (tagging, fixture) = (
             &Tagging::start(&config, fixture.store.clone(), 4).unwrap(),

@@ -12,15 +12,14 @@ use splitkey_store::{BlobHash, BlobRef};
 
 use super::create_tagger;
 use crate::tagging::{
-    StreamId, WINDOW_SIZE,
-    demand::DrainMeter,
+    StreamId, TaggingConfig, WINDOW_SIZE,
+    demand::{DrainMeter, OUTAGE_RESERVE_FACTOR},
     mailbox::{Mailbox, Recipient},
     scheduler::{Download, Queue, Scheduler},
 };
 
 const TICKS_PER_SECOND: u32 = 20;
 const TICK_DURATION: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
-const MAX_LOOKAHEAD: u64 = 256 << 20;
 /// Marks the blob that is not in memory. The simulated disk never completes a read.
 const UNCACHED_BLOB_SIZE: u64 = 3 << 30;
 
@@ -49,6 +48,9 @@ struct Totals {
 
 struct Simulation {
     scheduler: Scheduler,
+    config: TaggingConfig,
+    /// Clients start at offset 0 instead of a random one.
+    starts_at_zero: bool,
     generator: StdRng,
     now: Instant,
     /// Bytes per second. A task costs its length `scan_cost` times for itself and once for each member.
@@ -62,6 +64,8 @@ impl Simulation {
     fn new(capacity: f64) -> Self {
         Self {
             scheduler: Scheduler::default(),
+            config: TaggingConfig::default(),
+            starts_at_zero: false,
             generator: StdRng::seed_from_u64(1),
             now: Instant::now(),
             capacity,
@@ -80,8 +84,13 @@ impl Simulation {
         let mut tagger = create_tagger(0);
         for _ in 0..count {
             let window_count = blob.size / WINDOW_SIZE;
-            let remaining = self.generator.random_range(0..window_count) * WINDOW_SIZE
-                ..window_count * WINDOW_SIZE;
+            let start_index = self.generator.random_range(0..window_count);
+            let start = if self.starts_at_zero {
+                0
+            } else {
+                start_index * WINDOW_SIZE
+            };
+            let remaining = start..window_count * WINDOW_SIZE;
             let recipient = Arc::new(Recipient {
                 mailbox: Arc::new(Mailbox::new(Waker::noop().clone())),
                 stream_id: StreamId::UNUSED,
@@ -97,7 +106,7 @@ impl Simulation {
                 recipient: Arc::clone(&recipient),
                 link_index,
                 demand: meter
-                    .get_demand(MAX_LOOKAHEAD)
+                    .get_demand(&self.config)
                     .convert_to_offsets(0, remaining.start),
             };
             let rate = mean_rate * self.generator.random_range(0.25..1.75);
@@ -136,10 +145,11 @@ impl Simulation {
                         &mut self.clients[self.client_indexes[&Arc::as_ptr(&member.recipient)]];
                     assert_eq!(client.start + client.tagged, task.range.start);
                     client.tagged = member.end - client.start;
-                    assert!(
-                        client.tagged - client.drained
-                            <= client.drained.min(MAX_LOOKAHEAD) + (5 << 20)
-                    );
+                    let lookahead = client.drained.min(self.config.max_lookahead.as_u64());
+                    let reserve = (client.drained * OUTAGE_RESERVE_FACTOR)
+                        .min(self.config.max_outage_reserve.as_u64())
+                        * u64::from(!self.config.outage_reserve.is_zero());
+                    assert!(client.tagged - client.drained <= lookahead + reserve + (5 << 20));
                     totals.tagged += (member.end - task.range.start) as f64;
                 }
             }
@@ -162,7 +172,7 @@ impl Simulation {
                     client.meter.record_credit(client.drained, self.now);
                     let demand = client
                         .meter
-                        .get_demand(MAX_LOOKAHEAD)
+                        .get_demand(&self.config)
                         .convert_to_offsets(0, client.start);
                     self.scheduler
                         .set_demand(client.download_index, demand, self.now);
@@ -295,19 +305,78 @@ fn slower_downloads_do_not_starve_a_fast_one() {
 }
 
 #[test]
-fn slow_downloads_get_little_lookahead_before_they_drain() {
+fn slow_downloads_get_little_lookahead_beyond_their_outage_reserve() {
     const CLIENT_COUNT: usize = 5000;
-    let mut simulation = Simulation::new(80e9);
-    let link_index = simulation.scheduler.add_link("edge", Arc::default());
-    for _ in 0..10 {
-        simulation.add_clients(CLIENT_COUNT / 10, link_index, 1 << 30, 30e3);
-        simulation.run_seconds(1);
+    const MEAN_RATE: u64 = 30_000;
+    for reserve_seconds in [0, 120] {
+        let mut simulation = Simulation::new(80e9);
+        simulation.config.outage_reserve = Duration::from_secs(reserve_seconds);
+        let link_index = simulation.scheduler.add_link("edge", Arc::default());
+        for _ in 0..10 {
+            simulation.add_clients(CLIENT_COUNT / 10, link_index, 1 << 30, MEAN_RATE as f64);
+            simulation.run_seconds(1);
+        }
+        let clients = simulation.clients.iter();
+        let undrained: u64 = clients.map(|client| client.tagged - client.drained).sum();
+        assert!(
+            undrained / (CLIENT_COUNT as u64) < (2 << 20) + reserve_seconds * MEAN_RATE,
+            "{undrained} bytes are tagged but not drained"
+        );
     }
-    let clients = simulation.clients.iter();
-    let undrained: u64 = clients.map(|client| client.tagged - client.drained).sum();
+}
+
+#[test]
+fn download_that_has_run_for_5_seconds_outlasts_an_outage_of_2_minutes() {
+    for (mean_rate, age_seconds) in [(30e3, 5), (1.25e6, 5), (1.25e6, 100), (5e6, 5)] {
+        let mut simulation = Simulation::new(80e9);
+        let link_index = simulation.scheduler.add_link("edge", Arc::default());
+        for _ in 0..10 {
+            simulation.add_clients(20, link_index, 4 << 30, mean_rate);
+            simulation.run_seconds(1);
+        }
+        simulation.run_seconds(age_seconds - 1);
+        simulation.capacity = 0.0;
+        let totals = simulation.run_seconds(120);
+        assert!(
+            totals.shortfall == 0.0,
+            "{mean_rate}, {age_seconds}: {totals:?}"
+        );
+    }
+}
+
+#[test]
+fn outage_reserves_take_only_spare_capacity() {
+    // The clients need 1.25 GB/s without sharing, and their reserves another 75 GB of tags.
+    let mut simulation = Simulation {
+        starts_at_zero: true,
+        ..Simulation::new(2.5e9)
+    };
+    let is_overloaded = Arc::default();
+    let link_index = (simulation.scheduler).add_link("edge", Arc::clone(&is_overloaded));
+    for _ in 0..50 {
+        simulation.add_clients(10, link_index, 4 << 30, 1.25e6);
+        let totals = simulation.run_seconds(1);
+        assert!(totals.shortfall == 0.0, "{totals:?}");
+        assert!(!is_overloaded.load(Ordering::Relaxed));
+    }
+}
+
+#[test]
+fn downloads_that_begin_together_share_the_scans_for_their_outage_reserves() {
+    let mut simulation = Simulation {
+        starts_at_zero: true,
+        ..Simulation::new(80e9)
+    };
+    let link_index = simulation.scheduler.add_link("edge", Arc::default());
+    let (mut tagged, mut scanned) = (0.0, 0.0);
+    for _ in 0..60 {
+        simulation.add_clients(10, link_index, 100 << 20, 1.25e6);
+        let totals = simulation.run_seconds(1);
+        (tagged, scanned) = (tagged + totals.tagged, scanned + totals.scanned);
+    }
     assert!(
-        undrained / (CLIENT_COUNT as u64) < 2 << 20,
-        "{undrained} bytes are tagged but not drained"
+        tagged > 4.0 * scanned,
+        "{tagged} bytes tagged, {scanned} scanned"
     );
 }
 
