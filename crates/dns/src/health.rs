@@ -6,6 +6,8 @@ use std::time::Instant;
 const PROBES_AFTER_FAILURE: u32 = 2;
 /// Keeps out an edge that corrupts only some responses.
 const PROBES_AFTER_CORRUPTION: u32 = 60;
+/// A single 503 can come from a brief overload or an election.
+const ORIGIN_FAILURE_LIMIT: u32 = 2;
 
 pub(crate) enum ProbeError {
     /// The TLS library rejected what the edge sent.
@@ -13,6 +15,8 @@ pub(crate) enum ProbeError {
     /// The connection was reset, which is how an overloaded edge or origin refuses it.
     Refused(anyhow::Error),
     Unavailable(anyhow::Error),
+    /// The edge works, but the origin that it chose answered 503.
+    OriginUnavailable,
 }
 
 #[derive(Clone, Default)]
@@ -22,6 +26,8 @@ pub(crate) struct Health {
     pub error: Option<String>,
     /// The address was healthy, and has failed only by refusals since.
     pub is_refusing: bool,
+    /// Consecutive probes, up to the latest, that got an authentic 503.
+    origin_failure_count: u32,
     required_success_count: u32,
 }
 
@@ -30,13 +36,20 @@ impl Health {
         self.last_success_time.is_some() && self.required_success_count == 0
     }
 
+    /// An edge prefers origins that accept connections, so repeated 503s mean that it reaches none.
+    pub fn has_usable_origin(&self) -> bool {
+        self.origin_failure_count < ORIGIN_FAILURE_LIMIT
+    }
+
     pub fn record_probe(&mut self, result: Result<(), ProbeError>, now: Instant) {
-        if let Err(error) = &result {
+        let is_origin_failure = matches!(result, Err(ProbeError::OriginUnavailable));
+        self.origin_failure_count = (self.origin_failure_count + 1) * u32::from(is_origin_failure);
+        if !is_origin_failure && let Err(error) = &result {
             self.is_refusing =
                 matches!(error, ProbeError::Refused(_)) && (self.is_refusing || self.is_healthy());
         }
         let (penalty, error) = match result {
-            Ok(()) => {
+            Ok(()) | Err(ProbeError::OriginUnavailable) => {
                 self.last_success_time = Some(now);
                 self.required_success_count = self.required_success_count.saturating_sub(1);
                 self.error.take_if(|_| self.required_success_count == 0);
@@ -58,6 +71,29 @@ mod tests {
     use anyhow::anyhow;
 
     use super::*;
+
+    #[test]
+    fn only_consecutive_503s_mean_that_no_origin_is_usable() {
+        let (mut health, now) = (Health::default(), Instant::now());
+        for (is_503, has_usable_origin) in [
+            (true, true),
+            (false, true),
+            (true, true),
+            (true, false),
+            (false, true),
+        ] {
+            let result = if is_503 {
+                Err(ProbeError::OriginUnavailable)
+            } else {
+                Ok(())
+            };
+            health.record_probe(result, now);
+            assert_eq!(
+                (health.is_healthy(), health.has_usable_origin()),
+                (true, has_usable_origin)
+            );
+        }
+    }
 
     #[test]
     fn refusals_do_not_hide_another_failure() {

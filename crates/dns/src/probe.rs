@@ -62,13 +62,16 @@ impl Prober {
         })
     }
 
-    /// Any authentic response passes: its status is the origin's, and says nothing about the edge.
+    /// Any authentic response but a 503 passes.
     pub async fn probe_edge(&self, address: SocketAddr) -> Result<(), ProbeError> {
         let result = timeout(PROBE_TIMEOUT, self.download(address)).await;
         let status = result
             .with_context(|| format!("no complete response within {PROBE_TIMEOUT:?}"))
             .flatten()
             .map_err(classify_error)?;
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            return Err(ProbeError::OriginUnavailable);
+        }
         let is_missing = status == StatusCode::NOT_FOUND;
         if !self.is_path_missing.swap(is_missing, Ordering::Relaxed) && is_missing {
             tracing::warn!(

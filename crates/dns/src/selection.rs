@@ -29,6 +29,8 @@ pub(crate) struct Candidate {
     /// Whether answers can hold this address.
     in_dns: bool,
     healthy: bool,
+    /// False while probes get 503.
+    has_usable_origin: bool,
     saturated: bool,
     draining: bool,
     error: Option<String>,
@@ -50,6 +52,7 @@ impl Candidate {
             port: address.port(),
             in_dns: false,
             healthy: health.is_healthy(),
+            has_usable_origin: health.has_usable_origin(),
             saturated: is_near_limit(edge.load.connection_count, edge.load.connection_limit)
                 || is_near_limit(
                     edge.sent_bytes_per_second,
@@ -57,9 +60,16 @@ impl Candidate {
                 ),
             draining: edge.load.is_draining,
             error: health.error.clone(),
-            is_refusing: health.is_refusing,
+            // An edge whose heartbeats are missing resets clients because it is cut off, not because
+            // the origins are overloaded.
+            is_refusing: (health.is_refusing || health.is_healthy() && !health.has_usable_origin())
+                && edge.is_live,
             last_success_time: health.last_success_time,
         }
+    }
+
+    fn is_serving(&self) -> bool {
+        self.healthy && self.has_usable_origin
     }
 }
 
@@ -86,12 +96,15 @@ impl EdgeTable {
             // Overloaded origins refuse probes at random. The few edges whose probes pass are no
             // better than the others, and could not serve every client.
             let is_fleet_overloaded = family.iter().filter(|edge| edge.is_refusing).count()
-                > family.iter().filter(|edge| edge.healthy).count();
+                > family.iter().filter(|edge| edge.is_serving()).count();
             // The first condition that any edge meets applies, so that an answer is never empty.
-            let conditions: [&dyn Fn(&Candidate) -> bool; 5] = [
-                &|edge| is_fleet_overloaded && (edge.healthy || edge.is_refusing) && !edge.draining,
-                &|edge| edge.healthy && !edge.draining && !edge.saturated,
-                &|edge| edge.healthy && !edge.draining,
+            let conditions: [&dyn Fn(&Candidate) -> bool; 6] = [
+                &|edge| {
+                    is_fleet_overloaded && (edge.is_serving() || edge.is_refusing) && !edge.draining
+                },
+                &|edge| edge.is_serving() && !edge.draining && !edge.saturated,
+                &|edge| edge.is_serving() && !edge.draining,
+                &|edge| edge.is_serving(),
                 &|edge| edge.healthy,
                 &|edge| {
                     edge.last_success_time
@@ -171,6 +184,7 @@ mod tests {
                 port: 443,
                 in_dns: false,
                 healthy: true,
+                has_usable_origin: true,
                 saturated: false,
                 draining: false,
                 error: None,
@@ -213,6 +227,18 @@ mod tests {
             });
             assert_eq!(answer, expected_edges);
         }
+    }
+
+    #[test]
+    fn edges_without_a_usable_origin_are_left_out_while_another_has_one() {
+        assert_eq!(
+            select_edges(|index, edge| edge.has_usable_origin = index >= 4),
+            [4, 5]
+        );
+        assert_eq!(
+            select_edges(|_, edge| edge.has_usable_origin = false),
+            [0, 1]
+        );
     }
 
     #[test]

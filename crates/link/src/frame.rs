@@ -2,7 +2,10 @@
 //!
 //! A frame is `kind:u8 ‖ payload_length:u24 ‖ connection:u64 ‖ payload`, big-endian.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::{
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    time::Duration,
+};
 
 use bytes::{Buf, BufMut, TryGetError};
 use splitkey_store::{BlobHash, BlobRef};
@@ -19,6 +22,9 @@ pub const MAX_EDGE_PAYLOAD: usize = 32 << 10;
 pub const MAX_ORIGIN_PAYLOAD: usize = 1 << 20;
 /// `ClientData` bytes that an edge may send beyond the last `InputCredit`, per connection.
 pub const INPUT_WINDOW: u64 = 32 << 10;
+/// How long both sides keep a silent link that has connections. It covers an outage of two minutes
+/// and TCP's retransmission backoff, which can add as much again.
+pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
 /// A pipelined response starts only when fewer uncredited bytes than this are ahead of it. One that
 /// waits behind more takes a new barrier, so a version is never chosen long before it is delivered.
 pub const PIPELINE_WINDOW: u64 = 2 << 20;

@@ -7,8 +7,9 @@ use std::{
 };
 
 use bytes::BytesMut;
+use socket2::SockRef;
 
-use crate::{ClientStream, ServerStream};
+use crate::{ClientStream, ServerStream, frame::LINK_OUTAGE_TIMEOUT};
 
 /// A non-blocking socket and its established TLS session. Any error ends the link.
 pub struct RelayStream {
@@ -20,21 +21,23 @@ pub struct RelayStream {
 impl RelayStream {
     pub fn from_client(stream: ClientStream) -> io::Result<Self> {
         let (socket, session) = stream.into_inner();
-        Ok(Self::new(socket.into_std()?, session.into()))
+        Self::new(socket.into_std()?, session.into())
     }
 
     pub fn from_server(stream: ServerStream) -> io::Result<Self> {
         let (socket, session) = stream.into_inner();
-        Ok(Self::new(socket.into_std()?, session.into()))
+        Self::new(socket.into_std()?, session.into())
     }
 
-    fn new(socket: TcpStream, mut session: rustls::Connection) -> Self {
+    fn new(socket: TcpStream, mut session: rustls::Connection) -> io::Result<Self> {
+        // Unanswered keepalive probes would otherwise end the link before its owner does.
+        SockRef::from(&socket).set_tcp_user_timeout(Some(3 * LINK_OUTAGE_TIMEOUT))?;
         session.set_buffer_limit(None);
-        Self {
+        Ok(Self {
             socket,
             session,
             unsent_length: 0,
-        }
+        })
     }
 
     /// Reads the socket once into `scratch` and appends the plaintext to `input`. Returns whether

@@ -6,6 +6,7 @@ use std::{
     io::{self, ErrorKind, Read, Write},
     ops::Range,
     rc::Rc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -174,6 +175,10 @@ pub struct Client {
     pub is_stalled: bool,
     /// Stays connected after the last response.
     pub is_persistent: bool,
+    /// Bytes per second that it reads at most.
+    pub max_rate: f64,
+    next_read_time: Option<Instant>,
+    pub received_length: usize,
 }
 
 impl Client {
@@ -198,12 +203,19 @@ impl Client {
             expected_body: None,
             is_stalled: false,
             is_persistent: false,
+            max_rate: f64::INFINITY,
+            next_read_time: None,
+            received_length: 0,
         };
         Ok((client, EdgeEnd(pipe)))
     }
 
     pub fn get_pipe(&self) -> RefMut<'_, Pipe> {
         self.stream.get_ref().0.borrow_mut()
+    }
+
+    pub fn add_request(&mut self, request: Request) {
+        self.unsent_requests.push_back(request);
     }
 
     pub fn close(&self) {
@@ -219,14 +231,26 @@ impl Client {
     }
 
     /// Reads up to `record_count` records and sends the requests that fit in the pipeline.
-    pub fn advance(&mut self, site: &Site, version: usize, record_count: usize) -> Result<()> {
+    pub fn advance(
+        &mut self,
+        site: &Site,
+        version: usize,
+        record_count: usize,
+        now: Instant,
+    ) -> Result<()> {
         let mut buffer = [0; 16 << 10];
         for _ in 0..record_count {
-            if self.is_closed() || (self.is_stalled && self.stream.ssl().is_init_finished()) {
+            let is_waiting = self.is_stalled || self.next_read_time > Some(now);
+            if self.is_closed() || (is_waiting && self.stream.ssl().is_init_finished()) {
                 break;
             }
             match self.stream.ssl_read(&mut buffer) {
-                Ok(length) => self.input.extend_from_slice(&buffer[..length]),
+                Ok(length) => {
+                    self.input.extend_from_slice(&buffer[..length]);
+                    self.received_length += length;
+                    self.next_read_time =
+                        Some(now + Duration::from_secs_f64(length as f64 / self.max_rate));
+                }
                 Err(error) if error.code() == ErrorCode::WANT_READ => break,
                 Err(error) if error.code() == ErrorCode::SSL => bail!("TLS error: {error}"),
                 Err(_) => self.close(),

@@ -4,6 +4,7 @@
 
 mod cache;
 mod client;
+mod outages;
 mod site;
 mod world;
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::{RngExt, rngs::StdRng};
 use rayon::prelude::*;
-use splitkey_edge::relay::LinkHealth;
+use splitkey_edge::relay::{LinkHealth, RelayConfig};
 use splitkey_harness::Mode;
 
 use self::{
@@ -50,11 +51,16 @@ fn draw_request(random: &mut StdRng) -> Request {
 
 /// Without `has_failures`, faults only cost time, so every response must complete.
 fn run_random_history(site: &Site, seed: u64, has_failures: bool) -> Result<u64> {
-    let mut world = World::start(site, seed, &[1000; 3])?;
+    let mut config = RelayConfig::default();
+    if !has_failures {
+        // Overlapping pauses of one origin add up to a silence, which is a failure.
+        config.silence_timeout = 10 * SECOND;
+    }
+    let mut world = World::start_with(site, seed, &[1000; 3], config)?;
     for _ in 0..40 {
         let random = &mut world.random;
         let (origin_index, delay) = (random.random_range(0..3), random.random_range(0..100));
-        match random.random_range(0..if has_failures { 20 } else { 14 }) {
+        match random.random_range(0..if has_failures { 21 } else { 14 }) {
             0..10 => {
                 let (mode, pipeline_depth) = (
                     Mode::ALL[random.random_range(0..3)],
@@ -72,6 +78,10 @@ fn run_random_history(site: &Site, seed: u64, has_failures: bool) -> Result<u64>
             }
             14 => world.origins[origin_index].resume_time = world.now + 16 * SECOND,
             15..17 => world.cut_link(origin_index),
+            17 => {
+                let duration = SECOND.mul_f64(random.random_range(0.0..8.0));
+                world.partition_origin(origin_index, duration)
+            }
             _ => world
                 .clients
                 .iter()

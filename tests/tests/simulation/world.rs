@@ -50,7 +50,10 @@ pub struct Origin {
     tagging: Tagging,
     /// Each with the version that was confirmed when it began.
     barriers: VecDeque<(BarrierBatch, usize)>,
-    link: Option<Link>,
+    /// Oldest first. All but the last are retired.
+    links: Vec<Link>,
+    /// Until this time the origin runs, but no byte passes between it and the edge.
+    partition_end_time: Instant,
     /// A paused origin does not run, and its edge cannot connect to it.
     pub resume_time: Instant,
     /// Its loader and bulk threads do not run.
@@ -62,6 +65,8 @@ struct Link {
     origin_index: usize,
     to_origin: Channel,
     to_edge: Channel,
+    /// Until this time, the link delivers nothing.
+    resume_time: Instant,
 }
 
 #[derive(Default)]
@@ -94,6 +99,15 @@ fn draw_length(random: &mut StdRng) -> usize {
 impl<'a> World<'a> {
     /// Starts one origin per element of `connection_limits`, and runs until the links are up.
     pub fn start(site: &'a Site, seed: u64, connection_limits: &[u32]) -> Result<Self> {
+        Self::start_with(site, seed, connection_limits, Default::default())
+    }
+
+    pub fn start_with(
+        site: &'a Site,
+        seed: u64,
+        connection_limits: &[u32],
+        config: edge::RelayConfig,
+    ) -> Result<Self> {
         let now = Instant::now();
         let origins = connection_limits.iter().map(|&max_connections| {
             let admission = AdmissionConfig {
@@ -107,7 +121,8 @@ impl<'a> World<'a> {
                 engine,
                 tagging: dependencies.tagging,
                 barriers: VecDeque::new(),
-                link: None,
+                links: Vec::new(),
+                partition_end_time: now,
                 resume_time: now,
                 is_tagging_paused: false,
             })
@@ -119,7 +134,7 @@ impl<'a> World<'a> {
             start_time: now,
             now,
             version: 0,
-            edge: edge::Engine::new(Default::default(), Cache(site, misses.clone()), now),
+            edge: edge::Engine::new(config, Cache(site, misses.clone()), now),
             origins: origins.collect::<Result<_>>()?,
             clients: Vec::new(),
             connection_indexes: Vec::new(),
@@ -133,6 +148,15 @@ impl<'a> World<'a> {
 
     pub fn add_client(&mut self, mode: Mode, requests: Vec<Request>) -> Result<&mut Client> {
         let socket_capacity = 1000 + 4 * draw_length(&mut self.random);
+        self.add_client_with_buffer(mode, requests, socket_capacity)
+    }
+
+    pub fn add_client_with_buffer(
+        &mut self,
+        mode: Mode,
+        requests: Vec<Request>,
+        socket_capacity: usize,
+    ) -> Result<&mut Client> {
         let (client, socket) = Client::connect(self.site, mode, requests, socket_capacity)?;
         let index = self.edge.get_next_client_index();
         let waker = Arc::new(IndexWaker(self.woken_indexes.0.clone(), index));
@@ -146,13 +170,38 @@ impl<'a> World<'a> {
         Ok(self.clients.push_mut(client))
     }
 
-    /// Ends the link and loses the bytes in flight.
+    /// Ends the origin's links and loses the bytes in flight.
     pub fn cut_link(&mut self, origin_index: usize) {
-        let origin = &mut self.origins[origin_index];
-        if let Some(link) = origin.link.take() {
-            origin.engine.remove_link(link.origin_index);
-            self.edge.remove_link(link.edge_index, self.now);
+        let links = &self.origins[origin_index].links;
+        for edge_index in Vec::from_iter(links.iter().map(|link| link.edge_index)) {
+            self.remove_link(edge_index);
         }
+    }
+
+    fn remove_link(&mut self, edge_index: usize) {
+        for origin in &mut self.origins {
+            for link in origin
+                .links
+                .extract_if(.., |link| link.edge_index == edge_index)
+            {
+                origin.engine.remove_link(link.origin_index);
+            }
+        }
+        self.edge.remove_link(edge_index, self.now);
+    }
+
+    /// Cuts off an origin for `duration`. Its current links stay silent for as long again, which is
+    /// the worst case of TCP's retransmission backoff.
+    pub fn partition_origin(&mut self, origin_index: usize, duration: Duration) {
+        let origin = &mut self.origins[origin_index];
+        origin.partition_end_time = self.now + duration;
+        for link in &mut origin.links {
+            link.resume_time = self.now + 2 * duration;
+        }
+    }
+
+    pub fn count_links(&self) -> usize {
+        self.origins.iter().map(|origin| origin.links.len()).sum()
     }
 
     /// Returns a hash of every client's progress at every step.
@@ -207,7 +256,12 @@ impl<'a> World<'a> {
 
     fn run_clients(&mut self) -> Result<()> {
         for (client, &index) in self.clients.iter_mut().zip(&self.connection_indexes) {
-            client.advance(self.site, self.version, self.random.random_range(0..12))?;
+            client.advance(
+                self.site,
+                self.version,
+                self.random.random_range(0..12),
+                self.now,
+            )?;
             let readable_event = client
                 .get_pipe()
                 .take_readable_event(draw_length(&mut self.random));
@@ -229,7 +283,10 @@ impl<'a> World<'a> {
         for index in self.woken_indexes.1.try_iter() {
             self.edge.handle_writable(index);
         }
-        for link in self.origins.iter_mut().flat_map(|origin| &mut origin.link) {
+        for link in self.origins.iter_mut().flat_map(|origin| &mut origin.links) {
+            if self.now < link.resume_time {
+                continue;
+            }
             link.to_edge
                 .deliver(draw_length(&mut self.random), |bytes| {
                     let mut input = bytes;
@@ -247,10 +304,7 @@ impl<'a> World<'a> {
             .is_some_and(|deadline| deadline <= self.now)
             && let Some(edge_index) = self.edge.handle_timeouts(self.now)
         {
-            let mut links = self.origins.iter().map(|origin| origin.link.as_ref());
-            let origin_index =
-                links.position(|link| link.is_some_and(|link| link.edge_index == edge_index));
-            self.cut_link(origin_index.expect("the link exists"));
+            self.remove_link(edge_index);
         }
         self.edge.write_clients(self.now);
         Ok(())
@@ -262,26 +316,33 @@ impl<'a> World<'a> {
             engine,
             tagging,
             barriers,
-            link,
+            links,
+            partition_end_time,
             resume_time,
             is_tagging_paused,
         } = &mut self.origins[index];
         if now < *resume_time || random.random_bool(0.2) {
             return Ok(());
         }
-        let current_link = link.get_or_insert_with(|| Link {
-            edge_index: self.edge.add_link(now),
-            origin_index: engine.add_link(self.site.edge_identity.clone(), now),
-            to_origin: Channel::default(),
-            to_edge: Channel::default(),
-        });
-        let link_index = current_link.origin_index;
-        if engine.accepts_input(link_index) {
-            current_link
-                .to_origin
-                .deliver(draw_length(random), |bytes| {
-                    Ok(engine.receive(link_index, bytes, now)?)
+        let silent_link = links
+            .last()
+            .filter(|link| self.edge.is_link_silent(link.edge_index) && now < link.resume_time);
+        if now >= *partition_end_time && (links.is_empty() || silent_link.is_some()) {
+            silent_link.inspect(|link| self.edge.retire_link(link.edge_index));
+            links.push(Link {
+                edge_index: self.edge.add_link(now),
+                origin_index: engine.add_link(self.site.edge_identity.clone(), now),
+                to_origin: Channel::default(),
+                to_edge: Channel::default(),
+                resume_time: now,
+            });
+        }
+        for link in links.iter_mut() {
+            if now >= link.resume_time && engine.accepts_input(link.origin_index) {
+                link.to_origin.deliver(draw_length(random), |bytes| {
+                    Ok(engine.receive(link.origin_index, bytes, now)?)
                 })?;
+            }
         }
         barriers.extend(
             engine
@@ -299,17 +360,26 @@ impl<'a> World<'a> {
         while !*is_tagging_paused && random.random_bool(0.8) && tagging.run_background_work(now) {}
         engine.run(now);
         while engine.pop_dirty_link().is_some() {}
-        let in_flight = &mut current_link.to_edge.bytes;
-        let free_length =
-            (256_usize << 10).saturating_sub(in_flight.len() - current_link.to_edge.arrived_length);
-        engine.send_output(link_index, free_length, now, |bytes| {
-            in_flight.extend_from_slice(bytes)
-        });
-        let errors = engine.handle_timeout(now);
-        ensure!(
-            errors.is_empty(),
-            "the origin closed a correct edge's link: {errors:?}"
-        );
+        for link in links.iter_mut() {
+            let in_flight = &mut link.to_edge.bytes;
+            let free_length =
+                (256_usize << 10).saturating_sub(in_flight.len() - link.to_edge.arrived_length);
+            engine.send_output(link.origin_index, free_length, now, |bytes| {
+                in_flight.extend_from_slice(bytes)
+            });
+        }
+        // The edge does not learn that the origin has closed a link that delivers nothing.
+        for (link_index, error) in engine.handle_timeout(now) {
+            let link = links
+                .iter()
+                .position(|link| link.origin_index == link_index);
+            let link = links.remove(link.expect("the link exists"));
+            ensure!(
+                now < link.resume_time,
+                "the origin closed a correct edge's link: {error:?}"
+            );
+            engine.remove_link(link_index);
+        }
         Ok(())
     }
 }

@@ -23,6 +23,13 @@ pub(crate) static ORIGIN_LINKS: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     register(IntGaugeVec::new(options, &["origin"]))
 });
 
+pub(crate) static FAILOVER_CLOSES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register(IntCounter::new(
+        "splitkey_edge_failover_closes_total",
+        "Idle or waiting client connections that were closed because their origin was silent",
+    ))
+});
+
 static CLOSED_CONNECTIONS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let options = Opts::new(
         "splitkey_edge_closed_connections_total",
@@ -64,6 +71,7 @@ impl Outcome {
 pub(crate) fn initialize() {
     LazyLock::force(&SENT_BYTES);
     LazyLock::force(&OPEN_CONNECTIONS);
+    LazyLock::force(&FAILOVER_CLOSES);
 }
 
 pub(crate) fn register<Metric: Collector + Clone + 'static>(

@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, thread, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use splitkey_link::frame::LINK_OUTAGE_TIMEOUT;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,7 +24,11 @@ pub struct RelayConfig {
     /// connections until it answers.
     #[serde(with = "humantime_serde")]
     pub failover_timeout: Duration,
-    /// A link whose ping is unanswered for this long is closed, along with its connections.
+    /// After this long, plus two round trips, the link is replaced. If another origin is healthy, its
+    /// connections are closed, except for established downloads.
+    #[serde(with = "humantime_serde")]
+    pub silence_timeout: Duration,
+    /// How long established downloads wait for a silent origin, or for content.
     #[serde(with = "humantime_serde")]
     pub link_timeout: Duration,
 }
@@ -37,7 +42,8 @@ impl Default for RelayConfig {
             handshake_timeout: Duration::from_secs(10),
             send_timeout: Duration::from_secs(60),
             failover_timeout: Duration::from_millis(250),
-            link_timeout: Duration::from_secs(10),
+            silence_timeout: Duration::from_millis(1200),
+            link_timeout: LINK_OUTAGE_TIMEOUT,
         }
     }
 }

@@ -22,6 +22,10 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_URGENT_CREDIT: u64 = 128 << 10;
 /// Time assumed from sending a credit to receiving more tags.
 const REFILL_TIME: Duration = Duration::from_millis(400);
+/// A response that has run for this long is worth waiting for, since its client may not resume.
+const ESTABLISHED_AGE: Duration = Duration::from_secs(3);
+/// An opaque response is taken to be complete after this long without progress.
+const COMPLETION_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Connection<Socket, Source: ContentSource> {
     pub socket: Socket,
@@ -41,11 +45,15 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     pub input_limit: u64,
     /// The socket is full or the cache missed.
     pub is_blocked: bool,
+    /// The cause of `is_blocked` is the cache.
+    pub is_waiting_for_content: bool,
     pub is_scheduled: bool,
     credited_length: u64,
     credit_time: Instant,
     /// The queue's `drained_length` when the client last sent data.
     pub drained_at_request: u64,
+    /// When the client last sent data.
+    request_time: Instant,
 }
 
 pub(super) enum Phase {
@@ -97,10 +105,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             received_length: 0,
             input_limit: INPUT_WINDOW,
             is_blocked: false,
+            is_waiting_for_content: false,
             is_scheduled: false,
             credited_length: 0,
             credit_time: now,
             drained_at_request: 0,
+            request_time: now,
         }
     }
 
@@ -126,6 +136,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             self.has_read_eof = data.is_empty();
             self.received_length += data.len() as u64;
             self.drained_at_request = self.queue.drained_length;
+            self.request_time = now;
             match self.route {
                 Some(Route { link_index, id }) if data.is_empty() => {
                     links[link_index].send(id, EdgeFrame::ClientEof);
@@ -210,11 +221,21 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         (self.credited_length, self.credit_time) = (drained, now);
     }
 
+    /// Whether a response was in progress, and not new, when its link fell silent at `silence_time`.
+    pub fn has_established_download(&self, silence_time: Instant) -> bool {
+        !self.queue.is_range_complete
+            && self.request_time + ESTABLISHED_AGE <= silence_time
+            && self.progress_time + COMPLETION_DELAY >= silence_time
+    }
+
     /// Returns how long the connection may stay without progress. The origin ends idle connections.
     pub fn get_timeout(&self, config: &RelayConfig) -> Duration {
         match self.phase {
             Phase::ReadingHello { .. } | Phase::Opening { .. } => config.handshake_timeout,
             Phase::Relaying if self.queue.is_empty() => Duration::MAX,
+            Phase::Relaying | Phase::Flushing if self.is_waiting_for_content => {
+                config.link_timeout.max(config.send_timeout)
+            }
             Phase::Relaying | Phase::Flushing => config.send_timeout,
             Phase::Lingering => LINGER_TIMEOUT,
         }

@@ -8,7 +8,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::worker::WorkerHandle;
+use super::worker::{LinkState, WorkerHandle};
 use crate::metrics;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -91,7 +91,7 @@ async fn maintain_link(
             Ok(stream) => {
                 let start_time = Instant::now();
                 gauge.inc();
-                let error = worker.run_link(stream).await;
+                let error = run_link(&worker, stream, &credentials, &origin).await;
                 gauge.dec();
                 if start_time.elapsed() > MAX_RETRY_DELAY {
                     retry_delay = MIN_RETRY_DELAY;
@@ -99,13 +99,47 @@ async fn maintain_link(
                 }
                 error
             }
-            Err(error) => error,
+            Err(error) => error.to_string(),
         };
-        if std::mem::replace(&mut last_error, error.to_string()) != last_error {
+        if std::mem::replace(&mut last_error, error.clone()) != last_error {
             tracing::warn!(%origin, %error, "relay link is down");
         }
         sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
         retry_delay = MAX_RETRY_DELAY.min(retry_delay * 3 / 2);
+    }
+}
+
+/// Replaces the link whenever it is silent and the origin accepts another. Returns why the last one
+/// was closed.
+async fn run_link(
+    worker: &WorkerHandle,
+    stream: RelayStream,
+    credentials: &Credentials,
+    origin: &Endpoint,
+) -> String {
+    let mut state = worker.add_link(stream);
+    loop {
+        let is_silent = match &*state.borrow_and_update() {
+            LinkState::Closed(error) => return error.to_string(),
+            state => matches!(state, LinkState::Silent),
+        };
+        let reconnect = async {
+            loop {
+                match connect(credentials, origin).await {
+                    Ok(stream) => return stream,
+                    Err(_) => sleep(MAX_RETRY_DELAY).await,
+                }
+            }
+        };
+        tokio::select! {
+            Ok(()) = state.changed() => {}
+            stream = reconnect, if is_silent => {
+                tracing::info!(%origin, "replacing a silent relay link");
+                drop(state);
+                state = worker.add_link(stream);
+            }
+            else => return "the worker has stopped".into(),
+        }
     }
 }
 

@@ -12,16 +12,34 @@ use super::RelayConfig;
 /// Silence after client data that triggers a ping.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(100);
 const IDLE_PING_DELAY: Duration = Duration::from_secs(5);
+/// Replaces [`IDLE_PING_DELAY`] while the link has connections that clients may reuse.
+const USED_PING_DELAY: Duration = Duration::from_secs(2);
+/// After this long without an answer, clients no longer wait for the link even if there is no other.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Suitability for new connections, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LinkHealth {
-    /// No `Status` frame has arrived.
+    /// No `Status` frame has arrived, or the link has been silent for long.
     Unavailable,
     Unresponsive,
     /// The origin is draining or has no quorum, and answers requests with 503.
     NotAccepting,
     Accepting,
+}
+
+/// How long the latest ping has been unanswered, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Liveness {
+    Responsive,
+    /// For `failover_timeout`, which a lost packet can cause.
+    Unresponsive,
+    /// For `silence_timeout`.
+    Silent,
+    /// For [`UNAVAILABLE_TIMEOUT`].
+    Unavailable,
+    /// For `link_timeout`.
+    Expired,
 }
 
 pub(super) struct Link {
@@ -30,7 +48,13 @@ pub(super) struct Link {
     /// The origin has refused a connection, and is offered no other before this time.
     pub backoff_end_time: Instant,
     is_accepting: Option<bool>,
-    is_unresponsive: bool,
+    pub liveness: Liveness,
+    /// When the latest byte arrived.
+    pub input_time: Instant,
+    /// Whether a connection used the link at the latest sweep or since.
+    pub has_connections: bool,
+    /// Another link to the same origin has replaced this one.
+    is_retired: bool,
     /// Whether client data was sent after the latest ping.
     has_unconfirmed_data: bool,
     probe: Probe,
@@ -41,7 +65,8 @@ pub(super) struct Link {
 
 enum Probe {
     ScheduledAt(Instant),
-    SentAt(Instant),
+    /// Unanswered, and `liveness` has had its value since this time.
+    PendingSince(Instant),
 }
 
 impl Link {
@@ -50,7 +75,10 @@ impl Link {
             output: Vec::new(),
             backoff_end_time: now,
             is_accepting: None,
-            is_unresponsive: false,
+            liveness: Liveness::Responsive,
+            input_time: now,
+            has_connections: false,
+            is_retired: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
             last_ping: (0, now),
@@ -63,9 +91,22 @@ impl Link {
     pub fn get_health(&self) -> LinkHealth {
         match self.is_accepting {
             None => LinkHealth::Unavailable,
-            Some(_) if self.is_unresponsive => LinkHealth::Unresponsive,
+            Some(_) if self.is_disposable() => LinkHealth::Unavailable,
+            Some(_) if self.liveness > Liveness::Responsive => LinkHealth::Unresponsive,
             Some(false) => LinkHealth::NotAccepting,
             Some(true) => LinkHealth::Accepting,
+        }
+    }
+
+    /// Whether the link is kept only for its connections.
+    pub fn is_disposable(&self) -> bool {
+        self.is_retired || self.liveness >= Liveness::Unavailable
+    }
+
+    /// Ends each connection after its current response, and takes no new ones.
+    pub fn retire(&mut self) {
+        if !std::mem::replace(&mut self.is_retired, true) {
+            self.send(LINK_ID, EdgeFrame::Drain);
         }
     }
 
@@ -76,7 +117,7 @@ impl Link {
 
     pub fn send_client_data(&mut self, id: ConnectionId, data: &[u8], now: Instant) {
         self.send(id, EdgeFrame::ClientData(data));
-        self.has_unconfirmed_data = true;
+        (self.has_unconfirmed_data, self.has_connections) = (true, true);
         if let Probe::ScheduledAt(time) = &mut self.probe {
             *time = (*time).min(now + ACTIVE_PING_DELAY);
         }
@@ -84,9 +125,11 @@ impl Link {
 
     /// Any input proves liveness, because a pong may be queued behind other frames.
     pub fn handle_input(&mut self, now: Instant) {
-        self.is_unresponsive = false;
+        (self.liveness, self.input_time) = (Liveness::Responsive, now);
         self.probe = Probe::ScheduledAt(if self.has_unconfirmed_data {
             now + ACTIVE_PING_DELAY
+        } else if self.has_connections {
+            self.last_ping.1 + USED_PING_DELAY
         } else {
             self.last_ping.1 + IDLE_PING_DELAY
         });
@@ -106,39 +149,44 @@ impl Link {
 
     /// Returns the time of the next call of [`Self::handle_timeout`].
     pub fn get_deadline(&self, config: &RelayConfig) -> Instant {
-        match self.probe {
-            Probe::ScheduledAt(time) => time,
-            Probe::SentAt(time) if self.is_unresponsive => time + config.link_timeout,
-            Probe::SentAt(time) => {
-                time + config.failover_timeout + 2 * self.min_round_trip.unwrap_or_default()
+        let start_time = match self.probe {
+            Probe::ScheduledAt(time) => return time,
+            Probe::PendingSince(time) => time,
+        };
+        // Each stage counts from the previous one, so that a pause of this process skips none.
+        let silence_timeout = config.silence_timeout.min(config.link_timeout);
+        let unavailable_timeout = UNAVAILABLE_TIMEOUT.clamp(silence_timeout, config.link_timeout);
+        start_time
+            + match self.liveness {
+                Liveness::Responsive => {
+                    config.failover_timeout + 2 * self.min_round_trip.unwrap_or_default()
+                }
+                Liveness::Unresponsive => silence_timeout.saturating_sub(config.failover_timeout),
+                Liveness::Silent => unavailable_timeout - silence_timeout,
+                Liveness::Unavailable | Liveness::Expired => {
+                    config.link_timeout - unavailable_timeout
+                }
             }
-        }
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) -> LinkTimeout {
-        match self.probe {
-            Probe::ScheduledAt(_) => {
-                self.send_ping(now);
-                LinkTimeout::PingSent
-            }
-            Probe::SentAt(_) if self.is_unresponsive => LinkTimeout::Expired,
-            Probe::SentAt(_) => {
-                self.is_unresponsive = true;
-                LinkTimeout::Unresponsive
-            }
+    /// Sends a ping, or advances `liveness`.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if let Probe::ScheduledAt(_) = self.probe {
+            return self.send_ping(now);
         }
+        self.probe = Probe::PendingSince(now);
+        self.liveness = match self.liveness {
+            Liveness::Responsive => Liveness::Unresponsive,
+            Liveness::Unresponsive => Liveness::Silent,
+            Liveness::Silent => Liveness::Unavailable,
+            Liveness::Unavailable | Liveness::Expired => Liveness::Expired,
+        };
     }
 
     fn send_ping(&mut self, now: Instant) {
         self.last_ping = (self.last_ping.0 + 1, now);
-        self.probe = Probe::SentAt(now);
+        self.probe = Probe::PendingSince(now);
         self.has_unconfirmed_data = false;
         self.send(LINK_ID, EdgeFrame::Ping(self.last_ping.0));
     }
-}
-
-pub(super) enum LinkTimeout {
-    PingSent,
-    Unresponsive,
-    Expired,
 }

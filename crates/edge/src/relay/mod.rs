@@ -15,7 +15,7 @@ mod worker;
 
 use std::{
     net::{SocketAddr, TcpStream},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
 };
 
 use anyhow::Context;
@@ -67,12 +67,14 @@ pub fn start(
     metrics::initialize();
     let listener = listener::bind_listener(inputs.listen_address)
         .with_context(|| format!("cannot listen for clients on {}", inputs.listen_address))?;
+    let accepting_count = Arc::default();
     let workers = (0..config.workers.get()).map(|index| {
         WorkerHandle::spawn(
             index,
             config.clone(),
             inputs.cache.clone(),
             inputs.digest_clients.clone(),
+            Arc::clone(&accepting_count),
         )
     });
     let relay = Relay {
@@ -102,12 +104,7 @@ pub fn start(
 impl Relay {
     /// Returns whether a new connection would reach an origin that accepts it.
     pub fn is_ready(&self) -> bool {
-        let mut healths = self
-            .workers
-            .iter()
-            .map(|worker| worker.health.load(Relaxed));
-        !self.drain_signal.is_cancelled()
-            && healths.any(|health| health == LinkHealth::Accepting as u8)
+        !self.drain_signal.is_cancelled() && self.workers.iter().any(|worker| worker.is_accepting())
     }
 
     /// Returns the load, with the cache's fields set to zero.

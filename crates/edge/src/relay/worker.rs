@@ -23,7 +23,7 @@ use rustix::{
 };
 use socket2::SockRef;
 use splitkey_link::RelayStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, watch};
 
 use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
@@ -44,6 +44,15 @@ pub(super) struct WorkerHandle {
     pub health: AtomicU8,
     pub is_overloaded: AtomicBool,
     pub client_count: AtomicUsize,
+    /// The number of this edge's workers that have an accepting link.
+    accepting_count: Arc<AtomicUsize>,
+}
+
+/// What a worker reports about a link.
+pub(super) enum LinkState {
+    Live,
+    Silent,
+    Closed(io::Error),
 }
 
 enum Message {
@@ -56,7 +65,8 @@ enum Message {
 struct LinkSocket {
     stream: RelayStream,
     input: BytesMut,
-    error_sender: oneshot::Sender<io::Error>,
+    is_silent: bool,
+    state: watch::Sender<LinkState>,
 }
 
 impl WorkerHandle {
@@ -65,6 +75,7 @@ impl WorkerHandle {
         config: RelayConfig,
         cache: impl ContentSource + Send + 'static,
         digest_clients: mpsc::Sender<DigestClient>,
+        accepting_count: Arc<AtomicUsize>,
     ) -> io::Result<Arc<Self>> {
         let poll = Poll::new()?;
         let handle = Arc::new(Self {
@@ -75,6 +86,7 @@ impl WorkerHandle {
             health: AtomicU8::new(LinkHealth::Unavailable as u8),
             is_overloaded: AtomicBool::new(false),
             client_count: AtomicUsize::new(0),
+            accepting_count,
         });
         let worker_handle = Arc::clone(&handle);
         let create_worker = move || Worker {
@@ -105,15 +117,20 @@ impl WorkerHandle {
         self.send(Message::Client(client, address));
     }
 
-    /// Uses `stream` until it fails, and returns the cause.
-    pub async fn run_link(&self, stream: RelayStream) -> io::Error {
-        let (error_sender, error_receiver) = oneshot::channel();
+    /// Uses `stream` until it fails, and retires the links whose receivers have been dropped.
+    pub fn add_link(&self, stream: RelayStream) -> watch::Receiver<LinkState> {
+        let (state, receiver) = watch::channel(LinkState::Live);
         self.send(Message::Link(Box::new(LinkSocket {
             stream,
             input: BytesMut::new(),
-            error_sender,
+            is_silent: false,
+            state,
         })));
-        error_receiver.await.unwrap_or_else(io::Error::other)
+        receiver
+    }
+
+    pub fn is_accepting(&self) -> bool {
+        self.health.load(Relaxed) == LinkHealth::Accepting as u8
     }
 
     pub fn start_drain(&self) {
@@ -176,6 +193,9 @@ impl<Source: ContentSource> Worker<Source> {
             for message in messages.drain(..) {
                 self.handle_message(message, now);
             }
+            // This worker's own links may have fallen silent since it last counted itself.
+            let own_count = usize::from(self.handle.is_accepting());
+            self.engine.is_edge_accepting = self.handle.accepting_count.load(Relaxed) > own_count;
             while let Some(link_index) = self.engine.handle_timeouts(now) {
                 self.close_link(link_index, ErrorKind::TimedOut.into(), now);
             }
@@ -183,12 +203,31 @@ impl<Source: ContentSource> Worker<Source> {
             self.write_links(now);
             let has_output = self.engine.write_clients(now);
             self.write_links(now);
-            let health = self.engine.get_health();
-            self.handle.health.store(health as u8, Relaxed);
+            self.report_health();
             (self.handle.is_overloaded).store(self.engine.is_overloaded(), Relaxed);
             deadline = has_output
                 .then_some(now)
                 .or_else(|| self.engine.get_deadline());
+        }
+    }
+
+    fn report_health(&mut self) {
+        let (health, handle) = (self.engine.get_health(), &self.handle);
+        match (handle.is_accepting(), health == LinkHealth::Accepting) {
+            (false, true) => drop(handle.accepting_count.fetch_add(1, Relaxed)),
+            (true, false) => drop(handle.accepting_count.fetch_sub(1, Relaxed)),
+            _ => {}
+        }
+        handle.health.store(health as u8, Relaxed);
+        for (&link_index, link) in &mut self.links {
+            let is_silent = self.engine.is_link_silent(link_index);
+            if std::mem::replace(&mut link.is_silent, is_silent) != is_silent {
+                link.state.send_replace(if is_silent {
+                    LinkState::Silent
+                } else {
+                    LinkState::Live
+                });
+            }
         }
     }
 
@@ -206,6 +245,10 @@ impl<Source: ContentSource> Worker<Source> {
                 self.engine.add_client(client, address, waker.into(), now);
             }
             Message::Link(link) => {
+                for (&link_index, _) in self.links.iter().filter(|(_, link)| link.state.is_closed())
+                {
+                    self.engine.retire_link(link_index);
+                }
                 let link_index = self.engine.add_link(now);
                 let result = self
                     .handle
@@ -255,7 +298,7 @@ impl<Source: ContentSource> Worker<Source> {
     fn close_link(&mut self, link_index: usize, error: io::Error, now: Instant) {
         self.engine.remove_link(link_index, now);
         if let Some(link) = self.links.remove(&link_index) {
-            link.error_sender.send(error).ok();
+            link.state.send_replace(LinkState::Closed(error));
         }
     }
 }

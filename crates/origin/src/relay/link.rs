@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_link::frame::{ConnectionId, FrameError};
+use splitkey_link::frame::{ConnectionId, FrameError, LINK_OUTAGE_TIMEOUT};
 
 use super::engine::ConnectionKey;
 use crate::{
@@ -20,8 +20,9 @@ const BULK_BACKLOG: usize = 128 << 10;
 /// With more unsent bytes than this, a link is not read, so its edge can cause no more output.
 const READ_BACKLOG: usize = 4 << 20;
 
-/// A link is closed when it has been silent, or has accepted none of its backlog, for this long.
-const LINK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A link without connections is closed when it has been silent, or has accepted none of its
+/// backlog, for this long. One with connections lasts for [`LINK_OUTAGE_TIMEOUT`].
+const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long output may wait for a saturated uplink before connections, and then requests, are refused.
 const CONNECTION_DELAY_LIMIT: Duration = Duration::from_millis(5);
@@ -34,8 +35,8 @@ pub enum LinkError {
     Frame(#[from] FrameError),
     #[error("connection ID {0} is not greater than the previous one")]
     ReusedConnectionId(ConnectionId),
-    #[error("the edge has sent nothing, or read nothing, for {LINK_TIMEOUT:?}")]
-    Timeout,
+    #[error("the edge has sent nothing, or read nothing, for {0:?}")]
+    Timeout(Duration),
     #[error("the edge's buffers exceed its share of admission.connection_memory")]
     MemoryExceeded,
     #[error("the edge is revoked")]
@@ -57,6 +58,8 @@ pub(super) struct Link {
     pub received_at: Instant,
     /// When the backlog last was empty or shrank.
     sent_at: Instant,
+    /// When the link last had a connection.
+    used_at: Instant,
     /// A past time, and how much of that time's backlog is still unsent.
     backlog_sample: (Instant, usize),
     accounted_memory: usize,
@@ -75,6 +78,7 @@ impl Link {
             is_dirty: false,
             received_at: now,
             sent_at: now,
+            used_at: now,
             backlog_sample: (now, 0),
             accounted_memory: 0,
         }
@@ -129,8 +133,17 @@ impl Link {
         if backlog_length == 0 {
             self.sent_at = now;
         }
-        if now >= self.received_at.min(self.sent_at) + LINK_TIMEOUT {
-            return Err(LinkError::Timeout);
+        if !self.connections.is_empty() {
+            self.used_at = now;
+        }
+        // Connections that ended during the silence may have output that has not arrived.
+        let timeout = if self.used_at > self.received_at.min(self.sent_at) {
+            LINK_OUTAGE_TIMEOUT
+        } else {
+            UNUSED_LINK_TIMEOUT
+        };
+        if now >= self.received_at.min(self.sent_at) + timeout {
+            return Err(LinkError::Timeout(timeout));
         }
         let memory = buffered_length + backlog_length;
         let change = memory as i64 - std::mem::replace(&mut self.accounted_memory, memory) as i64;

@@ -2,6 +2,7 @@
 //! time, readiness events and link bytes.
 
 mod output;
+mod timeouts;
 
 use std::{
     net::SocketAddr,
@@ -18,14 +19,12 @@ use super::{
     ClientSocket, ContentSource, RelayConfig,
     connection::{Connection, InputEvent, Phase, Route},
     limits::WriteBacklog,
-    link::{Link, LinkHealth, LinkTimeout},
+    link::{Link, LinkHealth},
 };
 use crate::metrics::Outcome;
 
 /// The low bits of a connection ID are the connection's index, and the others count `Open` frames.
 pub(super) const INDEX_BITS: u32 = 22;
-/// Period of timeout checks and of credits that are not urgent.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Without it, refusals take over a tenth of an overloaded origin's uplink.
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(10);
 /// After two origins have refused one connection, refusals are final for this long.
@@ -44,6 +43,8 @@ pub struct Engine<Socket, Source: ContentSource> {
     sweep_time: Instant,
     retry_resume_time: Instant,
     is_draining: bool,
+    /// Whether any worker of this edge has an accepting link. The caller keeps it up to date.
+    pub is_edge_accepting: bool,
 }
 
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
@@ -61,6 +62,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             sweep_time: now,
             retry_resume_time: now,
             is_draining: false,
+            is_edge_accepting: false,
         }
     }
 
@@ -152,57 +154,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         self.is_draining = true;
         for (_, link) in &mut self.links {
             link.send(LINK_ID, EdgeFrame::Drain);
-        }
-    }
-
-    /// Returns the time by which [`Self::handle_timeouts`] must be called.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        self.links
-            .iter()
-            .map(|(_, link)| link.get_deadline(&self.config))
-            .chain((!self.connections.is_empty()).then_some(self.sweep_time))
-            .min()
-    }
-
-    /// Returns the index of a link that timed out, which the caller removes.
-    pub fn handle_timeouts(&mut self, now: Instant) -> Option<usize> {
-        if now >= self.sweep_time {
-            self.sweep_time = now + SWEEP_INTERVAL;
-            self.sweep_connections(now);
-        }
-        loop {
-            let mut links = self.links.iter_mut();
-            let (link_index, link) =
-                links.find(|(_, link)| link.get_deadline(&self.config) <= now)?;
-            match link.handle_timeout(now) {
-                LinkTimeout::PingSent => {}
-                LinkTimeout::Unresponsive => self.sweep_connections(now),
-                LinkTimeout::Expired => return Some(link_index),
-            }
-        }
-    }
-
-    /// Applies timeouts, reports remaining credit and moves unanswered connections away from
-    /// unresponsive links.
-    fn sweep_connections(&mut self, now: Instant) {
-        for index in 0..self.connections.capacity() {
-            let Some(connection) = self.connections.get_mut(index) else {
-                continue;
-            };
-            connection.send_credit(&mut self.links, now);
-            let is_expired = now - connection.progress_time >= connection.get_timeout(&self.config);
-            match (&connection.phase, connection.route) {
-                (Phase::Lingering, _) if is_expired => {
-                    self.close_connection(index, Outcome::Finished);
-                }
-                _ if is_expired => self.close_connection(index, Outcome::TimedOut),
-                (Phase::Opening { .. }, Some(route))
-                    if self.links[route.link_index].get_health() == LinkHealth::Unresponsive =>
-                {
-                    self.open_route(index, LinkHealth::NotAccepting, None, now);
-                }
-                _ => {}
-            }
         }
     }
 

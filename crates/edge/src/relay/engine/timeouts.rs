@@ -1,0 +1,111 @@
+//! Timeouts of connections, and what happens to them when their link falls silent.
+//!
+//! A silent link may be in a short outage, so established downloads keep it. Every other client is
+//! better served by a close, after which it retries through a healthy origin.
+
+use std::time::{Duration, Instant};
+
+use super::Engine;
+use crate::{
+    metrics::{self, Outcome},
+    relay::{
+        ClientSocket, ContentSource,
+        connection::Phase,
+        link::{LinkHealth, Liveness},
+    },
+};
+
+/// Period of timeout checks and of credits that are not urgent.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
+    /// Whether the caller should open another link to the same origin. After an outage, this one
+    /// stays silent until TCP's next retransmission, which can take as long again.
+    pub fn is_link_silent(&self, link_index: usize) -> bool {
+        self.links[link_index].liveness >= Liveness::Silent
+    }
+
+    /// Keeps a link that has been replaced until its connections have ended.
+    pub fn retire_link(&mut self, link_index: usize) {
+        self.links[link_index].retire();
+    }
+
+    /// Returns the time by which [`Self::handle_timeouts`] must be called.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let links = self.links.iter().map(|(_, link)| link);
+        let needs_sweep =
+            !self.connections.is_empty() || links.clone().any(|link| link.is_disposable());
+        (links.map(|link| link.get_deadline(&self.config)))
+            .chain(needs_sweep.then_some(self.sweep_time))
+            .min()
+    }
+
+    /// Returns the index of a link that has timed out or is no longer needed, which the caller removes.
+    pub fn handle_timeouts(&mut self, now: Instant) -> Option<usize> {
+        let mut needs_sweep = now >= self.sweep_time;
+        if needs_sweep {
+            self.sweep_time = now + SWEEP_INTERVAL;
+        }
+        for (_, link) in &mut self.links {
+            if link.get_deadline(&self.config) <= now {
+                link.handle_timeout(now);
+                needs_sweep |= link.liveness > Liveness::Responsive;
+            }
+        }
+        if needs_sweep {
+            self.sweep_connections(now);
+        }
+        self.links.iter().find_map(|(link_index, link)| {
+            let is_unused = link.is_disposable() && !link.has_connections;
+            (is_unused || link.liveness == Liveness::Expired).then_some(link_index)
+        })
+    }
+
+    /// Applies timeouts, reports remaining credit and takes connections off unresponsive links.
+    fn sweep_connections(&mut self, now: Instant) {
+        let closing_liveness =
+            if self.is_edge_accepting || self.get_health() == LinkHealth::Accepting {
+                Liveness::Silent
+            } else {
+                Liveness::Unavailable
+            };
+        for (_, link) in &mut self.links {
+            link.has_connections = false;
+        }
+        for index in 0..self.connections.capacity() {
+            let Some(connection) = self.connections.get_mut(index) else {
+                continue;
+            };
+            connection.send_credit(&mut self.links, now);
+            if now - connection.progress_time >= connection.get_timeout(&self.config) {
+                let outcome = match connection.phase {
+                    Phase::Lingering => Outcome::Finished,
+                    _ => Outcome::TimedOut,
+                };
+                self.close_connection(index, outcome);
+                continue;
+            }
+            let Some(route) = connection.route else {
+                continue;
+            };
+            let link = &mut self.links[route.link_index];
+            link.has_connections = true;
+            let is_closing = link.liveness >= closing_liveness;
+            if let Phase::Opening { .. } = connection.phase {
+                if link.get_health() <= LinkHealth::Unresponsive
+                    && !self.open_route(index, LinkHealth::NotAccepting, None, now)
+                    && is_closing
+                {
+                    self.close_connection(index, Outcome::Refused);
+                }
+            } else if is_closing
+                && connection.queue.is_empty()
+                && !connection.has_established_download(link.input_time)
+            {
+                metrics::FAILOVER_CLOSES.inc();
+                connection.close_route(&mut self.links);
+                self.finish_connection(index, now);
+            }
+        }
+    }
+}
