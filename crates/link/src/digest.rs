@@ -22,7 +22,6 @@ pub const BLOB_ALPN: &str = "splitkey-blob/1";
 pub const BODY_HEADER: &str = "splitkey-body";
 /// A read must start within this time of its manifest, and may then take any time.
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
-pub const LEASE_PATH: &str = RenewLeases::ROUTE.path;
 
 const TOKEN_CONTEXT: &[u8] = b"splitkey read token 1\0";
 

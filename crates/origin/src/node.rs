@@ -4,11 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use splitkey_catalog::Catalog;
-use splitkey_link::{
-    Credentials, NodeListener, Protocol, Role,
-    digest::{RenewLeases, TokenSigner},
-    rpc::{self, Rpc},
-};
+use splitkey_link::{Credentials, NodeListener, Protocol, Role, digest::TokenSigner, rpc};
 use splitkey_replication::Replicator;
 use splitkey_store::BlobStore;
 use splitkey_tls::SiteCertificates;
@@ -19,7 +15,7 @@ use crate::{
     config::OriginConfig,
     fill,
     fleet::Fleet,
-    lease,
+    lease::{self, LeaseFile},
     operations::{self, Reporter},
     relay::{self, Relay},
     tagging::Tagging,
@@ -32,6 +28,7 @@ pub struct OriginNode {
     access_log: AccessLog,
     catalog: Catalog,
     relay: Relay,
+    lease_file: Arc<LeaseFile>,
 }
 
 impl OriginNode {
@@ -54,6 +51,7 @@ impl OriginNode {
 
         let store =
             BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;
+        let lease_file = LeaseFile::open(&config.data_directory, store.clone());
         let catalog = Catalog::start(
             config.consensus.clone(),
             endpoint.clone(),
@@ -111,8 +109,7 @@ impl OriginNode {
             .merge(operations::create_routes(catalog.clone()))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
             .merge(splitkey_replication::router(replicator, prefetch))
-            .merge(lease::build_router(store))
-            .declare_route(RenewLeases::ROUTE);
+            .merge(lease::create_routes(store));
         let state = catalog.subscribe();
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         splitkey_link::spawn_supervised(listener.serve(
@@ -134,6 +131,7 @@ impl OriginNode {
             access_log,
             catalog,
             relay,
+            lease_file,
         })
     }
 
@@ -158,8 +156,10 @@ impl OriginNode {
         self.relay.drain().await;
     }
 
-    /// Transfers this origin's leadership and vote. Responses cannot start afterwards.
+    /// Transfers this origin's leadership and vote, and saves its leases. Responses cannot start
+    /// afterwards.
     pub async fn leave_quorum(&self) {
         self.catalog.drain().await;
+        self.lease_file.clone().close().await;
     }
 }

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use tokio::sync::broadcast;
 
 use crate::{
-    BlobPin, BlobRef, BlobWriter, GROUP_SIZE, PartialBlob, Proof, Segment, StagedBlob,
+    BlobPin, BlobRef, BlobWriter, GROUP_SIZE, PartialBlob, Proof, SavedLease, Segment, StagedBlob,
     align_to_groups,
     blob_file::{BlobFile, get_file_size},
     check_format_version,
@@ -204,6 +204,15 @@ impl BlobStore {
             .pins
             .lock_leases(blob)
             .renew_lease(blob, Instant::now())
+    }
+
+    pub fn list_leases(&self) -> Vec<SavedLease> {
+        self.0.pins.list_leases()
+    }
+
+    /// Takes over a lease that [`Self::list_leases`] returned in an earlier process.
+    pub fn restore_lease(&self, lease: SavedLease) {
+        (self.0.pins.lock_leases(lease.blob)).restore_lease(lease, Instant::now());
     }
 
     pub fn is_pinned(&self, blob: BlobRef) -> bool {

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::BlobRef;
 
@@ -12,9 +13,24 @@ const LEASE_DURATION: Duration = Duration::from_mins(3);
 const MIN_RENEWAL_PERIOD: Duration = Duration::from_hours(1);
 const MIN_BYTES_PER_SECOND: u64 = 4000;
 
+fn get_max_renewal_period(blob: BlobRef) -> Duration {
+    MIN_RENEWAL_PERIOD + Duration::from_secs(blob.size / MIN_BYTES_PER_SECOND)
+}
+
 struct Lease {
-    granted_at: Instant,
     expires_at: Instant,
+    renewable_until: Instant,
+    /// Whether an edge has reported a read in progress.
+    is_renewed: bool,
+}
+
+/// A lease as it is carried over to the next process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedLease {
+    pub blob: BlobRef,
+    pub is_renewed: bool,
+    /// How much longer it can be renewed.
+    renewal_period: Duration,
 }
 
 #[derive(Default)]
@@ -22,25 +38,55 @@ pub(crate) struct LeaseTable(FxHashMap<BlobRef, Lease>);
 
 impl LeaseTable {
     pub fn grant_lease(&mut self, blob: BlobRef, now: Instant) {
+        let lease = SavedLease {
+            blob,
+            is_renewed: self
+                .0
+                .get(&blob)
+                .is_some_and(|lease| lease.is_renewed && now < lease.expires_at),
+            renewal_period: get_max_renewal_period(blob),
+        };
+        self.insert_lease(lease, now);
+    }
+
+    /// The result counts as renewed, so that it is saved again before its next renewal.
+    pub fn restore_lease(&mut self, saved: SavedLease, now: Instant) {
+        let lease = SavedLease {
+            is_renewed: true,
+            ..saved
+        };
+        self.insert_lease(lease, now);
+    }
+
+    fn insert_lease(&mut self, saved: SavedLease, now: Instant) {
         if self.0.len() == self.0.capacity() {
             self.0.retain(|_, lease| now < lease.expires_at);
             self.0.reserve(self.0.len());
         }
         let lease = Lease {
-            granted_at: now,
             expires_at: now + LEASE_DURATION,
+            renewable_until: now + saved.renewal_period.min(get_max_renewal_period(saved.blob)),
+            is_renewed: saved.is_renewed,
         };
-        self.0.insert(blob, lease);
+        self.0.insert(saved.blob, lease);
     }
 
     /// Returns false if `blob` has no lease that can be renewed.
     pub fn renew_lease(&mut self, blob: BlobRef, now: Instant) -> bool {
-        let get_period =
-            || MIN_RENEWAL_PERIOD + Duration::from_secs(blob.size / MIN_BYTES_PER_SECOND);
         (self.0.get_mut(&blob))
-            .filter(|lease| now < lease.expires_at && now - lease.granted_at < get_period())
-            .map(|lease| lease.expires_at = now + LEASE_DURATION)
+            .filter(|lease| now < lease.expires_at.min(lease.renewable_until))
+            .map(|lease| (lease.expires_at, lease.is_renewed) = (now + LEASE_DURATION, true))
             .is_some()
+    }
+
+    pub fn iter_leases(&self, now: Instant) -> impl Iterator<Item = SavedLease> {
+        (self.0.iter())
+            .filter(move |(_, lease)| now < lease.expires_at)
+            .map(move |(blob, lease)| SavedLease {
+                blob: *blob,
+                is_renewed: lease.is_renewed,
+                renewal_period: lease.renewable_until.saturating_duration_since(now),
+            })
     }
 
     pub fn is_leased(&self, blob: BlobRef, now: Instant) -> bool {
@@ -77,5 +123,18 @@ mod tests {
         let first_refusal = (1..1000)
             .find(|minutes| !table.renew_lease(blob, start + Duration::from_mins(*minutes)));
         assert_eq!(first_refusal, Some(70));
+    }
+
+    #[test]
+    fn a_restart_does_not_extend_the_renewal_period() {
+        let (mut table, start) = (LeaseTable::default(), Instant::now());
+        let blob = BlobRef::from_content(b"a");
+        table.grant_lease(blob, start);
+        let saved = table.iter_leases(start + Duration::from_mins(2)).next();
+        let mut table = LeaseTable::default();
+        table.restore_lease(saved.unwrap(), start);
+        let first_refusal = (1..1000)
+            .find(|minutes| !table.renew_lease(blob, start + Duration::from_mins(*minutes)));
+        assert_eq!(first_refusal, Some(58));
     }
 }

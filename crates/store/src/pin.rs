@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc, time::Instant};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
-use crate::{BlobRef, lease::LeaseTable};
+use crate::{BlobRef, SavedLease, lease::LeaseTable};
 
 /// Aligned so that two shards never share a cache line.
 #[derive(Default)]
@@ -34,6 +34,14 @@ impl PinTable {
 
     pub fn lock_leases(&self, blob: BlobRef) -> MutexGuard<'_, LeaseTable> {
         self.get_shard(blob).leases.lock()
+    }
+
+    pub fn list_leases(&self) -> Vec<SavedLease> {
+        let (mut leases, now) = (Vec::new(), Instant::now());
+        for shard in &self.0 {
+            leases.extend(shard.leases.lock().iter_leases(now));
+        }
+        leases
     }
 
     fn get_shard(&self, blob: BlobRef) -> &Arc<Shard> {

@@ -1,5 +1,6 @@
 //! Publishing, repair and garbage collection on clusters of real processes.
 
+mod collection;
 mod commands;
 mod durability;
 mod segments;

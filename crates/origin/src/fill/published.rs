@@ -1,19 +1,28 @@
 //! Tells published blobs from those that a publisher has only uploaded.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use rustc_hash::FxHashSet;
 use splitkey_catalog::state::CatalogState;
 use splitkey_store::{BlobRef, Segment};
-use tokio::sync::{Mutex, watch};
+use tokio::{
+    sync::{Mutex, watch},
+    time::timeout,
+};
 
 /// Shards keep the growth of a set of millions from blocking lookups.
 const SHARD_COUNT: usize = 256;
+/// Bounds how long an edge can obtain new leases on the blobs of an expired generation.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(10);
 
-/// 64-bit fingerprints of the blobs of retained generations. Those of expired blobs, which garbage
-/// collection deletes anyway, stay until the set has doubled.
+/// 64-bit fingerprints of the blobs of retained generations. Those of expired blobs stay until the
+/// set has doubled, or for at most twice `EXPIRY_CHECK_INTERVAL`.
+#[derive(Clone)]
 pub(super) struct PublishedBlobs(Arc<Index>);
 
 struct Index {
@@ -62,14 +71,23 @@ impl PublishedBlobs {
         });
         let blobs = Self(index.clone());
         splitkey_link::spawn_supervised(async move {
-            let mut rebuild_at_count = 0;
-            while states.changed().await.is_ok() {
+            let (mut rebuild_at_count, mut rebuilt_at, mut indexed_oldest) =
+                (0, Instant::now(), None);
+            while !matches!(
+                timeout(EXPIRY_CHECK_INTERVAL, states.changed()).await,
+                Ok(Err(_))
+            ) {
+                let oldest =
+                    (states.borrow().iter_generations().next()).map(|oldest| oldest.generation);
                 index.add_new_generations().await;
-                if index.fingerprints.load().count_blobs() > rebuild_at_count {
+                if index.fingerprints.load().count_blobs() > rebuild_at_count
+                    || (oldest != indexed_oldest && rebuilt_at.elapsed() >= EXPIRY_CHECK_INTERVAL)
+                {
                     if rebuild_at_count > 0 {
                         index.remove_expired_blobs().await;
                     }
                     rebuild_at_count = 2 * index.fingerprints.load().count_blobs().max(1);
+                    (rebuilt_at, indexed_oldest) = (Instant::now(), oldest);
                 }
             }
         });
@@ -90,6 +108,8 @@ impl Index {
         let mut indexed_state = self.indexed_state.clone().lock_owned().await;
         let (index, state) = (self.clone(), self.states.borrow().clone());
         if state.generation() == indexed_state.generation() {
+            // It may retain fewer generations.
+            *indexed_state = state;
             return;
         }
         let update = move || {
