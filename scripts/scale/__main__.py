@@ -42,19 +42,30 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--regions", type=int, default=30)
     parser.add_argument("--image-size", default="4GB")
+    parser.add_argument("--packages", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=0, help="of the clients' choices")
     parser.add_argument(
         "--start-time", type=float, default=0, help="wait for this Unix time first"
     )
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("prepare", help="create the credentials")
     start = commands.add_parser("start", help="start the nodes that are not running")
-    start.add_argument("--origin-set", action="append", default=[], metavar="TOML_LINE")
+    start.add_argument(
+        "--origin-set",
+        action="append",
+        default=[],
+        metavar="TOML_LINE",
+        help="{site} becomes the machine's SITE",
+    )
     start.add_argument("--edge-set", action="append", default=[], metavar="TOML_LINE")
     commands.add_parser("monitor", help="sample nodes and kernel").add_argument(
         "seconds", type=int
     )
     commands.add_parser("publish", help="publish the corpus").add_argument(
         "version", type=int
+    )
+    commands.add_parser("republish", help="publish new files every 10 s").add_argument(
+        "seconds", type=int
     )
     commands.add_parser("run", help="send a scenario's traffic").add_argument(
         "scenario", choices=SCENARIOS
@@ -75,7 +86,9 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     inventory = Inventory(arguments.inventory, arguments.edges, arguments.regions)
-    workload = Workload(arguments.scale, arguments.image_size)
+    workload = Workload(
+        arguments.scale, arguments.image_size, arguments.packages, arguments.seed
+    )
     credentials, data, output = (
         arguments.credentials,
         arguments.data_directory,
@@ -101,6 +114,9 @@ def main() -> None:
         case "start":
             for node in own_nodes:
                 settings = arguments.edge_set if node.region else arguments.origin_set
+                settings = [
+                    line.replace("{site}", node.machine.site) for line in settings
+                ]
                 nodes.start_node(
                     node,
                     "\n".join(
@@ -112,6 +128,8 @@ def main() -> None:
             run_monitor(inventory, arguments.host, data, output, arguments.seconds)
         case "publish" if "publisher" in roles:
             workload.publish_corpus(arguments.version, credentials, data, output)
+        case "republish" if "publisher" in roles:
+            workload.republish_updates(arguments.seconds, credentials, data)
         case "run" if "client" in roles:
             workload.run_scenario(
                 arguments.scenario, inventory, arguments.host, credentials, data, output

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
 
+from latency import print_small_package_times
 from monitor import MACHINE_INTERVAL_SECONDS, Sample
 from scenarios import SCENARIOS
 
@@ -24,6 +25,7 @@ def print_report(
             ["--timeline"] if has_timeline else []
         )
         is_valid &= subprocess.run(command, check=False).returncode == 0
+    print_small_package_times(list(directory.rglob(f"{scenario}.*.times")))
     verified_bytes: Counter[int] = Counter()
     for file in directory.rglob(f"{scenario}.*.report"):
         for second, totals in json.loads(file.read_text())["timeline"].items():

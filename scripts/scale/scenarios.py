@@ -10,7 +10,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from inventory import Inventory
+from latency import write_small_package_times
 
+PUBLISH_INTERVAL_SECONDS = 10
 PACKAGES = "--mix package --rate {500}"
 SLOW_IMAGES = "--mix image --random-offsets --slow 1 --slow-rate 30kB --slow-spread 0.16 --drain 0s"
 VICTIMS = f"{SLOW_IMAGES} --clients {{10000}} --ramp 20s --duration 60s"
@@ -40,6 +42,11 @@ SCENARIOS = {
         "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 100s",
         "packages": f"{PACKAGES} --duration 100s",
     },
+    # Run `republish` beside it, and again with another --seed for warm caches.
+    "cold-tail": {
+        "images": "--mix image --random-offsets --slow 1 --drain 0s --clients {2000} --ramp 5s --duration 40s",
+        "packages": "--mix package --rate {600} --duration 40s",
+    },
     "requests": {
         "indexes": "--mix index --conditional 0.5 --rate {52000} --new-connections 0.2 --warmup 10s --duration 20s"
     },
@@ -52,9 +59,11 @@ class Workload:
 
     scale: float
     image_size: str
+    package_count: int
+    seed: int
 
     def get_corpus_arguments(self) -> list[str]:
-        return f"--packages 1000 --indexes 100 --index-size 4KiB --image-size {self.image_size}".split()
+        return f"--packages {self.package_count} --indexes 100 --index-size 4KiB --image-size {self.image_size}".split()
 
     def publish_corpus(
         self,
@@ -89,6 +98,20 @@ class Workload:
         print(
             f"version {version} confirmed at {time.time():.1f}, after {time.time() - start_time:.1f} s"
         )
+
+    def republish_updates(
+        self, duration_seconds: int, credentials: Path, data_directory: Path
+    ) -> None:
+        """Publishes 20 new packages every 10 s, beside the corpus."""
+        tree, start_time = data_directory / "updates", time.time()
+        for offset in range(0, duration_seconds, PUBLISH_INTERVAL_SECONDS):
+            time.sleep(max(0, start_time + offset - time.time()))
+            options = f"--version={int(time.time()) % 10_000} --packages=20 --indexes=8 --images=0"
+            subprocess.run(
+                ["splitkey-load", "corpus", tree, *options.split()], check=True
+            )
+            options = f"--config={credentials}/admin.toml --prefix=/updates"
+            subprocess.run(["splitkey", "publish", *options.split(), tree], check=True)
 
     def run_scenario(
         self,
@@ -125,7 +148,7 @@ class Workload:
                 "run",
                 ",".join(addresses),
                 f"--cacert={credentials}/site.pem",
-                f"--seed={index * 10 + len(processes)}",
+                f"--seed={self.seed * 100_000 + index * 10 + len(processes)}",
                 f"--report={output_directory}/{name}.report",
                 f"--history={history}",
             ]
@@ -139,6 +162,9 @@ class Workload:
             f"{socket.gethostbyname(victim.machine.host)}:{victim.https_port}"
         )
         for name in processes:
+            write_small_package_times(
+                data_directory / f"{name}.history", output_directory / f"{name}.times"
+            )
             command = [
                 "splitkey-checker",
                 "summarize",
