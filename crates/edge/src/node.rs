@@ -68,7 +68,7 @@ impl EdgeNode {
 
         let revocations = control.clone();
         let serving = listener.serve(
-            cache.router(),
+            cache.create_routes(),
             move |peer| revocations.is_revoked(peer),
             |_, _, _| (),
         );

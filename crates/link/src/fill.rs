@@ -7,15 +7,36 @@ use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobHash, BlobRef, Segment, align_to_groups};
 
+use crate::{
+    Role,
+    rpc::{Limits, Route, Rpc},
+};
+
 /// `GET` with [`SegmentPath`] and [`SegmentQuery`] returns the segment's verified stream.
-pub const SEGMENT_ROUTE: &str = "/edge/segments/{hash}/{size}/{index}";
-/// `Vec<Segment>` to `u64`, the number of them that the edge has cached on return.
-pub const PREFETCH_PATH: &str = "/origin/prefetch";
+pub const SEGMENT_ROUTE: Route = Route {
+    path: "/edge/segments/{hash}/{size}/{index}",
+    roles: &[Role::Edge],
+    limits: Limits::FILL,
+};
 /// Unit of content that caches hold and verify, in bytes. A multiple of the record and group sizes.
 pub const CHUNK_SIZE: u64 = 256 << 10;
 
 const FIRST_CHUNK_HEADER: &str = "splitkey-first-block";
 const EXCERPT_HEADER: &str = "splitkey-excerpt";
+
+/// Asks an edge to fill segments. The reply is the number of them that it has cached.
+pub struct PrefetchSegments;
+
+impl Rpc for PrefetchSegments {
+    const ROUTE: Route = Route {
+        path: "/origin/prefetch",
+        roles: &[Role::Origin],
+        limits: Limits::TRUSTED,
+    };
+    const SERVER: Role = Role::Edge;
+    type Request = Vec<Segment>;
+    type Reply = u64;
+}
 
 /// What one fill transfers: a segment, or an *excerpt* of it for a short range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -25,7 +25,7 @@ const RECORD_LENGTH: usize = 16 << 10;
 
 pub fn create_router(cache: FaultyCache) -> Router {
     Router::new()
-        .route(SEGMENT_ROUTE, get(serve_segment))
+        .route(SEGMENT_ROUTE.path, get(serve_segment))
         .route("/blob/{hash}/{size}/{offset}/{length}", get(serve_range))
         .with_state(cache)
 }

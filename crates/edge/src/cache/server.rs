@@ -3,11 +3,11 @@
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use axum::{
-    Extension, Router,
+    Extension,
     body::Body,
     extract::{Path, State},
     response::IntoResponse,
-    routing::{get, post},
+    routing::get,
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
@@ -15,8 +15,8 @@ use http::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
 use parking_lot::Mutex;
 use splitkey_link::{
     PeerIdentity,
-    fill::{FillUnit, Layout, PREFETCH_PATH, SEGMENT_ROUTE, SegmentPath, hold_until_sent},
-    rpc::Postcard,
+    fill::{FillUnit, Layout, PrefetchSegments, SEGMENT_ROUTE, SegmentPath, hold_until_sent},
+    rpc::Routes,
 };
 use splitkey_store::{Segment, stream::get_encoded_size};
 use tokio::sync::Semaphore;
@@ -34,19 +34,20 @@ const PEER_TRANSFER_LIMITS: [usize; 2] = [128, 16];
 type PeerPermits = Arc<Mutex<HashMap<Arc<str>, [Arc<Semaphore>; 2]>>>;
 
 impl Cache {
-    pub fn router(&self) -> Router {
-        Router::new()
-            .route(SEGMENT_ROUTE, get(serve_segment))
-            .route(PREFETCH_PATH, post(prefetch_segments))
-            .layer(Extension(PeerPermits::default()))
-            .with_state(self.clone())
+    pub fn create_routes(&self) -> Routes {
+        let cache = self.clone();
+        let state = (self.clone(), PeerPermits::default());
+        Routes::default()
+            .add_route(SEGMENT_ROUTE, get(serve_segment).with_state(state))
+            .add_rpc(PrefetchSegments, async move |_, segments| {
+                Ok(prefetch_segments(cache, segments).await)
+            })
     }
 }
 
 async fn serve_segment(
-    State(cache): State<Cache>,
+    State((cache, peer_permits)): State<(Cache, PeerPermits)>,
     Extension(peer): Extension<PeerIdentity>,
-    Extension(peer_permits): Extension<PeerPermits>,
     Path(path): Path<SegmentPath>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, (StatusCode, String)> {
@@ -95,10 +96,7 @@ fn encode_unit(
         .try_flatten()
 }
 
-async fn prefetch_segments(
-    State(cache): State<Cache>,
-    Postcard(segments): Postcard<Vec<Segment>>,
-) -> Postcard<u64> {
+async fn prefetch_segments(cache: Cache, segments: Vec<Segment>) -> u64 {
     let count_loaded = |segments: Vec<Segment>, concurrency| {
         stream::iter(segments)
             .map(|segment| {
@@ -118,5 +116,5 @@ async fn prefetch_segments(
         count_loaded(bulk, BULK_PREFETCH_CONCURRENCY),
         count_loaded(small, SMALL_PREFETCH_CONCURRENCY)
     );
-    Postcard(counts.0 + counts.1)
+    counts.0 + counts.1
 }

@@ -12,7 +12,6 @@ use std::{
 };
 
 use axum::{
-    Router,
     body::Body,
     extract::Path,
     response::{IntoResponse, Response},
@@ -107,7 +106,7 @@ impl Fleet {
         );
         let cache =
             Cache::open(self.directory.join(name), &CacheConfig::default(), upstream).unwrap();
-        tokio::spawn(listener.serve(cache.router(), |_| false, |_, _, _| ()));
+        tokio::spawn(listener.serve(cache.create_routes(), |_| false, |_, _, _| ()));
         self.add_member(endpoint, region);
         cache
     }
@@ -128,7 +127,7 @@ impl Fleet {
             )
         };
         tokio::spawn(listener.serve(
-            Router::new().route(SEGMENT_ROUTE, get(handler)),
+            rpc::Routes::default().add_route(SEGMENT_ROUTE, get(handler)),
             |_| false,
             |_, _, _| (),
         ));

@@ -123,12 +123,7 @@ impl RpcServer {
             },
         }));
         let mut paths = matchit::Router::new();
-        let segments = super::Route {
-            path: crate::fill::SEGMENT_ROUTE,
-            roles: &[Role::Origin, Role::Edge],
-            limits: Limits::FILL,
-        };
-        for route in routes.declarations.into_iter().chain([segments]) {
+        for route in routes.declarations {
             for (path, roles) in route.list_paths() {
                 (paths.insert(&path, entries.len())).expect("each path is valid and declared once");
                 // The series that exist from the start list what each role can reach.

@@ -14,21 +14,22 @@ use std::{
 };
 
 use axum::{
-    Extension, Router,
+    Extension,
     body::Body,
     extract::{Path, Query, State},
     response::IntoResponse,
     routing::get,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use http::{StatusCode, header::CONTENT_LENGTH};
+use http::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
 use parking_lot::Mutex;
 use splitkey_catalog::state::CatalogState;
 use splitkey_link::{
     PeerIdentity,
-    fill::{Hedge, SEGMENT_ROUTE, SegmentPath, SegmentQuery, is_bulk},
+    fill::{FillUnit, Hedge, Layout, SEGMENT_ROUTE, SegmentPath, SegmentQuery, hold_until_sent},
+    rpc::Routes,
 };
-use splitkey_store::{BlobStore, ReadError, Segment, stream::get_encoded_size};
+use splitkey_store::{BlobStore, ReadError, stream::get_encoded_size};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 pub use self::prefetch::prefetch;
@@ -54,10 +55,9 @@ pub fn router(
     store: BlobStore,
     admission: Admission,
     states: watch::Receiver<Arc<CatalogState>>,
-) -> Router {
-    Router::new()
-        .route(SEGMENT_ROUTE, get(serve_segment))
-        .with_state(Server::new(store, admission, states))
+) -> Routes {
+    let server = Server::new(store, admission, states);
+    Routes::default().add_route(SEGMENT_ROUTE, get(serve_segment).with_state(server))
 }
 
 struct Server {
@@ -66,7 +66,7 @@ struct Server {
     published: PublishedBlobs,
     edges: Mutex<HashMap<Arc<str>, Arc<Edge>>>,
     /// The receivers of each queued or running transfer.
-    transfers: Mutex<HashMap<Segment, Vec<Arc<Edge>>>>,
+    transfers: Mutex<HashMap<FillUnit, Vec<Arc<Edge>>>>,
 }
 
 struct Edge {
@@ -77,7 +77,7 @@ struct Edge {
     /// Small and bulk chunks that have been granted the uplink.
     turn_counts: [AtomicU64; 2],
     /// This edge's refused hedges.
-    deferrals: Mutex<HashMap<Segment, Deferral>>,
+    deferrals: Mutex<HashMap<FillUnit, Deferral>>,
 }
 
 impl Edge {
@@ -127,14 +127,14 @@ impl Server {
     /// Whether the uplink is what delays the request that `hedge` would bypass. Serving such a
     /// hedge would send a second copy when bandwidth is scarcest. Segments are spread evenly over
     /// the origins, so one that is saturated assumes that the others are too.
-    fn is_redundant(&self, requester: &Edge, segment: Segment, hedge: Hedge) -> bool {
+    fn is_redundant(&self, requester: &Edge, unit: FillUnit, hedge: Hedge) -> bool {
         let transfers = self.transfers.lock();
         if hedge == Hedge::Origin {
             let mut receivers = transfers.values().flatten();
             return receivers.any(|edge| edge.is_throttled(0) || edge.is_throttled(1));
         }
-        let size_class = usize::from(is_bulk(&segment));
-        let receivers = transfers.get(&segment).into_iter().flatten();
+        let size_class = usize::from(unit.is_bulk());
+        let receivers = transfers.get(&unit).into_iter().flatten();
         let mut owners = (receivers.filter(|edge| edge.is_throttled(size_class))).peekable();
         let Some(&owner) = owners.peek() else {
             return false;
@@ -145,7 +145,7 @@ impl Server {
         }
         // Each turn counts as a full chunk, so requests for short segments cannot extend the wait.
         let chunk_length = owner.share.get_max_fill_length().min(256 << 10) as u64;
-        let deferral = deferrals.entry(segment).or_insert_with(|| Deferral {
+        let deferral = deferrals.entry(unit).or_insert_with(|| Deferral {
             owner: owner.clone(),
             last_turn: owner.turn_counts[size_class].load(Relaxed)
                 + MAX_DEFERRAL_LENGTH / chunk_length,
@@ -157,29 +157,29 @@ impl Server {
     }
 }
 
-/// One segment on its way to one edge.
+/// One segment or excerpt on its way to one edge.
 struct Transfer {
     server: Arc<Server>,
     edge: Arc<Edge>,
-    segment: Segment,
+    unit: FillUnit,
     requested_at: Instant,
     permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Transfer {
-    async fn start(server: Arc<Server>, edge_name: &Arc<str>, segment: Segment) -> Arc<Self> {
+    async fn start(server: Arc<Server>, edge_name: &Arc<str>, unit: FillUnit) -> Arc<Self> {
         let edge = server.get_edge(edge_name);
-        let permits = edge.permits[usize::from(is_bulk(&segment))].clone();
+        let permits = edge.permits[usize::from(unit.is_bulk())].clone();
         server
             .transfers
             .lock()
-            .entry(segment)
+            .entry(unit)
             .or_default()
             .push(edge.clone());
         let mut transfer = Self {
             server,
             edge,
-            segment,
+            unit,
             requested_at: Instant::now(),
             permit: None,
         };
@@ -188,10 +188,10 @@ impl Transfer {
     }
 
     async fn charge_uplink(&self, length: usize) {
-        let size_class = usize::from(is_bulk(&self.segment));
+        let size_class = usize::from(self.unit.is_bulk());
         let mut acquisition = pin!(self.edge.share.acquire_uplink(
             length,
-            is_bulk(&self.segment),
+            self.unit.is_bulk(),
             self.requested_at
         ));
         if futures::poll!(&mut acquisition).is_pending() {
@@ -209,12 +209,12 @@ impl Drop for Transfer {
     fn drop(&mut self) {
         let mut transfers = self.server.transfers.lock();
         let edges = transfers
-            .get_mut(&self.segment)
+            .get_mut(&self.unit)
             .expect("registered at the start");
         let index = edges.iter().position(|edge| Arc::ptr_eq(edge, &self.edge));
         edges.swap_remove(index.expect("registered at the start"));
         if edges.is_empty() {
-            transfers.remove(&self.segment);
+            transfers.remove(&self.unit);
         }
     }
 }
@@ -224,6 +224,7 @@ async fn serve_segment(
     Extension(peer): Extension<PeerIdentity>,
     Path(path): Path<SegmentPath>,
     Query(query): Query<SegmentQuery>,
+    headers: HeaderMap,
 ) -> Result<impl IntoResponse, StatusCode> {
     let edge = server.get_edge(&peer.name);
     edge.share
@@ -231,18 +232,19 @@ async fn serve_segment(
         .await;
     count_sent_bytes(SentKind::Fill, RESPONSE_OVERHEAD);
     let segment = path.to_segment().ok_or(StatusCode::NOT_FOUND)?;
-    let (blob, range) = (segment.blob, segment.range());
+    let unit = Layout::from_headers(segment, &headers).unit;
+    let (blob, range) = (segment.blob, unit.range());
     if !server.store.is_pinned(blob) && !server.published.contains(blob).await {
         return Err(StatusCode::NOT_FOUND);
     }
     if query
         .hedge
-        .is_some_and(|hedge| server.is_redundant(&edge, segment, hedge))
+        .is_some_and(|hedge| server.is_redundant(&edge, unit, hedge))
     {
         return Err(StatusCode::TOO_MANY_REQUESTS);
     }
     let mut chunks = server.store.stream_range(blob, range.clone()).boxed();
-    let transfer = Transfer::start(server, &peer.name, segment).await;
+    let transfer = Transfer::start(server, &peer.name, unit).await;
     let first_chunk = chunks.try_next().await.map_err(|error| match error {
         ReadError::Missing(_) | ReadError::Corrupt(_) => StatusCode::NOT_FOUND,
         ReadError::Io(_) => StatusCode::SERVICE_UNAVAILABLE,
@@ -262,11 +264,12 @@ async fn serve_segment(
             let transfer = transfer.clone();
             async move {
                 transfer.charge_uplink(chunk.len()).await;
-                Ok(chunk)
+                Ok(hold_until_sent(chunk, transfer))
             }
         });
     Ok((
         [(CONTENT_LENGTH, get_encoded_size(blob, range))],
+        Layout::in_order(unit).to_headers(),
         Body::from_stream(body),
     ))
 }
@@ -317,6 +320,7 @@ mod tests {
             Extension(peer),
             Path(path.unwrap()),
             Query(SegmentQuery { hedge }),
+            HeaderMap::new(),
         )
         .await
         .into_response()

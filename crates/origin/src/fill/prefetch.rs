@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use splitkey_admin_api::publishing::PrefetchReport;
-use splitkey_link::{Endpoint, Role, fill::PREFETCH_PATH, fleet::EdgeStatus, rpc};
+use splitkey_link::{Endpoint, fill::PrefetchSegments, fleet::EdgeStatus, rpc};
 use splitkey_store::{BlobRef, BlobStore, RendezvousSeed, Segment};
 use tokio::time::{Instant, timeout_at};
 
@@ -37,7 +37,7 @@ pub async fn prefetch(
                 .iter()
                 .map(|index| segments[*index as usize])
                 .collect();
-            let call = client.call::<u64>(endpoint, Role::Edge, PREFETCH_PATH, &batch);
+            let call = client.invoke(PrefetchSegments, endpoint, &batch);
             let Ok(Ok(count)) = timeout_at(deadline, call).await else {
                 break;
             };
