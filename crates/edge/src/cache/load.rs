@@ -28,8 +28,9 @@ const _: () = assert!(CHUNKS_PER_SEGMENT == u8::BITS as u64, "chunk masks are u8
 /// client has stalled, must not hold memory outside the tier's limit.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// With more loads in progress, read-ahead starts no fill: it would only delay waiting clients.
-const BUSY_LOAD_COUNT: usize = 32;
+/// With more small or bulk fills in progress, read-ahead starts none of that size: it would only
+/// delay waiting clients.
+pub(super) const BUSY_FILL_COUNTS: [usize; 2] = [256, 40];
 /// Once its excerpts add up to this fraction of a segment, the whole segment is filled and stored.
 /// Fill is then at most 1.25 times the segment, and 5 times the groups that were requested.
 const EXCERPT_FRACTION_DIVISOR: u64 = 4;
@@ -292,8 +293,9 @@ impl Cache {
     /// Removes `load` from the load table before it returns.
     async fn fill(&self, load: Arc<Load>) {
         let remove_if_unused = || self.remove_load_if(&load, || !load.has_waiter());
-        let is_busy = self.0.loads.lock().len() > BUSY_LOAD_COUNT;
-        if is_busy && remove_if_unused() {
+        let size_class = usize::from(load.layout.unit.is_bulk());
+        let read_ahead_permit = self.0.read_ahead_permits[size_class].try_acquire();
+        if read_ahead_permit.is_err() && remove_if_unused() {
             return;
         }
         let permits = self.0.source.get_fill_permits(&load);

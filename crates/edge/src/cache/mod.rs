@@ -98,6 +98,8 @@ struct Inner {
     loads: Mutex<HashMap<FillUnit, Arc<Load>>>,
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
+    /// For small and for bulk fills. One with a waiter takes a permit if it can, and runs anyway.
+    read_ahead_permits: [Semaphore; 2],
     read_ahead_budget: Arc<read_ahead::Budget>,
     /// Bulk fills verify on at most half of the runtime's threads, one chunk per turn, so that
     /// small fills and heartbeats never wait behind all of them in the run queue.
@@ -137,6 +139,7 @@ impl Cache {
             source,
             loads: Mutex::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
+            read_ahead_permits: load::BUSY_FILL_COUNTS.map(Semaphore::new),
             read_ahead_budget: read_ahead::Budget::new(memory_size.0),
             verification_permits: Semaphore::new(runtime.metrics().num_workers().div_ceil(2))
                 .into(),

@@ -9,9 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{CHUNK_SIZE, load::CHUNKS_PER_SEGMENT};
+use super::CHUNK_SIZE;
 
-const MAX_CHUNK_COUNT: u64 = 64;
+/// Holds nearly every package whole, so that its segments are filled in one round trip.
+const INITIAL_CHUNK_COUNT: u64 = 64;
+/// The bandwidth-delay product of 1 Gbit/s and 270 ms.
+const MAX_CHUNK_COUNT: u64 = 128;
 /// A window shrinks when its consumer would need longer than this to drain it.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(1);
 
@@ -42,6 +45,8 @@ pub(super) enum Access {
 pub(super) struct Window {
     budget: Arc<Budget>,
     chunk_count: u64,
+    /// The index after the last chunk of the reader's range.
+    end_index: u64,
     /// First chunk that has not been requested; 0 before the first access.
     next_index: u64,
     /// When the consumer received its previous chunk.
@@ -49,10 +54,11 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(budget: Arc<Budget>, now: Instant) -> Self {
+    pub fn new(budget: Arc<Budget>, end_index: u64, now: Instant) -> Self {
         Self {
             budget,
             chunk_count: 0,
+            end_index,
             next_index: 0,
             received_at: now,
         }
@@ -65,7 +71,7 @@ impl Window {
         let desired_count = match access {
             // Readers that start at different offsets share no segment, and may be slow.
             _ if self.next_index == 0 && index > 0 => 0,
-            _ if self.next_index == 0 => CHUNKS_PER_SEGMENT,
+            _ if self.next_index == 0 => INITIAL_CHUNK_COUNT,
             _ if was_evicted || drain_time > MAX_DRAIN_TIME => self.chunk_count / 2,
             Access::Hit => self.chunk_count,
             Access::Loading | Access::Absent => (2 * self.chunk_count).clamp(1, MAX_CHUNK_COUNT),
@@ -77,7 +83,8 @@ impl Window {
         } = &*self.budget;
         let available_count =
             (chunk_limit + self.chunk_count).saturating_sub(used_chunk_count.load(Relaxed));
-        self.set_chunk_count(desired_count.min(available_count / 2));
+        let remaining_count = self.end_index.saturating_sub(index + 1);
+        self.set_chunk_count(desired_count.min(available_count / 2).min(remaining_count));
         if access == Access::Absent || self.next_index <= index {
             self.next_index = index + 1;
         }
@@ -110,9 +117,9 @@ mod tests {
     #[test]
     fn reader_that_starts_inside_a_blob_reads_ahead_only_once_it_proves_fast() {
         let (budget, now) = (Budget::new(400 << 20), Instant::now());
-        let mut window = Window::new(budget.clone(), now);
-        assert_eq!(window.advance_to(0, Access::Absent, now), 1..9);
-        let mut window = Window::new(budget, now);
+        let mut window = Window::new(budget.clone(), 1000, now);
+        assert_eq!(window.advance_to(0, Access::Absent, now), 1..65);
+        let mut window = Window::new(budget, 1000, now);
         assert!(window.advance_to(100, Access::Absent, now).is_empty());
         assert_eq!(window.advance_to(101, Access::Loading, now), 102..103);
     }
@@ -120,9 +127,9 @@ mod tests {
     #[test]
     fn waiting_readers_share_the_budget_and_slow_ones_return_it() {
         let (budget, now) = (Budget::new(400 << 20), Instant::now());
-        for (reader_count, expected_counts) in [(1, 64..=64), (9, 18..=22)] {
+        for (reader_count, expected_counts) in [(1, 100..=100), (9, 18..=22)] {
             let mut windows: Vec<_> = (0..reader_count)
-                .map(|_| Window::new(budget.clone(), now))
+                .map(|_| Window::new(budget.clone(), 1000, now))
                 .collect();
             for index in 0..50 {
                 for window in &mut windows {

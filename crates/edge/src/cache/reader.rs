@@ -1,7 +1,6 @@
 //! Non-blocking reads of one blob, with read-ahead that follows the consumer's speed.
 
 use std::{
-    io,
     ops::Range,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -16,14 +15,13 @@ use splitkey_store::{BlobRef, SEGMENT_SIZE, Segment};
 
 use super::{
     CHUNK_SIZE, Cache, CacheError,
+    disk_index::FileKey,
     load::{CHUNKS_PER_SEGMENT, ChunkRequest},
     memory::Chunk,
     metrics::{METRICS, Tier},
     read_ahead::{Access, Window},
     segment_file::Trailer,
 };
-
-use crate::relay::ContentSource;
 
 /// Delays between a client's attempts to load a chunk. They outlast an outage of all origins.
 const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -94,6 +92,20 @@ impl Reader {
     ) -> Poll<Result<Bytes, CacheError>> {
         self.poll_chunk(context, offset)
             .map_ok(|chunk| chunk.slice_from(offset))
+    }
+
+    /// Starts the fills that the first read would start, unless the edge is busy. Does not block.
+    pub fn prefetch(&mut self) {
+        if self.range.is_empty() || self.current_index.is_some() || self.window.is_some() {
+            return;
+        }
+        let request = self.create_request(self.range.start / CHUNK_SIZE, true);
+        let is_on_disk =
+            || (self.cache.0.disk).contains(&FileKey::from_segment(&request.unit.segment()));
+        if self.cache.peek_chunk(request).is_none() && !is_on_disk() {
+            self.cache.read_chunk_ahead(request);
+            self.extend_read_ahead(request.index, Access::Absent);
+        }
     }
 
     pub(super) fn poll_chunk(
@@ -209,11 +221,15 @@ impl Reader {
             return;
         }
         let now = Instant::now();
-        let window = self
-            .window
-            .get_or_insert_with(|| Window::new(self.cache.0.read_ahead_budget.clone(), now));
-        let indexes = window.advance_to(index, access, now);
-        for index in indexes.start..indexes.end.min(self.range.end.div_ceil(CHUNK_SIZE)) {
+        let window = self.window.get_or_insert_with(|| {
+            let end_index = self.range.end.div_ceil(CHUNK_SIZE);
+            Window::new(self.cache.0.read_ahead_budget.clone(), end_index, now)
+        });
+        if self.current_index.is_none() {
+            // The time between a prefetch and the first read says nothing about the consumer.
+            window.received_at = now;
+        }
+        for index in window.advance_to(index, access, now) {
             self.cache
                 .read_chunk_ahead(self.create_request(index, true));
         }
@@ -247,21 +263,5 @@ impl Reader {
             METRICS.read_bytes[tier as usize]
                 .inc_by(length.min(self.range.end.saturating_sub(offset)));
         }
-    }
-}
-
-impl ContentSource for Cache {
-    type Reader = Reader;
-
-    fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Reader {
-        Cache::open_reader(self, blob, range)
-    }
-
-    fn poll_read(
-        reader: &mut Reader,
-        context: &mut Context<'_>,
-        offset: u64,
-    ) -> Poll<io::Result<Bytes>> {
-        reader.poll_read(context, offset).map_err(io::Error::other)
     }
 }

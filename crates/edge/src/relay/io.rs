@@ -9,6 +9,8 @@ use std::{
 use bytes::Bytes;
 use splitkey_store::BlobRef;
 
+use crate::cache::{Cache, Reader};
+
 /// A non-blocking connection to a client. Dropping it closes it gracefully.
 pub trait ClientSocket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize>;
@@ -35,4 +37,20 @@ pub trait ContentSource {
         context: &mut Context,
         offset: u64,
     ) -> Poll<io::Result<Bytes>>;
+}
+
+impl ContentSource for Cache {
+    type Reader = Reader;
+
+    fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Reader {
+        Cache::open_reader(self, blob, range)
+    }
+
+    fn poll_read(
+        reader: &mut Reader,
+        context: &mut Context<'_>,
+        offset: u64,
+    ) -> Poll<io::Result<Bytes>> {
+        reader.poll_read(context, offset).map_err(io::Error::other)
+    }
 }

@@ -373,3 +373,20 @@ async fn cache_that_stopped_writing_reads_the_files_of_its_successor() {
     assert_serves(&old_cache, &second).await;
     assert_eq!(fixture.fetch_count.load(SeqCst), 2);
 }
+
+#[tokio::test]
+async fn prefetch_fills_the_range_without_a_read() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(64, 256);
+    let (blob, content) = fixture.insert_content(3 * SEGMENT_SIZE);
+    let mut reader = cache.open_reader(blob, 0..2 * SEGMENT_SIZE);
+    reader.prefetch();
+    reader.prefetch();
+    tokio::task::yield_now().await;
+    while fixture.list_files().await.len() < 2 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(fixture.fetch_count.load(SeqCst), 2);
+    assert_serves(&cache, &content).await;
+    assert_eq!(fixture.fetch_count.load(SeqCst), 3);
+}
