@@ -47,6 +47,20 @@ Leases have no per-edge share. Renewals end one hour plus a read at 4 kB/s after
 the withdrawal. They therefore outlast the default 48 h of retention only for blobs over 677 MB. In split mode an
 edge can already pin each of those without any time limit, with one byte of credit every 300 s.
 
+Two faults remained, both with a test that fails on release 0.1.0. Leases lived in the memory of the one origin that sent
+the manifest, so its restart cut the download, and so did its loss, since the other origins had collected the blob.
+
+| Option | Result |
+|---|---|
+| Accept any renewal for some minutes after a start | Not built: an edge could pin, and so read, a blob that was only uploaded |
+| The edge presents the read token as proof | Not built: token keys end with their process |
+| Leases in the replicated log | Not built: a commit for each download |
+| Save leases to a file, and let a renewal of a published blob grant one at any origin | Chosen |
+
+The file holds the leases that edges have renewed, every 5 s, and all of them at a graceful exit. A crash in the first 10 s of
+a download can still lose its lease, which matters only if its generation also expires within those seconds. An edge can now
+lease any published blob without a manifest; it could already request one.
+
 Still open: each read of a `multipart/byteranges` body must start within the token's 60 s, or the client needs a new
 manifest, which it cannot get for a replaced file.
 
@@ -84,3 +98,25 @@ The check before a promotion must be quick, because every restart waits for it. 
 store once, by directory and without `stat`, and afterwards examines only new generations. The leader
 compares the short lists of what each origin lacks. A blob that no reachable origin holds is
 disregarded; otherwise one lost file would block every later restart.
+
+## The missing list after a snapshot
+
+An origin that started from a snapshot listed that state's blobs as missing, and kept them after the log had expired their
+generations. No origin could supply them, the others did not report them as missing, and so the check above withheld its
+vote until the next audit. Three paths could add a blob that was not retained: that one, a repair that ended after an expiry,
+and a report of damage to a reserved blob. The list now has one rule, that it holds only retained blobs of the newest state
+examined. Checking it visits every retained blob, so it is done only when the list is not empty and a generation has expired
+or damage was reported.
+
+## Clocks
+
+The leader expired generations and `--delete-after` paths by its own clock: three days ahead, it removed a path that had a day
+left. A proposer whose clock was behind did the same through `published_at`.
+
+| Option | Result |
+|---|---|
+| Monotonic time since this process saw the generation | Not built: with a restart every day, nothing would ever expire |
+| A background estimate of each peer's offset | Not built: it misses a clock that jumps between samples |
+| Ask the voters, and use the time that a majority has reached (expiry) or not passed (commit) | Chosen: it runs beside the commit's read barrier, and ends at the first majority that agrees within 2 s |
+
+A single origin still trusts its clock.

@@ -17,7 +17,10 @@ use splitkey_link::{
 };
 use splitkey_store::{BlobStore, SavedLease};
 
-use crate::metrics::{SentKind, count_sent_bytes};
+use crate::{
+    fill::PublishedBlobs,
+    metrics::{SentKind, count_sent_bytes},
+};
 
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval between saves is at least this multiple of a save's duration.
@@ -31,10 +34,15 @@ static RENEWALS: LazyLock<IntCounter> = LazyLock::new(|| {
     .expect("the metric is registered once")
 });
 
-pub fn create_routes(store: BlobStore) -> Routes {
+/// A renewal of a published blob also grants a lease, so that a download does not depend on the one
+/// origin that sent its manifest.
+pub fn create_routes(store: BlobStore, published: PublishedBlobs) -> Routes {
     LazyLock::force(&RENEWALS);
     Routes::default().add_rpc(RenewLeases, async move |_, blobs| {
         for blob in blobs {
+            if published.contains(blob).await {
+                store.grant_lease(blob);
+            }
             RENEWALS.inc_by(store.renew_lease(blob).into());
         }
         count_sent_bytes(SentKind::Control, estimate_wire_length(&()));

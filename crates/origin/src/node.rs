@@ -15,7 +15,7 @@ use crate::{
     config::OriginConfig,
     fill,
     fleet::Fleet,
-    lease::{self, LeaseFile},
+    lease::LeaseFile,
     operations::{self, Reporter},
     relay::{self, Relay},
     tagging::Tagging,
@@ -101,15 +101,14 @@ impl OriginNode {
         };
         let edge_routes = fleet
             .create_routes(admission.clone())
-            .merge(fill::router(store.clone(), admission, catalog.subscribe()))
+            .merge(fill::router(store, admission, catalog.subscribe()))
             .map_router(|router| operations::require_revocation_list(router, catalog.clone()));
         let routes = edge_routes
             .merge(catalog.router())
             .merge(reporter.start()?)
             .merge(operations::create_routes(catalog.clone()))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
-            .merge(splitkey_replication::router(replicator, prefetch))
-            .merge(lease::create_routes(store));
+            .merge(splitkey_replication::router(replicator, prefetch));
         let state = catalog.subscribe();
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         splitkey_link::spawn_supervised(listener.serve(

@@ -106,6 +106,28 @@ fn a_lease_survives_a_graceful_restart_and_a_crash() -> Result<()> {
     })
 }
 
+#[test]
+fn every_origin_holds_a_lease_so_that_any_may_fail() -> Result<()> {
+    let cluster = start_collecting_cluster(3)?;
+    download_during_fault(&cluster, || {
+        wait_until("the edge has renewed the lease at every origin", || {
+            cluster.origins.iter().all(|origin| {
+                (origin.read_metrics())
+                    .is_ok_and(|metrics| metrics.sum("splitkey_origin_lease_renewals_total") > 0.0)
+            })
+        })?;
+        cluster.publish_files(&[(IMAGE, "replaced")])?;
+        wait_for_collection(&cluster, &cluster.origins, "before the failures")?;
+        // One of the origins sent the manifest. Each loses its disk in turn, except the last.
+        for origin in &cluster.origins[..2] {
+            origin.kill()?;
+            std::fs::remove_dir_all(&origin.data_directory)?;
+            origin.restart()?;
+        }
+        Ok(())
+    })
+}
+
 fn restart_with_clock_offset(cluster: &Cluster, origin: &Node, offset: &str) -> Result<()> {
     origin.kill()?;
     let mut command = create_faketime_command(&cluster.binary);

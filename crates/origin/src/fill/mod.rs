@@ -33,7 +33,7 @@ use splitkey_store::{BlobStore, ReadError, stream::get_encoded_size};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 pub use self::prefetch::prefetch;
-use self::published::PublishedBlobs;
+pub(crate) use self::published::PublishedBlobs;
 use crate::{
     admission::{Admission, EdgeShare},
     metrics::{SentKind, count_sent_bytes},
@@ -50,14 +50,15 @@ const MAX_DEFERRAL_LENGTH: u64 = 32 << 20;
 /// More than the fills that an edge runs at once by default.
 const MAX_DEFERRAL_COUNT: usize = 2048;
 
-/// Returns the handler of edges' segment requests. `states` may be stale.
+/// Returns the handler of edges' segment requests and lease renewals. `states` may be stale.
 pub fn router(
     store: BlobStore,
     admission: Admission,
     states: watch::Receiver<Arc<CatalogState>>,
 ) -> Routes {
-    let server = Server::new(store, admission, states);
-    Routes::default().add_route(SEGMENT_ROUTE, get(serve_segment).with_state(server))
+    let server = Server::new(store.clone(), admission, states);
+    crate::lease::create_routes(store, server.published.clone())
+        .add_route(SEGMENT_ROUTE, get(serve_segment).with_state(server))
 }
 
 struct Server {

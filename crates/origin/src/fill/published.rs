@@ -23,7 +23,7 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(10);
 /// 64-bit fingerprints of the blobs of retained generations. Those of expired blobs stay until the
 /// set has doubled, or for at most twice `EXPIRY_CHECK_INTERVAL`.
 #[derive(Clone)]
-pub(super) struct PublishedBlobs(Arc<Index>);
+pub(crate) struct PublishedBlobs(Arc<Index>);
 
 struct Index {
     states: watch::Receiver<Arc<CatalogState>>,
