@@ -5,7 +5,7 @@ use std::{
 };
 
 use anyhow::Result;
-use splitkey_harness::{Client, Cluster, Mode, identify_version, wait_until};
+use splitkey_harness::{Client, Cluster, Direction, Mode, identify_version, wait_until};
 use splitkey_load::{
     generator::{Load, LoadOptions},
     history::Outcome,
@@ -107,15 +107,34 @@ fn edge_at_a_connection_limit_leaves_capacity_for_another() -> Result<()> {
 fn handshakes_are_limited_to_their_rate() -> Result<()> {
     let cluster = start_cluster(1, &["admission.handshakes_per_second=5"])?;
     let start = Instant::now();
-    let clients = connect_until_refused(&cluster);
+    let mut clients = Vec::new();
+    // Twice the burst, so the budget must refill too.
+    wait_until("10 handshakes are admitted", || {
+        clients.extend(connect_until_refused(&cluster));
+        clients.len() >= 10
+    })?;
     assert!(clients.len() as f64 <= 5.0 * (1.0 + start.elapsed().as_secs_f64()));
-    cluster.wait_until_serving(0)
+    assert_eq!(clients[9].get("/", &[])?.status, 200);
+    let refusals = "splitkey_origin_refusals_total{reason=\"handshakes\"}";
+    assert!(cluster.read_metrics()?.sum(refusals) >= 1.0);
+    Ok(())
 }
 
 #[test]
 fn fill_and_passthrough_together_stay_under_the_uplink_cap_in_every_second() -> Result<()> {
     const CAP: f64 = 40e6 / 8.0;
     let cluster = start_cluster(2, &["admission.uplink_megabits_per_second=40"])?;
+    let proxies = cluster.delay_paths_to_origins(&cluster.edges, Duration::ZERO)?;
+    let read_wire_length = || -> f64 {
+        let lengths = proxies
+            .iter()
+            .map(|proxy| proxy.get_forwarded_bytes(Direction::ToClient));
+        lengths.sum::<u64>() as f64
+    };
+    let read_counter = || {
+        let metrics = cluster.origins[0].read_metrics()?;
+        anyhow::Ok(metrics.sum("splitkey_origin_sent_bytes_total"))
+    };
     let downloads = [
         ("/a", 0, Mode::Sha1),
         ("/b", 1, Mode::Sha256),
@@ -134,14 +153,21 @@ fn fill_and_passthrough_together_stay_under_the_uplink_cap_in_every_second() -> 
             thread::sleep(Duration::from_millis(100));
         }
     };
+    let (start_time, initial_wire_length, initial_count) =
+        (Instant::now(), read_wire_length(), read_counter()?);
     let mut samples = Vec::new();
     thread::scope(|scope| -> Result<()> {
         let threads = downloads.map(|arguments| scope.spawn(move || download(arguments)));
         while !threads.iter().all(|thread| thread.is_finished()) {
             let start = Instant::now();
-            let sent_length = cluster.origins[0]
-                .read_metrics()?
-                .sum("splitkey_origin_sent_bytes_total");
+            // A proxy that is descheduled forwards late and in a burst, but never early.
+            let wire_length = read_wire_length() - initial_wire_length;
+            let seconds = start_time.elapsed().as_secs_f64().max(1.0);
+            assert!(
+                wire_length <= CAP * seconds,
+                "{wire_length} bytes on the wire in {seconds} s"
+            );
+            let sent_length = read_counter()?;
             samples.push((start..Instant::now(), sent_length));
             thread::sleep(Duration::from_millis(10));
         }
@@ -157,11 +183,12 @@ fn fill_and_passthrough_together_stay_under_the_uplink_cap_in_every_second() -> 
             assert!(length <= CAP * seconds, "{length} bytes in {seconds} s");
         }
     }
+    // The counter that showed every second must have counted what was on the wire.
+    let wire_length = read_wire_length() - initial_wire_length;
+    let counted_length = read_counter()? - initial_count;
     assert!(
-        cluster
-            .read_metrics()?
-            .sum("splitkey_origin_sent_bytes_total")
-            > 15e6
+        wire_length > 15e6 && counted_length > 0.998 * wire_length,
+        "{counted_length} of {wire_length} bytes were counted"
     );
     Ok(())
 }

@@ -5,6 +5,7 @@
 mod cache;
 mod client;
 mod outages;
+mod overload;
 mod site;
 mod world;
 

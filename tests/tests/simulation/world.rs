@@ -58,6 +58,8 @@ pub struct Origin {
     pub resume_time: Instant,
     /// Its loader and bulk threads do not run.
     pub is_tagging_paused: bool,
+    /// The bytes that it has given to its links.
+    pub sent_length: usize,
 }
 
 struct Link {
@@ -108,12 +110,26 @@ impl<'a> World<'a> {
         connection_limits: &[u32],
         config: edge::RelayConfig,
     ) -> Result<Self> {
+        let create_config = |&max_connections| AdmissionConfig {
+            max_connections,
+            ..AdmissionConfig::default()
+        };
+        Self::start_with_admission(
+            site,
+            seed,
+            connection_limits.iter().map(create_config).collect(),
+            config,
+        )
+    }
+
+    pub fn start_with_admission(
+        site: &'a Site,
+        seed: u64,
+        configs: Vec<AdmissionConfig>,
+        config: edge::RelayConfig,
+    ) -> Result<Self> {
         let now = Instant::now();
-        let origins = connection_limits.iter().map(|&max_connections| {
-            let admission = AdmissionConfig {
-                max_connections,
-                ..AdmissionConfig::default()
-            };
+        let origins = configs.into_iter().map(|admission| {
             let dependencies = site.create_dependencies(&admission)?;
             let mut engine = origin::Engine::new(&dependencies, Waker::noop().clone(), now)?;
             engine.set_date(SystemTime::UNIX_EPOCH + Duration::from_secs(1_900_000_000));
@@ -125,6 +141,7 @@ impl<'a> World<'a> {
                 partition_end_time: now,
                 resume_time: now,
                 is_tagging_paused: false,
+                sent_length: 0,
             })
         });
         let misses = Rc::<Misses>::default();
@@ -147,8 +164,17 @@ impl<'a> World<'a> {
     }
 
     pub fn add_client(&mut self, mode: Mode, requests: Vec<Request>) -> Result<&mut Client> {
+        self.add_client_from(Ipv4Addr::LOCALHOST, mode, requests)
+    }
+
+    pub fn add_client_from(
+        &mut self,
+        address: Ipv4Addr,
+        mode: Mode,
+        requests: Vec<Request>,
+    ) -> Result<&mut Client> {
         let socket_capacity = 1000 + 4 * draw_length(&mut self.random);
-        self.add_client_with_buffer(mode, requests, socket_capacity)
+        self.connect_client(address, mode, requests, socket_capacity)
     }
 
     pub fn add_client_with_buffer(
@@ -157,15 +183,21 @@ impl<'a> World<'a> {
         requests: Vec<Request>,
         socket_capacity: usize,
     ) -> Result<&mut Client> {
+        self.connect_client(Ipv4Addr::LOCALHOST, mode, requests, socket_capacity)
+    }
+
+    fn connect_client(
+        &mut self,
+        address: Ipv4Addr,
+        mode: Mode,
+        requests: Vec<Request>,
+        socket_capacity: usize,
+    ) -> Result<&mut Client> {
         let (client, socket) = Client::connect(self.site, mode, requests, socket_capacity)?;
         let index = self.edge.get_next_client_index();
         let waker = Arc::new(IndexWaker(self.woken_indexes.0.clone(), index));
-        self.edge.add_client(
-            socket,
-            (Ipv4Addr::LOCALHOST, 1).into(),
-            waker.into(),
-            self.now,
-        );
+        self.edge
+            .add_client(socket, (address, 1).into(), waker.into(), self.now);
         self.connection_indexes.push(index);
         Ok(self.clients.push_mut(client))
     }
@@ -320,6 +352,7 @@ impl<'a> World<'a> {
             partition_end_time,
             resume_time,
             is_tagging_paused,
+            sent_length,
         } = &mut self.origins[index];
         if now < *resume_time || random.random_bool(0.2) {
             return Ok(());
@@ -365,6 +398,7 @@ impl<'a> World<'a> {
             let free_length =
                 (256_usize << 10).saturating_sub(in_flight.len() - link.to_edge.arrived_length);
             engine.send_output(link.origin_index, free_length, now, |bytes| {
+                *sent_length += bytes.len();
                 in_flight.extend_from_slice(bytes)
             });
         }

@@ -1,12 +1,13 @@
 //! A blocking HTTPS client that sends exactly what a test gives it.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 
 use crate::http::{ResponseHead, format_request};
 use crate::tls::create_session;
 use anyhow::{Context, Result, ensure};
 use openssl::ssl::{SslContext, SslRef, SslStream};
+use socket2::{Domain, Socket, Type};
 
 use crate::TIMEOUT;
 
@@ -53,6 +54,25 @@ impl Client {
     pub fn connect(address: SocketAddr, hostname: &str, context: &SslContext) -> Result<Self> {
         let socket =
             TcpStream::connect(address).with_context(|| format!("cannot connect to {address}"))?;
+        Self::start_session(socket, hostname, context)
+    }
+
+    /// Like [`Self::connect`], from a chosen local address such as 127.1.0.1.
+    pub fn connect_from(
+        source: IpAddr,
+        address: SocketAddr,
+        hostname: &str,
+        context: &SslContext,
+    ) -> Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.bind(&SocketAddr::new(source, 0).into())?;
+        socket
+            .connect(&address.into())
+            .with_context(|| format!("cannot connect to {address}"))?;
+        Self::start_session(socket.into(), hostname, context)
+    }
+
+    fn start_session(socket: TcpStream, hostname: &str, context: &SslContext) -> Result<Self> {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(TIMEOUT))?;
         socket.set_write_timeout(Some(TIMEOUT))?;

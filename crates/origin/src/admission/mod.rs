@@ -1,66 +1,44 @@
-//! Admission control: an origin's budgets, shared fairly between edges.
+//! Admission control. Work starts only if it passes two tests:
+//!
+//! - The [`Controller`] finds no queue that would delay it for too long.
+//! - Its cost fits the shares of its client prefix and of its edge in the origin's budgets.
 
 mod budget;
-mod tag_backlog;
+mod client;
+mod config;
+mod controller;
+mod edge;
+mod fairness;
+mod passthrough;
 mod uplink;
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
+    ops::{Index, IndexMut},
+    sync::Arc,
 };
 
-use bytesize::ByteSize;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use splitkey_admin_api::report::EdgeStatistics;
 
-use self::{budget::Budget, uplink::Uplink};
-pub(crate) use self::{budget::EdgeIndex, tag_backlog::TagBacklog};
-use crate::metrics;
+use self::{
+    budget::{Budget, Usage},
+    edge::EdgeAccount,
+    passthrough::OpenBodies,
+    uplink::Uplink,
+};
+pub(crate) use self::{
+    client::{ClientPrefix, ClientShare, ConnectionPermit, Reservation},
+    controller::{Controller, Queue, Stage, Work},
+    edge::{EdgeIndex, MAX_LINKS_PER_EDGE},
+    fairness::count_items_ahead,
+    passthrough::BodyPermit,
+};
+pub use self::{config::AdmissionConfig, edge::EdgeShare};
 
-/// Memory charged for a connection apart from its buffered input.
-const CONNECTION_MEMORY: f64 = 32.0 * 1024.0;
-
-/// An edge whose segments take this long because of the cap gets no downloads that need more fill.
-const FILL_DELAY_LIMIT: Duration = Duration::from_secs(1);
-
-/// The `[admission]` table. Every limit applies to one origin.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct AdmissionConfig {
-    /// Hard cap on the TCP payload sent to edges in any second, cache fill included. 0 is no cap.
-    pub uplink_megabits_per_second: u32,
-    /// Sustained rate of client handshakes, and also their burst size.
-    pub handshakes_per_second: u32,
-    /// Open client connections.
-    pub max_connections: u32,
-    /// Memory for connections (32 KiB each), their buffered requests and link buffers.
-    pub connection_memory: ByteSize,
-    /// Bytes of passthrough bodies and large listings allowed per 100 bytes that edges deliver.
-    pub passthrough_percent: u8,
-    /// Such bytes allowed per second in addition, so that a site without other traffic serves them.
-    pub passthrough_base_rate: ByteSize,
-    /// Unused allowance that can accumulate. The part of a body above 3/4 of it becomes debt.
-    pub passthrough_burst: ByteSize,
-}
-
-impl Default for AdmissionConfig {
-    fn default() -> Self {
-        Self {
-            uplink_megabits_per_second: 2500,
-            handshakes_per_second: 20_000,
-            max_connections: 100_000,
-            connection_memory: ByteSize::gib(4),
-            passthrough_percent: 3,
-            passthrough_base_rate: ByteSize::mib(1),
-            passthrough_burst: ByteSize::gib(6),
-        }
-    }
-}
+/// The capacity of [`Resource::UnreadResponses`]: this part of `connection_memory`, or the minimum.
+const UNREAD_FRACTION: f64 = 1.0 / 32.0;
+const MIN_UNREAD_CAPACITY: f64 = (4 << 20) as f64;
 
 /// Why a connection or a request was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,316 +83,106 @@ impl Refusal {
     }
 }
 
-/// What a worker refuses an edge because of a backlog. Each level includes the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Shedding {
-    None,
-    /// Refusing a connection costs less than a handshake and a 503.
+/// What an origin has a budget of, apart from its uplink.
+#[derive(Clone, Copy)]
+pub(crate) enum Resource {
     Connections,
-    /// Requests other than a connection's first, which may have queued for its handshake.
-    LaterRequests,
-    AllRequests,
+    Memory,
+    /// The part of `Memory` that queues responses for clients which have not shown that they read.
+    UnreadResponses,
+    Handshakes,
+    Passthrough,
+}
+
+const RESOURCE_COUNT: usize = Resource::Passthrough as usize + 1;
+
+/// Indexed by [`Resource`].
+type Usages = [Usage; RESOURCE_COUNT];
+
+struct Budgets {
+    resources: [Budget; RESOURCE_COUNT],
+    bodies: OpenBodies,
+    uplink: Option<Uplink>,
+}
+
+impl Index<Resource> for Budgets {
+    type Output = Budget;
+
+    fn index(&self, resource: Resource) -> &Budget {
+        &self.resources[resource as usize]
+    }
+}
+
+impl IndexMut<Resource> for Budgets {
+    fn index_mut(&mut self, resource: Resource) -> &mut Budget {
+        &mut self.resources[resource as usize]
+    }
 }
 
 /// First-in, first-out queues for the uplink: one for small fills and one for bulk fills.
 type FillQueues = [tokio::sync::Mutex<()>; 2];
 
-struct ConnectionBudgets {
-    handshakes: Budget,
-    connections: Budget,
-    memory: Budget,
-}
-
-struct Budgets {
-    uplink: Option<Mutex<Uplink>>,
+struct OriginState {
+    budgets: Mutex<Budgets>,
     /// Each holds at most one fill chunk of each edge.
     fill_queues: FillQueues,
-    connection: Mutex<ConnectionBudgets>,
-    passthrough: Mutex<Budget>,
+    /// `None` if the uplink has no cap.
+    max_fill_length: Option<usize>,
     passthrough_fraction: f64,
 }
 
 /// The budgets of one origin.
 #[derive(Clone)]
 pub struct Admission {
-    budgets: Arc<Budgets>,
-    shares: Arc<Mutex<BTreeMap<String, EdgeShare>>>,
+    origin: Arc<OriginState>,
+    edges: Arc<Mutex<BTreeMap<String, EdgeShare>>>,
 }
 
 impl Admission {
     pub fn new(config: &AdmissionConfig) -> Self {
         let uplink_rate = f64::from(config.uplink_megabits_per_second) * 1e6 / 8.0;
+        let uplink = (uplink_rate > 0.0).then(|| Uplink::new(uplink_rate));
         let handshake_rate = f64::from(config.handshakes_per_second);
-        let budgets = Budgets {
-            uplink: (uplink_rate > 0.0).then(|| Mutex::new(Uplink::new(uplink_rate))),
-            fill_queues: Default::default(),
-            connection: Mutex::new(ConnectionBudgets {
-                handshakes: Budget::new(handshake_rate, handshake_rate),
-                connections: Budget::new(config.max_connections.into(), 0.0),
-                memory: Budget::new(config.connection_memory.0 as f64, 0.0),
-            }),
-            passthrough: Mutex::new(Budget::new(
+        let memory = config.connection_memory.0 as f64;
+        let resources = [
+            Budget::new(config.max_connections.into(), 0.0),
+            Budget::new(memory, 0.0),
+            Budget::new(MIN_UNREAD_CAPACITY.max(memory * UNREAD_FRACTION), 0.0),
+            Budget::new(handshake_rate, handshake_rate),
+            Budget::new(
                 config.passthrough_burst.0 as f64,
                 config.passthrough_base_rate.0 as f64,
-            )),
+            ),
+        ];
+        let origin = OriginState {
+            max_fill_length: uplink.as_ref().map(|uplink| uplink.max_fill_length),
+            budgets: Mutex::new(Budgets {
+                resources,
+                bodies: OpenBodies::default(),
+                uplink,
+            }),
+            fill_queues: Default::default(),
             passthrough_fraction: f64::from(config.passthrough_percent) / 100.0,
         };
         Self {
-            budgets: Arc::new(budgets),
-            shares: Arc::default(),
+            origin: Arc::new(origin),
+            edges: Arc::default(),
         }
     }
 
     /// Returns the handle through which all links and fills of `edge_name` draw on the budgets.
     pub fn get_edge_share(&self, edge_name: &str) -> EdgeShare {
-        let mut shares = self.shares.lock();
-        let index = shares.len();
-        let share = shares.entry(edge_name.to_owned()).or_insert_with(|| {
-            // Prometheus sees the first failures as an increase only if the series starts at zero.
-            crate::metrics::METRICS
-                .mac_failures
-                .with_label_values(&[edge_name]);
-            EdgeShare(Arc::new(EdgeState {
-                index,
-                budgets: self.budgets.clone(),
-                fill_queues: Default::default(),
-                delayed_fill_counts: Default::default(),
-                statistics: Mutex::new(EdgeStatistics {
-                    name: edge_name.to_owned(),
-                    ..Default::default()
-                }),
-            }))
-        });
-        share.clone()
+        let mut edges = self.edges.lock();
+        let index = edges.len();
+        let create_share = || EdgeShare::new(edge_name, index, self.origin.clone());
+        (edges
+            .entry(edge_name.to_owned())
+            .or_insert_with(create_share))
+        .clone()
     }
 
     /// Returns the statistics of every edge that has contacted this origin, in name order.
     pub fn get_edge_statistics(&self) -> Vec<EdgeStatistics> {
-        let get_statistics = |EdgeShare(edge): &EdgeShare| {
-            let usage = (self.budgets.connection.lock().connections).get_usage(edge.index);
-            EdgeStatistics {
-                open_connections: usage as u64,
-                ..edge.statistics.lock().clone()
-            }
-        };
-        self.shares.lock().values().map(get_statistics).collect()
-    }
-}
-
-struct EdgeState {
-    index: EdgeIndex,
-    budgets: Arc<Budgets>,
-    fill_queues: FillQueues,
-    /// Small and bulk transfers that wait for the uplink and are older than `FILL_DELAY_LIMIT`.
-    delayed_fill_counts: [AtomicUsize; 2],
-    statistics: Mutex<EdgeStatistics>,
-}
-
-/// One edge's access to the budgets.
-#[derive(Clone)]
-pub struct EdgeShare(Arc<EdgeState>);
-
-impl EdgeShare {
-    pub(crate) fn get_edge_index(&self) -> EdgeIndex {
-        self.0.index
-    }
-
-    /// Waits until `payload_length` bytes of fill may be sent. Edges are served in round-robin
-    /// order, and a package never queues behind the chunks of images, for which `is_bulk` is true.
-    /// `requested_at` is when the edge asked for the segment.
-    pub async fn acquire_uplink(
-        &self,
-        payload_length: usize,
-        is_bulk: bool,
-        requested_at: Instant,
-    ) {
-        let edge = &*self.0;
-        let Some(uplink) = &edge.budgets.uplink else {
-            return;
-        };
-        let mut acquisition = std::pin::pin!(async {
-            let _edge_turn = edge.fill_queues[usize::from(is_bulk)].lock().await;
-            let _origin_turn = edge.budgets.fill_queues[usize::from(is_bulk)].lock().await;
-            let mut remaining = metrics::add_link_overhead(payload_length);
-            loop {
-                let delay = uplink.lock().take_for_fill(&mut remaining, Instant::now());
-                if remaining == 0 {
-                    break;
-                }
-                tokio::time::sleep(delay).await;
-            }
-        });
-        if futures::poll!(&mut acquisition).is_pending() {
-            let delayed_count = &edge.delayed_fill_counts[usize::from(is_bulk)];
-            let increment = usize::from(requested_at.elapsed() > FILL_DELAY_LIMIT);
-            delayed_count.fetch_add(increment, Relaxed);
-            scopeguard::defer! { delayed_count.fetch_sub(increment, Relaxed); }
-            acquisition.await;
-        }
-    }
-
-    /// Returns the largest `payload_length` for which `acquire_uplink` keeps the cap in every second.
-    pub fn get_max_fill_length(&self) -> usize {
-        let uplink = self.0.budgets.uplink.as_ref();
-        uplink.map_or(usize::MAX, |uplink| uplink.lock().max_fill_length)
-    }
-
-    /// Returns how many of `wire_length` bytes a link may send now. The first `urgent_length` end
-    /// with a refusal.
-    pub(crate) fn take_uplink(
-        &self,
-        wire_length: usize,
-        urgent_length: usize,
-        now: Instant,
-    ) -> usize {
-        let Some(mut uplink) = self.0.budgets.uplink.as_ref().map(Mutex::lock) else {
-            return wire_length;
-        };
-        match uplink.take_for_relay(self.0.index, wire_length, now) {
-            0 => uplink.take_for_refusals(self.0.index, urgent_length.min(wire_length), now),
-            granted_length => granted_length,
-        }
-    }
-
-    /// Whether another slice of a passthrough body or listing may be produced now.
-    pub(crate) fn may_send_body(&self, now: Instant) -> bool {
-        let uplink = self.0.budgets.uplink.as_ref();
-        uplink.is_none_or(|uplink| uplink.lock().may_send_body(now))
-    }
-
-    /// Records the length of a slice that `may_send_body` allowed.
-    pub(crate) fn charge_body(&self, length: usize) {
-        if let Some(uplink) = &self.0.budgets.uplink {
-            uplink.lock().charge_body(length);
-        }
-    }
-
-    /// Whether relay traffic alone, without fill, saturates the uplink.
-    pub(crate) fn has_relay_excess(&self, now: Instant) -> bool {
-        let uplink = self.0.budgets.uplink.as_ref();
-        uplink.is_some_and(|uplink| uplink.lock().has_relay_excess(now))
-    }
-
-    /// Whether downloads in progress on this edge already wait for fill.
-    pub(crate) fn has_delayed_fill(&self, is_bulk: bool) -> bool {
-        self.0.delayed_fill_counts[usize::from(is_bulk)].load(Relaxed) > 0
-    }
-
-    /// Takes a handshake, a connection and its memory from the budgets.
-    pub(crate) fn admit_connection(&self, now: Instant) -> Result<ConnectionPermit, Refusal> {
-        let index = self.0.index;
-        let mut budgets = self.0.budgets.connection.lock();
-        if !budgets.connections.fits(index, 1.0) {
-            return Err(Refusal::Connections);
-        }
-        if !budgets.memory.fits(index, CONNECTION_MEMORY) {
-            return Err(Refusal::Memory);
-        }
-        if !budgets.handshakes.advance_to(now).try_take(index, 1.0) {
-            return Err(Refusal::Handshakes);
-        }
-        let uplink = self.0.budgets.uplink.as_ref();
-        if uplink.is_some_and(|uplink| !uplink.lock().try_admit_connection(index, now)) {
-            budgets.handshakes.add_usage(index, -1.0);
-            return Err(Refusal::Uplink);
-        }
-        budgets.connections.add_usage(index, 1.0);
-        budgets.memory.add_usage(index, CONNECTION_MEMORY);
-        Ok(ConnectionPermit(self.clone()))
-    }
-
-    /// Records that this edge's buffers grew by `change` bytes, and returns whether it must shed them.
-    pub(crate) fn account_buffers(&self, change: i64) -> bool {
-        let memory = &mut self.0.budgets.connection.lock().memory;
-        memory.add_usage(self.0.index, change as f64);
-        memory.is_fraction_exhausted(1.0) && memory.is_overdrawn_by(self.0.index)
-    }
-
-    /// Takes a whole body that the origin sends itself from the passthrough budget.
-    pub(crate) fn admit_body(&self, length: u64, now: Instant) -> Result<BodyPermit, Refusal> {
-        let mut budget = self.0.budgets.passthrough.lock();
-        let debt = budget
-            .advance_to(now)
-            .try_take_with_debt(self.0.index, length as f64)
-            .ok_or(Refusal::Passthrough)?;
-        Ok(BodyPermit {
-            share: self.clone(),
-            unsent_length: length,
-            debt,
-        })
-    }
-
-    /// Adds the allowance for `offloaded_length` bytes that edges delivered from their caches.
-    pub(crate) fn refill_passthrough(&self, offloaded_length: u64) {
-        let budgets = &self.0.budgets;
-        let amount = offloaded_length as f64 * budgets.passthrough_fraction;
-        budgets.passthrough.lock().refill(amount);
-    }
-
-    pub(crate) fn update_statistics(&self, update: impl FnOnce(&mut EdgeStatistics)) {
-        update(&mut self.0.statistics.lock());
-    }
-}
-
-/// Returns a connection and its memory to the budgets when dropped.
-pub(crate) struct ConnectionPermit(EdgeShare);
-
-impl Drop for ConnectionPermit {
-    fn drop(&mut self) {
-        let EdgeShare(edge) = &self.0;
-        let mut budgets = edge.budgets.connection.lock();
-        budgets.connections.add_usage(edge.index, -1.0);
-        budgets.memory.add_usage(edge.index, -CONNECTION_MEMORY);
-    }
-}
-
-/// Returns the unsent part of a body to the passthrough budget when dropped.
-pub(crate) struct BodyPermit {
-    share: EdgeShare,
-    unsent_length: u64,
-    /// The part of the body that was charged as debt.
-    debt: f64,
-}
-
-impl BodyPermit {
-    pub fn record_sent(&mut self, length: u64) {
-        self.unsent_length = self.unsent_length.saturating_sub(length);
-    }
-}
-
-impl Drop for BodyPermit {
-    fn drop(&mut self) {
-        let EdgeShare(edge) = &self.share;
-        if self.unsent_length > 0 {
-            let mut budget = edge.budgets.passthrough.lock();
-            let unsent_debt = self.debt.min(self.unsent_length as f64);
-            budget.repay_debt(unsent_debt);
-            budget.add_usage(edge.index, unsent_debt - self.unsent_length as f64);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn oversized_body_blocks_only_other_oversized_bodies_until_its_debt_is_repaid() {
-        const LENGTH: u64 = 20 << 30;
-        let share = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
-        let start = Instant::now();
-        // An aborted body leaves neither usage nor debt.
-        drop(share.admit_body(LENGTH, start).unwrap());
-        share.admit_body(LENGTH, start).unwrap().record_sent(LENGTH);
-        assert!(share.admit_body(500 << 20, start).is_ok());
-        // The base rate of 1 MiB/s repays 20 GiB in 20,480 s.
-        for (seconds, is_admitted) in [(0, false), (20_479, false), (20_481, true)] {
-            let now = start + Duration::from_secs(seconds);
-            assert_eq!(
-                share.admit_body(LENGTH, now).is_ok(),
-                is_admitted,
-                "at {seconds} s"
-            );
-        }
+        Vec::from_iter(self.edges.lock().values().map(EdgeShare::get_statistics))
     }
 }

@@ -2,9 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
-
-use super::budget::{Budget, EdgeIndex};
+use super::budget::{Budget, Charge, Usage};
 
 /// A token bucket emits at most its rate plus its burst in any second. The two fractions leave 1% of
 /// the cap for heartbeat replies and for the two fill chunks whose tokens were collected earlier.
@@ -15,16 +13,16 @@ const FILL_CHUNK_FRACTION: f64 = 0.003;
 /// Relay traffic is in excess when it is above this fraction of the cap.
 const RELAY_FRACTION: f64 = 0.94;
 
-/// The excess, in seconds of the cap, at which an edge overdraws the uplink and loses its priority,
-/// and at which its new connections are refused.
-const OVERDRAFT_EXCESS: f64 = 0.01;
+/// The excess, in seconds of the cap, at which a heavy edge loses its priority, and at which
+/// its new connections are refused.
+const PRIORITY_EXCESS: f64 = 0.01;
 const CONNECTION_EXCESS: f64 = 0.02;
-/// Excess above this is forgiven, prepaid handshakes included, so it must be rare.
+/// Excess above this is dropped, reserved handshakes included, so it must be rare.
 const MAX_EXCESS: f64 = 0.1;
 
 /// Charged when a connection is admitted and deducted from the edge's next bytes. Without it, a
 /// burst of connections would be admitted before any of their handshakes is counted.
-const CONNECTION_PREPAID_LENGTH: usize = 1200;
+const HANDSHAKE_RESERVATION: usize = 1200;
 
 /// Passthrough bodies and listings are paced to this fraction of the cap.
 const BODY_FRACTION: f64 = 0.5;
@@ -76,13 +74,20 @@ impl TokenBucket {
     }
 }
 
+/// One edge's part of the relay traffic.
+#[derive(Default)]
+pub(super) struct EdgeUplink {
+    usage: Usage,
+    /// Charged for handshakes that have not been sent yet.
+    reserved_length: usize,
+    next_urgent_time: Option<Instant>,
+}
+
 /// Divides the cap between relay traffic (handshakes, headers, tags), which has priority, and fill.
 pub(super) struct Uplink {
     bucket: TokenBucket,
     body_bucket: TokenBucket,
     relay_budget: Budget,
-    prepaid_lengths: FxHashMap<EdgeIndex, usize>,
-    next_urgent_times: FxHashMap<EdgeIndex, Instant>,
     pub max_fill_length: usize,
 }
 
@@ -92,8 +97,6 @@ impl Uplink {
             bucket: TokenBucket::new(bytes_per_second),
             max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
             body_bucket: TokenBucket::new(bytes_per_second * BODY_FRACTION),
-            prepaid_lengths: FxHashMap::default(),
-            next_urgent_times: FxHashMap::default(),
             relay_budget: Budget::new(
                 bytes_per_second * MAX_EXCESS,
                 bytes_per_second * RELAY_FRACTION,
@@ -102,34 +105,38 @@ impl Uplink {
     }
 
     /// Returns how many of `length` relay bytes may be sent now. A flooding edge has no priority.
-    pub fn take_for_relay(&mut self, edge: EdgeIndex, length: usize, now: Instant) -> usize {
-        let has_priority = !self.is_overdrawn_by(edge, now);
+    pub fn take_for_relay(&mut self, edge: &mut EdgeUplink, length: usize, now: Instant) -> usize {
+        let has_priority = !self.is_over_share(edge, now);
         let granted = self.bucket.take(length, has_priority, now);
         self.charge_relay(edge, granted);
         granted
     }
 
     /// Like `take_for_relay`, for refusals, which a flooding edge needs most.
-    pub fn take_for_refusals(&mut self, edge: EdgeIndex, length: usize, now: Instant) -> usize {
-        let next_time = self.next_urgent_times.entry(edge).or_insert(now);
-        if now < *next_time {
+    pub fn take_for_refusals(
+        &mut self,
+        edge: &mut EdgeUplink,
+        length: usize,
+        now: Instant,
+    ) -> usize {
+        if edge.next_urgent_time.is_some_and(|time| now < time) {
             return 0;
         }
         let granted = self
             .bucket
             .take(length.min(MIN_GRANT_LENGTH as usize), true, now);
         if granted > 0 {
-            *next_time = now + URGENT_WRITE_INTERVAL;
+            edge.next_urgent_time = Some(now + URGENT_WRITE_INTERVAL);
             self.charge_relay(edge, granted);
         }
         granted
     }
 
-    fn charge_relay(&mut self, edge: EdgeIndex, granted: usize) {
-        let prepaid_length = self.prepaid_lengths.entry(edge).or_default();
+    fn charge_relay(&mut self, edge: &mut EdgeUplink, granted: usize) {
+        let unreserved_length = granted.saturating_sub(edge.reserved_length);
+        edge.reserved_length = edge.reserved_length.saturating_sub(granted);
         self.relay_budget
-            .add_usage(edge, granted.saturating_sub(*prepaid_length) as f64);
-        *prepaid_length = prepaid_length.saturating_sub(granted);
+            .charge_edge(&mut edge.usage, Charge::Spend(unreserved_length as f64));
     }
 
     /// Reduces `remaining` by the fill bytes that may be sent now, and returns the time until the
@@ -149,24 +156,24 @@ impl Uplink {
         self.body_bucket.tokens -= length as f64;
     }
 
-    pub fn try_admit_connection(&mut self, edge: EdgeIndex, now: Instant) -> bool {
+    pub fn try_admit_connection(&mut self, edge: &mut EdgeUplink, now: Instant) -> bool {
         let budget = self.relay_budget.advance_to(now);
-        if budget.is_fraction_overdrawn_by(edge, CONNECTION_EXCESS / MAX_EXCESS) {
+        if budget.is_over_share(&edge.usage, CONNECTION_EXCESS / MAX_EXCESS) {
             return false;
         }
-        budget.add_usage(edge, CONNECTION_PREPAID_LENGTH as f64);
-        *self.prepaid_lengths.entry(edge).or_default() += CONNECTION_PREPAID_LENGTH;
+        budget.charge_edge(&mut edge.usage, Charge::Spend(HANDSHAKE_RESERVATION as f64));
+        edge.reserved_length += HANDSHAKE_RESERVATION;
         true
     }
 
     pub fn has_relay_excess(&mut self, now: Instant) -> bool {
         let budget = self.relay_budget.advance_to(now);
-        budget.is_fraction_exhausted(OVERDRAFT_EXCESS / MAX_EXCESS)
+        budget.is_exhausted(PRIORITY_EXCESS / MAX_EXCESS)
     }
 
-    fn is_overdrawn_by(&mut self, edge: EdgeIndex, now: Instant) -> bool {
+    fn is_over_share(&mut self, edge: &EdgeUplink, now: Instant) -> bool {
         let budget = self.relay_budget.advance_to(now);
-        budget.is_fraction_overdrawn_by(edge, OVERDRAFT_EXCESS / MAX_EXCESS)
+        budget.is_over_share(&edge.usage, PRIORITY_EXCESS / MAX_EXCESS)
     }
 }
 
@@ -177,6 +184,8 @@ mod tests {
     #[test]
     fn no_second_exceeds_the_cap_and_a_light_edge_is_never_delayed() {
         const CAP: usize = 1_000_000;
+        let edge = &mut EdgeUplink::default();
+        let light_edge = &mut EdgeUplink::default();
         let start = Instant::now();
         let mut uplink = Uplink::new(CAP as f64);
         let sent_by_millisecond: Vec<usize> = (0..6000)
@@ -185,13 +194,15 @@ mod tests {
                     return 0;
                 }
                 let now = start + Duration::from_millis(millisecond);
-                let flood_length = uplink.take_for_relay(0, 2000, now);
+                let flood_length = uplink.take_for_relay(edge, 2000, now);
                 let mut remaining = CAP;
                 uplink.take_for_fill(&mut remaining, now);
-                let light_length = uplink.take_for_relay(1, 50, now);
+                let light_length = uplink.take_for_relay(light_edge, 50, now);
                 if (1000..2000).contains(&millisecond) {
                     assert_eq!(light_length, 50, "at {millisecond} ms");
-                    assert!(uplink.is_overdrawn_by(0, now) && !uplink.is_overdrawn_by(1, now));
+                    assert!(
+                        uplink.is_over_share(edge, now) && !uplink.is_over_share(light_edge, now)
+                    );
                 }
                 flood_length + light_length + CAP - remaining
             })
@@ -204,10 +215,13 @@ mod tests {
     #[test]
     fn frequent_attempts_do_not_spend_the_cap_on_record_overhead() {
         const CAP: usize = 125_000;
+        let edge = &mut EdgeUplink::default();
         let (mut uplink, start) = (Uplink::new(CAP as f64), Instant::now());
         let record_overhead = crate::metrics::add_link_overhead(1) - 1;
         let payload_length: usize = (0..10_000)
-            .map(|index| uplink.take_for_relay(0, CAP, start + Duration::from_micros(100 * index)))
+            .map(|index| {
+                uplink.take_for_relay(edge, CAP, start + Duration::from_micros(100 * index))
+            })
             .map(|granted_length| granted_length.saturating_sub(record_overhead))
             .sum();
         assert!(payload_length > CAP * 9 / 10, "{payload_length}");
@@ -215,17 +229,19 @@ mod tests {
 
     #[test]
     fn flooding_edge_sends_refusals_from_the_reserve_at_a_limited_rate() {
+        let edge = &mut EdgeUplink::default();
         let (mut uplink, now) = (Uplink::new(1_000_000.0), Instant::now());
-        while uplink.take_for_relay(0, 1000, now) > 0 {}
+        while uplink.take_for_relay(edge, 1000, now) > 0 {}
         let times = [now, now, now + URGENT_WRITE_INTERVAL];
         assert_eq!(
-            times.map(|time| uplink.take_for_refusals(0, 5000, time)),
+            times.map(|time| uplink.take_for_refusals(edge, 5000, time)),
             [1024, 0, 1024]
         );
     }
 
     #[test]
     fn overload_refuses_connections_and_not_the_requests_of_admitted_ones() {
+        let edge = &mut EdgeUplink::default();
         let start = Instant::now();
         let mut uplink = Uplink::new(1_000_000.0);
         let (mut request_times, mut response_count) = (std::collections::VecDeque::new(), 0);
@@ -233,7 +249,7 @@ mod tests {
         // 2,000 connections a second, of 2,000 bytes each: five times the relay budget.
         for index in 0..20_000 {
             let now = start + Duration::from_micros(500 * index as u64);
-            if uplink.try_admit_connection(0, now) {
+            if uplink.try_admit_connection(edge, now) {
                 backlog_length += 1000;
                 request_times.push_back(now + Duration::from_millis(100));
             }
@@ -241,7 +257,7 @@ mod tests {
                 backlog_length += 1000;
                 response_count += 1;
             }
-            backlog_length -= uplink.take_for_relay(0, backlog_length, now);
+            backlog_length -= uplink.take_for_relay(edge, backlog_length, now);
             assert!(
                 index < 2000 || backlog_length < 40_000,
                 "over 40 ms of backlog at {index}"

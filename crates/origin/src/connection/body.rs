@@ -21,7 +21,8 @@ const MIN_WINDOW: u64 = 512 << 10;
 const MAX_WINDOW: u64 = 4 << 20;
 
 enum Source {
-    Listing(Box<ListingBody>),
+    /// With the unsent part of the slice that was rendered last.
+    Listing(Box<ListingBody>, Bytes),
     Blob {
         pin: BlobPin,
         parts: VecDeque<Part>,
@@ -34,6 +35,8 @@ pub(super) struct OriginBody {
     source: Source,
     is_loading: bool,
     permit: Option<BodyPermit>,
+    /// The passthrough budget is used up. The next tick tries again.
+    pub is_waiting_for_budget: bool,
     /// The connection closes after this body.
     pub is_last: bool,
 }
@@ -49,35 +52,42 @@ impl OriginBody {
             source,
             is_loading: false,
             permit,
+            is_waiting_for_budget: false,
             is_last: false,
         }
     }
 
     pub fn from_listing(listing: Box<ListingBody>, permit: Option<BodyPermit>) -> Self {
         Self {
-            source: Source::Listing(listing),
+            source: Source::Listing(listing, Bytes::new()),
             is_loading: false,
             permit,
+            is_waiting_for_budget: false,
             is_last: false,
         }
     }
 
     pub fn is_ready(&self, transport: &Transport) -> bool {
         let window = (transport.get_drained_length() / 2).clamp(MIN_WINDOW, MAX_WINDOW);
-        !self.is_loading && transport.get_undrained_length() < window
+        !self.is_loading && !self.is_waiting_for_budget && transport.get_undrained_length() < window
     }
 
     fn is_finished(&self) -> bool {
         match &self.source {
-            Source::Listing(listing) => listing.is_finished(),
+            Source::Listing(listing, rest) => listing.is_finished() && rest.is_empty(),
             Source::Blob { parts, .. } => parts.is_empty(),
         }
     }
 
     /// Returns `None` if the content has to be loaded first.
-    fn take_slice(&mut self, token: u64, port: &mut TagPort) -> Option<Bytes> {
+    fn take_slice(&mut self, max_length: u64, token: u64, port: &mut TagPort) -> Option<Bytes> {
         let (pin, parts, content) = match &mut self.source {
-            Source::Listing(listing) => return Some(listing.render_slice().into()),
+            Source::Listing(listing, rest) => {
+                if rest.is_empty() {
+                    *rest = listing.render_slice().into();
+                }
+                return Some(rest.split_to(rest.len().min(max_length as usize)));
+            }
             Source::Blob {
                 pin,
                 parts,
@@ -90,7 +100,7 @@ impl OriginBody {
                 if content.is_empty() {
                     *content = port.read_content(token, pin, *offset)?;
                 }
-                let slice_length = SLICE_LENGTH.min(*length).min(content.len() as u64);
+                let slice_length = max_length.min(*length).min(content.len() as u64);
                 let slice = content.split_to(slice_length as usize);
                 (*offset, *length) = (*offset + slice_length, *length - slice_length);
                 if *length > 0 {
@@ -124,14 +134,23 @@ impl Established {
     }
 
     fn send_slice(&mut self, mut body: Box<OriginBody>, token: u64, context: &mut Context) {
-        let slice = body.take_slice(token, &mut context.environment.port);
-        let length = slice.as_ref().map_or(0, Bytes::len);
-        match slice {
-            Some(slice) => self.transport.write(slice, context),
-            None => body.is_loading = true,
-        }
-        if let Some(permit) = &mut body.permit {
-            permit.record_sent(length as u64);
+        let allowance =
+            (body.permit.as_mut()).map_or(u64::MAX, |permit| permit.get_allowance(context.now));
+        let mut length = 0;
+        if allowance == 0 {
+            body.is_waiting_for_budget = true;
+        } else if let Some(slice) = body.take_slice(
+            allowance.min(SLICE_LENGTH),
+            token,
+            &mut context.environment.port,
+        ) {
+            length = slice.len();
+            self.transport.write(slice, context);
+            if let Some(permit) = &mut body.permit {
+                permit.record_sent(length as u64, context.now);
+            }
+        } else {
+            body.is_loading = true;
         }
         if !body.is_ready(&self.transport) {
             // A slow client must not keep content in memory after the cache has evicted it.

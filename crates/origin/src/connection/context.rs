@@ -13,7 +13,7 @@ use splitkey_tls::SiteCertificates;
 use super::{FrameQueue, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
-    admission::{EdgeShare, Refusal, Shedding},
+    admission::{Controller, EdgeShare, Refusal},
     metrics::{METRICS, ResponseCounts},
     tagging::{LinkId, TagPort},
 };
@@ -26,8 +26,7 @@ pub(crate) struct Peer {
     pub output: FrameQueue,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
-    pub uplink_shedding: Shedding,
-    pub tag_shedding: Shedding,
+    pub controller: Controller,
     /// Responses and spliced bytes that have not been reported to `share` yet.
     pub response_count: u64,
     pub offloaded_length: u64,
@@ -66,6 +65,8 @@ pub(crate) struct Environment {
     /// Blobs served since the last new link or read error. They are known to be in the store, and
     /// serving them again probably causes no more fill.
     pub served_blobs: quick_cache::unsync::Cache<BlobRef, ()>,
+    /// The lengths of listings that took more than one slice to measure.
+    pub listing_lengths: quick_cache::unsync::Cache<(Vec<u8>, u64), u64>,
     /// This origin is shutting down.
     pub is_draining: bool,
     /// The value of the `Date` field.
@@ -75,6 +76,7 @@ pub(crate) struct Environment {
 impl Environment {
     /// Bounds `served_blobs` at about 8 MB.
     pub const MAX_SERVED_BLOB_COUNT: usize = 100_000;
+    pub const MAX_LISTING_LENGTH_COUNT: usize = 1024;
 }
 
 /// The arguments of every transition of a connection.

@@ -18,8 +18,12 @@ use super::{
     count_error,
     input::{InputWindow, RequestBuffer},
     transport::Alert,
+    unread::UnreadResponses,
 };
-use crate::metrics::{METRICS, SentKind};
+use crate::{
+    admission::ClientShare,
+    metrics::{METRICS, SentKind},
+};
 
 /// The idle timeout during a drain. It lets a request that is already in flight arrive.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -59,6 +63,8 @@ impl Phase {
 pub(crate) struct Established {
     pub transport: Transport,
     pub(super) client_address: IpAddr,
+    pub(super) client: ClientShare,
+    pub(super) unread: UnreadResponses,
     pub(super) phase: Phase,
     pub(super) requests: RequestBuffer,
     window: InputWindow,
@@ -72,12 +78,15 @@ impl Established {
     pub(super) fn new(
         transport: Transport,
         client_address: IpAddr,
+        client: ClientShare,
         window: InputWindow,
         now: Instant,
     ) -> Self {
         Self {
             transport,
             client_address,
+            unread: UnreadResponses::new(&client),
+            client,
             phase: Phase::IDLE,
             requests: RequestBuffer::default(),
             window,
@@ -111,6 +120,7 @@ impl Established {
         context: &mut Context,
     ) -> Transition {
         if self.transport.apply_credit(drained_length, context)? > 0 {
+            self.unread.apply_credit(drained_length);
             self.progressed_at = context.now;
         }
         Ok(())
@@ -164,6 +174,9 @@ impl Established {
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
         }
+        if let Phase::Sending(body) = &mut self.phase {
+            body.is_waiting_for_budget = false;
+        }
         let config = context.environment.site.get_config();
         let is_draining = context.peer.is_draining;
         match self.phase {
@@ -198,7 +211,7 @@ impl Established {
 
     /// Whether the responses that the client has not drained leave room for another.
     pub(super) fn has_pipeline_room(&self) -> bool {
-        self.transport.get_undrained_length() < PIPELINE_WINDOW
+        self.transport.get_undrained_length() < PIPELINE_WINDOW && !self.unread.is_waiting()
     }
 
     pub(super) fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {

@@ -11,11 +11,12 @@ use super::{
     input::InputWindow,
     transport::{Alert, OutputLengths},
 };
-use crate::metrics::SentKind;
+use crate::{admission::ClientShare, metrics::SentKind};
 
 pub(super) struct Handshaking {
     id: ConnectionId,
     client_address: IpAddr,
+    client: ClientShare,
     /// `None` until the first turn, so that a queued connection holds no library session.
     handshake: Option<Handshake>,
     ciphertext: Vec<u8>,
@@ -26,10 +27,16 @@ pub(super) struct Handshaking {
 }
 
 impl Handshaking {
-    pub fn new(id: ConnectionId, client_address: IpAddr, now: Instant) -> Self {
+    pub fn new(
+        id: ConnectionId,
+        client_address: IpAddr,
+        client: ClientShare,
+        now: Instant,
+    ) -> Self {
         Self {
             id,
             client_address,
+            client,
             handshake: None,
             ciphertext: Vec::new(),
             window: InputWindow::default(),
@@ -107,6 +114,7 @@ impl Handshaking {
             HandshakeProgress::Complete(session) => Ok(Some(Established::new(
                 Transport::open(self.id, session, self.lengths, token, context),
                 self.client_address,
+                self.client.clone(),
                 self.window,
                 context.now,
             ))),

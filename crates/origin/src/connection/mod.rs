@@ -12,6 +12,7 @@ mod input;
 mod requests;
 mod sha256_cache;
 mod transport;
+mod unread;
 
 use std::{net::IpAddr, time::Instant};
 
@@ -51,7 +52,7 @@ pub(crate) enum Need {
 
 enum State {
     Handshaking(Handshaking),
-    Established(Established),
+    Established(Box<Established>),
 }
 
 pub(crate) struct Connection {
@@ -71,7 +72,12 @@ impl Connection {
     ) -> Self {
         Self {
             id,
-            state: State::Handshaking(Handshaking::new(id, client_address, now)),
+            state: State::Handshaking(Handshaking::new(
+                id,
+                client_address,
+                permit.get_client().clone(),
+                now,
+            )),
             is_scheduled: false,
             _permit: permit,
         }
@@ -138,7 +144,7 @@ impl Connection {
         if let State::Handshaking(handshaking) = &mut self.state
             && let Some(established) = handshaking.advance(token, context)?
         {
-            self.state = State::Established(established);
+            self.state = State::Established(Box::new(established));
             // The client's first records may have followed its Finished message.
             return self.update_established(|established| established.read_records(&[], context));
         }

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use splitkey_catalog::FreshState;
-use splitkey_http::{Body, Request, RequestError, Response};
+use splitkey_http::{Body, ListingBody, Request, RequestError, Response};
 use splitkey_link::{
     digest::{BODY_HEADER, Part},
     fill::is_bulk,
@@ -12,12 +12,15 @@ use splitkey_store::{BlobRef, Segment};
 use splitkey_tls::Mode;
 
 use super::{
-    Context, Established, InputOffset, Transition, abort, body::OriginBody, established::Phase,
+    Context, Established, InputOffset, Transition, abort,
+    body::OriginBody,
+    established::Phase,
     transport::Alert,
+    unread::{HEAD_COST, estimate_cost},
 };
 use crate::{
     access_log::Entry,
-    admission::{BodyPermit, Refusal, Shedding},
+    admission::{BodyPermit, Queue, Refusal, Stage, Work},
     tagging::INLINE_LIMIT,
 };
 
@@ -26,6 +29,9 @@ const MAX_RESPONSES_PER_BARRIER: usize = 32;
 
 /// A listing up to this length is not charged to the passthrough budget.
 const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
+
+/// About what one call of `measure_slice` renders.
+const MEASURED_SLICE_LENGTH: u64 = 60 * 1024;
 
 /// The store's answer to a lookup.
 #[derive(Clone, Copy)]
@@ -142,8 +148,10 @@ impl Established {
         mut response: Response,
         context: &mut Context,
     ) -> Transition {
-        if let Body::Listing(listing) = &mut response.body {
-            listing.measure_slice();
+        if let Body::Listing(listing) = &mut response.body
+            && let Err(refusal) = self.measure_listing(listing, context)
+        {
+            response = refuse(refusal, context);
         }
         // The request stays in the input until its response starts, and a listing needs no lookup.
         let input = mem::take(&mut self.requests.bytes);
@@ -156,6 +164,31 @@ impl Established {
         };
         self.requests.bytes = input;
         self.requests.consume(consumed_length);
+        Ok(())
+    }
+
+    /// A listing of one slice is measured for free. A longer one is charged, for HEAD too, and its
+    /// length is cached.
+    fn measure_listing(
+        &self,
+        listing: &mut ListingBody,
+        context: &mut Context,
+    ) -> Result<(), Refusal> {
+        let (lengths, key) = (
+            &mut context.environment.listing_lengths,
+            listing.get_cache_key(),
+        );
+        if let Some(length) = lengths.get(&key) {
+            listing.set_length(*length);
+            return Ok(());
+        }
+        listing.measure_slice();
+        if !listing.is_measured() {
+            self.client
+                .charge_rendering(MEASURED_SLICE_LENGTH, context.now)?;
+        } else if listing.get_length() > MEASURED_SLICE_LENGTH {
+            lengths.insert(key, listing.get_length());
+        }
         Ok(())
     }
 
@@ -179,10 +212,19 @@ impl Established {
             self.phase = Phase::Measuring(Box::new(response));
             return Ok(0);
         }
-        let admission = if request.method == "HEAD" {
-            Ok(None)
+        let body = if request.method == "HEAD" {
+            &Body::None
         } else {
-            self.admit_body(&response.body, lookup, context)
+            &response.body
+        };
+        let drained_length = self.transport.get_drained_length();
+        let admission = if self.unread.try_reserve(estimate_cost(body), drained_length) {
+            self.admit_body(body, lookup, context)
+        } else if self.unread.try_wait_for_credit() {
+            self.phase = Phase::Backlogged;
+            return Ok(0);
+        } else {
+            Err(Refusal::Memory.into())
         };
         let admission = admission.and_then(|permit| {
             add_digest(&mut response, context)?;
@@ -202,7 +244,10 @@ impl Established {
             Err(Obstacle::Refusal(refusal)) => {
                 // Refusing the client's next connection takes a twentieth of the bytes of a 503.
                 request.keep_alive &= refusal != Refusal::BlobUnavailable
-                    && context.peer.uplink_shedding < Shedding::LaterRequests;
+                    && !context
+                        .peer
+                        .controller
+                        .is_over_limit(Queue::Uplink, Stage::LaterRequest);
                 response = refuse(refusal, context);
                 None
             }
@@ -233,26 +278,43 @@ impl Established {
             environment,
             now,
         } = context;
-        let length = body.get_length();
-        let min_refusing_level = if self.transport.has_responded() {
-            Shedding::LaterRequests
+        let (length, mode) = (body.get_length(), self.transport.get_mode());
+        let stage = if self.transport.has_responded() {
+            Stage::LaterRequest
         } else {
-            Shedding::AllRequests
+            Stage::FirstRequest
         };
-        let blob = match body {
+        let mut work = Work::for_response(stage, length);
+        let (is_sent_by_origin, cold_blob) = match body {
             Body::None | Body::Text(_) => return Ok(None),
-            _ if peer.uplink_shedding >= min_refusing_level => return Err(Refusal::Uplink.into()),
-            Body::Listing(_) if length <= SMALL_LISTING_LENGTH => return Ok(None),
-            Body::Listing(_) => return Ok(Some(peer.share.admit_body(length, *now)?)),
-            Body::Blob(blob, _) => *blob,
-        };
-        if environment.served_blobs.get(&blob).is_none() {
-            if peer
-                .share
-                .has_delayed_fill(is_bulk(&Segment { blob, index: 0 }))
-            {
-                return Err(Refusal::Uplink.into());
+            Body::Listing(_) => (length > SMALL_LISTING_LENGTH, None),
+            Body::Blob(blob, _) => {
+                if mode == Mode::Split {
+                    work.add_queue(Queue::Tags);
+                }
+                if mode == Mode::Split && length > INLINE_LIMIT {
+                    let lateness = environment.port.get_lateness(peer.tag_link);
+                    peer.controller.report_delay(Queue::BulkTags, lateness);
+                    work.add_queue(Queue::BulkTags);
+                }
+                let is_cold = environment.served_blobs.get(blob).is_none();
+                (mode == Mode::Passthrough, is_cold.then_some(*blob))
             }
+        };
+        if let Some(blob) = cold_blob {
+            let is_bulk = is_bulk(&Segment { blob, index: 0 });
+            let queue = if is_bulk {
+                Queue::BulkFill
+            } else {
+                Queue::SmallFill
+            };
+            peer.controller
+                .report_delay(queue, peer.share.get_fill_delay(is_bulk, *now));
+            work.add_queue(queue);
+        }
+        peer.controller
+            .check_work(self.client.prefix, &work, *now)?;
+        if let Some(blob) = cold_blob {
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
             match lookup.filter(|lookup| lookup.blob == blob) {
                 None => return Err(Obstacle::UnknownBlob(blob)),
@@ -260,16 +322,11 @@ impl Established {
                 Some(_) => environment.served_blobs.insert(blob, ()),
             }
         }
-        match self.transport.get_mode() {
-            Mode::Passthrough => Ok(Some(peer.share.admit_body(length, *now)?)),
-            Mode::Split
-                if length > INLINE_LIMIT && environment.port.is_overloaded(peer.tag_link) =>
-            {
-                Err(Refusal::TagWork.into())
-            }
-            Mode::Split if peer.tag_shedding >= min_refusing_level => Err(Refusal::TagWork.into()),
-            Mode::Split | Mode::Digest => Ok(None),
-        }
+        let permit = is_sent_by_origin
+            .then(|| self.client.admit_body(length, *now))
+            .transpose()?;
+        peer.controller.record_work(self.client.prefix, &work);
+        Ok(permit)
     }
 
     fn start_response(
@@ -306,7 +363,11 @@ impl Established {
         (self.progressed_at, self.deferred_since) = (context.now, None);
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
         let (head, body) = response.finish(request, &context.environment.date);
+        let cost = estimate_cost(&body) + (head.len() as u64).saturating_sub(HEAD_COST);
         self.transport.write(head.into(), context);
+        // A record's overhead in an ordinary session makes the real end slightly later.
+        let end = self.transport.get_queued_length() + body.get_length();
+        self.unread.add_response(end, cost);
         if is_refusal {
             self.transport
                 .prioritize_output(&mut context.environment.port);

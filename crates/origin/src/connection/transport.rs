@@ -136,6 +136,10 @@ impl Transport {
         matches!(self.session, Session::Split(_, stream) if port.has_undrained_content(stream))
     }
 
+    pub(super) fn get_queued_length(&self) -> u64 {
+        self.lengths.queued
+    }
+
     pub(super) fn get_drained_length(&self) -> u64 {
         self.lengths.drained
     }

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use slotmap::{Key, SlotMap};
 use splitkey_catalog::FreshState;
@@ -27,7 +28,7 @@ use super::{
 };
 use crate::{
     access_log::LogBuffer,
-    admission::{Admission, EdgeIndex, Refusal, Shedding, TagBacklog},
+    admission::{Admission, EdgeIndex, Queue, Stage, Work, count_items_ahead},
     connection::{
         Connection, Context, Environment, Established, InputOffset, Need, Peer, Transition,
     },
@@ -39,6 +40,9 @@ const TURNS_PER_RUN: u32 = 8;
 
 /// The shortest period at which the backlog of responses that wait for tags is sampled.
 const BACKLOG_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// About the most that a queued response costs its worker: a load and its tags.
+const RESPONSE_DURATION: Duration = Duration::from_millis(1);
 
 /// The period of the timeouts and of the reports to shared counters.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -102,6 +106,9 @@ impl Engine {
                 log: LogBuffer::new(&dependencies.access_log),
                 response_counts: Default::default(),
                 served_blobs: quick_cache::unsync::Cache::new(Environment::MAX_SERVED_BLOB_COUNT),
+                listing_lengths: quick_cache::unsync::Cache::new(
+                    Environment::MAX_LISTING_LENGTH_COUNT,
+                ),
                 is_draining: false,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
@@ -142,8 +149,7 @@ impl Engine {
             identity,
             output: Default::default(),
             is_draining: false,
-            uplink_shedding: Shedding::None,
-            tag_shedding: Shedding::None,
+            controller: Default::default(),
             response_count: 0,
             offloaded_length: 0,
         };
@@ -239,20 +245,14 @@ impl Engine {
         if id <= mem::replace(&mut link.last_id, id) {
             return Err(LinkError::ReusedConnectionId(id));
         }
-        let admission = if link.peer.tag_shedding >= Shedding::Connections {
-            Err(Refusal::TagWork)
-        } else if link.peer.uplink_shedding >= Shedding::Connections {
-            Err(Refusal::Uplink)
-        } else if self
-            .scheduler
-            .try_admit_handshake(link.get_edge_index(), now)
-        {
-            link.peer.share.admit_connection(now)
-        } else {
-            Err(Refusal::Handshakes)
-        };
-        match admission {
+        let client = link.peer.share.get_client_share(client_address.ip());
+        let (prefix, edge) = (client.prefix, link.get_edge_index());
+        let controller = &mut link.peer.controller;
+        controller.report_handshake_delay(self.scheduler.predict_handshake_delay(edge), now);
+        let admission = controller.check_work(prefix, &Work::CONNECTION, now);
+        match admission.and_then(|()| client.admit_connection(now)) {
             Ok(permit) => {
+                controller.record_work(prefix, &Work::CONNECTION);
                 let connection = Connection::new(id, client_address.ip(), permit, now);
                 link.connections
                     .insert(id, self.connections.insert((index, connection)));
@@ -299,7 +299,7 @@ impl Engine {
             Ok(Need::Barrier(end)) => self.next_batch.push((key, end)),
             Ok(Need::Lookup(blob)) => self.next_lookups.push((key, blob)),
             Ok(Need::HandshakeTurn { is_first }) => {
-                self.scheduler.add_handshake(link.get_edge_index(), now);
+                self.scheduler.add_handshake(link.get_edge_index());
                 if is_first {
                     link.handshake_queue.push_back(key)
                 } else {
@@ -446,25 +446,34 @@ impl Engine {
         }
         if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL {
             self.backlog_sampled_at = now;
-            self.update_tag_shedding();
+            self.report_tag_delays();
         }
         has_tag_work || self.scheduler.has_runnable_link()
     }
 
-    fn update_tag_shedding(&mut self) {
-        let port = &self.environment.port;
-        let backlog = TagBacklog::new(self.links.iter().map(|(_, link)| {
+    fn report_tag_delays(&mut self) {
+        let mut response_counts = FxHashMap::<EdgeIndex, u64>::default();
+        for (_, link) in &self.links {
             // Queued handshakes will add responses. Without a backlog they are only a burst to pace.
-            let stream_count = port.count_queued_streams(link.peer.tag_link);
-            (
-                link.get_edge_index(),
-                stream_count + link.handshake_queue.len().min(stream_count),
-            )
-        }));
+            let stream_count = self
+                .environment
+                .port
+                .count_queued_streams(link.peer.tag_link);
+            if stream_count > 0 {
+                *response_counts.entry(link.get_edge_index()).or_default() +=
+                    (stream_count + link.handshake_queue.len().min(stream_count)) as u64;
+            }
+        }
         self.is_shedding = false;
         for (_, link) in &mut self.links {
-            link.peer.tag_shedding = backlog.get_shedding(link.get_edge_index());
-            self.is_shedding |= link.peer.tag_shedding > Shedding::None;
+            let count_ahead = response_counts
+                .get(&link.get_edge_index())
+                .map_or(0, |own_count| {
+                    count_items_ahead(response_counts.values().copied(), *own_count)
+                });
+            let controller = &mut link.peer.controller;
+            controller.report_delay(Queue::Tags, RESPONSE_DURATION * count_ahead as u32);
+            self.is_shedding |= controller.is_over_limit(Queue::Tags, Stage::Connection);
         }
     }
 
@@ -472,7 +481,12 @@ impl Engine {
         let link = &mut self.links[index];
         link.is_runnable = false;
         // Responses in progress come first: each queued handshake would add another.
-        if link.peer.tag_shedding > Shedding::None && now < link.handshake_turn_at + RETRY_DELAY {
+        if link
+            .peer
+            .controller
+            .is_over_limit(Queue::Tags, Stage::Connection)
+            && now < link.handshake_turn_at + RETRY_DELAY
+        {
             self.delay_link(index, now);
         } else if let Some(key) = link.handshake_queue.pop_front() {
             link.handshake_turn_at = now;

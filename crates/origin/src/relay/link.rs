@@ -9,7 +9,7 @@ use splitkey_link::frame::{ConnectionId, FrameError, LINK_OUTAGE_TIMEOUT};
 
 use super::engine::ConnectionKey;
 use crate::{
-    admission::{EdgeIndex, Shedding},
+    admission::{EdgeIndex, Queue, Stage},
     connection::Peer,
 };
 
@@ -23,10 +23,6 @@ const READ_BACKLOG: usize = 4 << 20;
 /// A link without connections is closed when it has been silent, or has accepted none of its
 /// backlog, for this long. One with connections lasts for [`LINK_OUTAGE_TIMEOUT`].
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// How long output may wait for a saturated uplink before connections, and then requests, are refused.
-const CONNECTION_DELAY_LIMIT: Duration = Duration::from_millis(5);
-const REQUEST_DELAY_LIMIT: Duration = Duration::from_millis(25);
 
 /// Why a link must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -106,17 +102,15 @@ impl Link {
         } else {
             Duration::ZERO
         };
-        let shedding = if delay < CONNECTION_DELAY_LIMIT || !self.peer.share.has_relay_excess(now) {
-            Shedding::None
-        } else if delay < REQUEST_DELAY_LIMIT {
-            Shedding::Connections
-        } else {
-            Shedding::LaterRequests
-        };
+        // A short delay has no effect, and a delay that fill causes is no reason to refuse clients.
+        let is_relevant = delay >= Queue::Uplink.get_limit(Stage::Connection)
+            && self.peer.share.has_relay_excess(now);
+        let delay = delay * u32::from(is_relevant);
         // Until the sample is sent, its delay is only a lower bound.
         let is_sample_sent = length >= sampled_length;
-        if is_sample_sent || shedding > self.peer.uplink_shedding {
-            self.peer.uplink_shedding = shedding;
+        let controller = &mut self.peer.controller;
+        if is_sample_sent || delay > controller.get_delay(Queue::Uplink) {
+            controller.report_delay(Queue::Uplink, delay);
         }
         self.backlog_sample = if is_sample_sent {
             (now, backlog_length)
@@ -128,6 +122,7 @@ impl Link {
     /// Checks the timeouts, and charges the backlog and `buffered_length` of input to the edge.
     pub fn check_limits(&mut self, buffered_length: usize, now: Instant) -> Result<(), LinkError> {
         self.peer.report_counts();
+        self.peer.controller.handle_tick();
         self.peer.output.release_idle_capacity();
         let backlog_length = self.peer.output.get_unsent().len();
         if backlog_length == 0 {

@@ -9,18 +9,16 @@ mod sink;
 mod worker;
 
 use std::{
-    collections::HashMap,
     sync::{Arc, mpsc},
     task::Waker,
 };
 
-use parking_lot::Mutex;
 use splitkey_catalog::Catalog;
 use splitkey_http::HttpConfig;
 use splitkey_link::{PeerIdentity, RelayStream, ServerStream, digest::TokenSigner};
 use splitkey_store::BlobStore;
 use splitkey_tls::SiteCertificates;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use self::worker::{Command, Worker};
 pub use self::{
@@ -29,10 +27,11 @@ pub use self::{
     lookup::{LookupBatch, LookupResults},
 };
 pub use crate::connection::Sha256Cache;
-use crate::{access_log::AccessLog, admission::Admission, tagging::Tagging};
-
-/// An edge needs at most one link per worker of its own.
-const MAX_LINKS_PER_EDGE: usize = 256;
+use crate::{
+    access_log::AccessLog,
+    admission::{Admission, MAX_LINKS_PER_EDGE},
+    tagging::Tagging,
+};
 
 /// What every worker uses.
 #[derive(Clone)]
@@ -53,14 +52,8 @@ pub struct Relay(Arc<Workers>);
 
 struct Workers {
     mailboxes: Vec<(mpsc::Sender<Command>, Waker)>,
-    links_by_edge: Mutex<HashMap<Arc<str>, EdgeLinks>>,
+    admission: Admission,
     access_log: AccessLog,
-}
-
-struct EdgeLinks {
-    /// An edge's links go to consecutive workers, and each edge starts at a different one.
-    next_worker: usize,
-    permits: Arc<Semaphore>,
 }
 
 /// Starts `worker_count` threads. Must be called on a tokio runtime.
@@ -81,7 +74,7 @@ pub fn start(
     }
     Ok(Relay(Arc::new(Workers {
         mailboxes,
-        links_by_edge: Mutex::default(),
+        admission: dependencies.admission,
         access_log: dependencies.access_log,
     })))
 }
@@ -89,29 +82,15 @@ pub fn start(
 impl Relay {
     /// Hands an edge's authenticated link to a worker, or closes it if the edge has too many.
     pub fn accept_link(&self, identity: PeerIdentity, stream: ServerStream) {
-        let (worker_index, permit) = {
-            let mut edges = self.0.links_by_edge.lock();
-            let edge_count = edges.len();
-            let links = edges
-                .entry(identity.name.clone())
-                .or_insert_with(|| EdgeLinks {
-                    next_worker: edge_count,
-                    permits: Arc::new(Semaphore::new(MAX_LINKS_PER_EDGE)),
-                });
-            links.next_worker += 1;
-            (
-                links.next_worker % self.0.mailboxes.len(),
-                links.permits.clone().try_acquire_owned(),
-            )
-        };
-        let Ok(permit) = permit else {
+        let share = self.0.admission.get_edge_share(&identity.name);
+        let Some((permit, link_number)) = share.admit_link() else {
             let edge = &*identity.name;
             tracing::warn!("link refused: edge {edge} already has {MAX_LINKS_PER_EDGE} links");
             return;
         };
         match RelayStream::from_server(stream) {
             Ok(stream) => self.send_command(
-                worker_index,
+                link_number % self.0.mailboxes.len(),
                 Command::AddLink(identity, Box::new(stream), permit),
             ),
             Err(error) => tracing::warn!(edge = &*identity.name, %error, "cannot take over a link"),

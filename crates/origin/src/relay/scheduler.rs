@@ -1,25 +1,12 @@
-//! Shares one worker's time equally between edges, whatever their number of links, and bounds the
+//! Shares one worker's time equally between edges, whatever their number of links, and predicts the
 //! queueing delay of handshakes.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, time::Duration};
 
 use rustc_hash::FxHashMap;
 
 use super::LinkIndex;
 use crate::admission::EdgeIndex;
-
-/// The queueing delay allowed during a burst, such as the clients of a failed edge. A queue that
-/// persists for longer than this is an overload.
-const BURST_DELAY_LIMIT: Duration = Duration::from_secs(3);
-
-/// The queueing delay allowed during an overload.
-const OVERLOAD_DELAY_LIMIT: Duration = Duration::from_millis(50);
-
-/// An empty queue ends an overload only this long after the last refusal.
-const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One for the ClientHello and one for the client's Finished.
 const TURNS_PER_HANDSHAKE: u32 = 2;
@@ -38,8 +25,6 @@ struct EdgeQueue {
     runnable_links: VecDeque<LinkIndex>,
     /// Queued handshakes on all of the edge's links.
     handshake_count: usize,
-    backlog_started_at: Option<Instant>,
-    refused_at: Option<Instant>,
 }
 
 /// A round robin over edges, and within each edge over its links.
@@ -91,13 +76,8 @@ impl Scheduler {
         }
     }
 
-    pub fn add_handshake(&mut self, edge: EdgeIndex, now: Instant) {
-        let queue = self.edges.entry(edge).or_default();
-        let has_recovered = (queue.refused_at).is_none_or(|time| now >= time + RECOVERY_INTERVAL);
-        if queue.handshake_count == 0 && has_recovered {
-            queue.backlog_started_at = Some(now);
-        }
-        queue.handshake_count += 1;
+    pub fn add_handshake(&mut self, edge: EdgeIndex) {
+        self.edges.entry(edge).or_default().handshake_count += 1;
     }
 
     pub fn remove_handshake(&mut self, edge: EdgeIndex) {
@@ -110,19 +90,14 @@ impl Scheduler {
             / SMOOTHING_SAMPLE_COUNT;
     }
 
-    /// Returns whether the predicted queueing delay of another handshake is within the limit.
-    pub fn try_admit_handshake(&mut self, edge: EdgeIndex, now: Instant) -> bool {
-        let queue = self.edges.entry(edge).or_default();
-        let delay_limit = match queue.backlog_started_at {
-            Some(start) if now >= start + BURST_DELAY_LIMIT => OVERLOAD_DELAY_LIMIT,
-            _ => BURST_DELAY_LIMIT,
-        };
+    /// Returns how long another handshake of `edge` would wait for its turns.
+    pub fn predict_handshake_delay(&self, edge: EdgeIndex) -> Duration {
+        let handshake_count = self
+            .edges
+            .get(&edge)
+            .map_or(0, |queue| queue.handshake_count);
         let round_duration = self.turn_duration * self.runnable_edges.len() as u32;
-        let delay = round_duration * TURNS_PER_HANDSHAKE * queue.handshake_count as u32;
-        if delay >= delay_limit {
-            queue.refused_at = Some(now);
-        }
-        delay < delay_limit
+        round_duration * TURNS_PER_HANDSHAKE * handshake_count as u32
     }
 }
 
@@ -152,58 +127,19 @@ impl ReadQuotas {
 mod tests {
     use super::*;
 
-    /// Offers `count` handshakes and returns how many were admitted.
-    fn offer_handshakes(
-        scheduler: &mut Scheduler,
-        edge: EdgeIndex,
-        count: usize,
-        now: Instant,
-    ) -> usize {
-        std::iter::from_fn(|| {
-            (scheduler.try_admit_handshake(edge, now)).then(|| scheduler.add_handshake(edge, now))
-        })
-        .take(count)
-        .count()
-    }
-
-    fn create_busy_scheduler(turn_microseconds: u64) -> Scheduler {
-        let mut scheduler = Scheduler::new();
-        scheduler.push_link(0, 0);
-        for _ in 0..2000 {
-            scheduler.record_turn_duration(Duration::from_micros(turn_microseconds));
-        }
-        scheduler
-    }
-
     #[test]
-    fn burst_limit_follows_the_measured_turn_duration() {
-        for (turn_microseconds, expected_range) in [(100, 10_000..=10_000), (500, 3000..=3010)] {
-            let mut scheduler = create_busy_scheduler(turn_microseconds);
-            let count = offer_handshakes(&mut scheduler, 0, 10_000, Instant::now());
-            assert!(expected_range.contains(&count), "{count}");
+    fn handshake_delay_follows_the_measured_turn_duration_and_only_its_edges_queue() {
+        for (turn_microseconds, expected_range) in [(100, 200..=200), (500, 997..=1000)] {
+            let mut scheduler = Scheduler::new();
+            scheduler.push_link(0, 0);
+            for _ in 0..2000 {
+                scheduler.record_turn_duration(Duration::from_micros(turn_microseconds));
+            }
+            (0..1000).for_each(|_| scheduler.add_handshake(0));
+            let delay = scheduler.predict_handshake_delay(0);
+            assert!(expected_range.contains(&delay.as_millis()), "{delay:?}");
+            assert_eq!(scheduler.predict_handshake_delay(1), Duration::ZERO);
         }
-    }
-
-    #[test]
-    fn overload_limits_only_its_edge_and_ends_after_the_refusals() {
-        let mut scheduler = create_busy_scheduler(100);
-        let start = Instant::now();
-        assert_eq!(offer_handshakes(&mut scheduler, 0, 1, start), 1);
-        let now = start + BURST_DELAY_LIMIT;
-        // The queue is empty before the second offer, which does not restart the burst allowance.
-        for expected_count in [249, 250] {
-            assert_eq!(
-                offer_handshakes(&mut scheduler, 0, 5000, now),
-                expected_count
-            );
-            (0..250).for_each(|_| scheduler.remove_handshake(0));
-        }
-        scheduler.push_link(1, 1);
-        assert_eq!(offer_handshakes(&mut scheduler, 1, 5000, now), 5000);
-        assert_eq!(
-            offer_handshakes(&mut scheduler, 0, 5000, now + RECOVERY_INTERVAL),
-            5000
-        );
     }
 
     #[test]

@@ -4,10 +4,10 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc, LazyLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicU32, Ordering},
     },
     task::Waker,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -78,7 +78,7 @@ impl StreamId {
 struct Link {
     scheduler_index: usize,
     is_paused: bool,
-    is_overloaded: Arc<AtomicBool>,
+    lateness_milliseconds: Arc<AtomicU32>,
     streams: Slab<Stream>,
     ready_streams: VecDeque<StreamId>,
     /// Indexes of the streams that wait for a load.
@@ -120,12 +120,12 @@ impl TagPort {
 
     /// All links with the same `edge_name`, on any port, have one share of the scheduler.
     pub fn open_link(&mut self, edge_name: &str) -> LinkId {
-        let is_overloaded = Arc::<AtomicBool>::default();
+        let lateness_milliseconds = Arc::<AtomicU32>::default();
         let mut scheduler = self.tagging.shared.scheduler.lock();
         LinkId(self.links.insert(Link {
-            scheduler_index: scheduler.add_link(edge_name, Arc::clone(&is_overloaded)),
+            scheduler_index: scheduler.add_link(edge_name, Arc::clone(&lateness_milliseconds)),
             is_paused: false,
-            is_overloaded,
+            lateness_milliseconds,
             streams: Slab::new(),
             ready_streams: VecDeque::new(),
             loading_streams: FxHashSet::default(),
@@ -153,9 +153,10 @@ impl TagPort {
         }
     }
 
-    /// Tells whether the link's share of the scheduler is too small for its current downloads.
-    pub fn is_overloaded(&self, link_id: LinkId) -> bool {
-        self.links[link_id.0].is_overloaded.load(Ordering::Relaxed)
+    /// Returns how far the link's next sweep is past its virtual finish time.
+    pub fn get_lateness(&self, link_id: LinkId) -> Duration {
+        let milliseconds = &self.links[link_id.0].lateness_milliseconds;
+        Duration::from_millis(milliseconds.load(Ordering::Relaxed).into())
     }
 
     /// Counts the link's streams that wait for this port or for a load.

@@ -24,7 +24,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicU32, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -59,10 +59,8 @@ const FAIRNESS_TOLERANCE: u64 = 4 << 30;
 const GUARANTEED_RATE: f64 = 12.5e6;
 /// Bounds the duration above, which is how long slower downloads can delay a fast one.
 const MAX_REFILL_DURATION: Duration = Duration::from_secs(5);
-/// A link whose next sweep is this far past its virtual finish time should start no more long ranges.
-const OVERLOAD_LATENESS: Duration = Duration::from_secs(2);
 /// A sweep that is this far past its virtual finish time tags only what is due. It must exceed
-/// [`OVERLOAD_LATENESS`], or a saturated origin would keep admitting downloads.
+/// admission's limit for `Queue::BulkTags`, or a saturated origin would keep admitting downloads.
 const MAX_LOOKAHEAD_LATENESS: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,8 +111,9 @@ struct Sweep {
 }
 
 impl Sweep {
-    fn is_overdue(&self, now: Instant) -> bool {
-        self.is_late(now) && self.virtual_finish_time + OVERLOAD_LATENESS < now
+    /// Returns the time past the virtual finish time.
+    fn get_lateness_milliseconds(&self, now: Instant) -> u32 {
+        u32::from(self.is_late(now)) * (now - self.virtual_finish_time).as_millis() as u32
     }
 
     fn is_late(&self, now: Instant) -> bool {
@@ -142,14 +141,15 @@ struct Link {
     edge_index: usize,
     sweeps: PerQueue<BTreeSet<Sweep>>,
     is_paused: bool,
-    is_overloaded: Arc<AtomicBool>,
+    lateness_milliseconds: Arc<AtomicU32>,
 }
 
 impl Link {
-    fn update_overload(&self, now: Instant) {
-        let mut next_sweeps = self.sweeps.iter().filter_map(BTreeSet::first);
-        let is_overloaded = next_sweeps.any(|sweep| sweep.is_overdue(now));
-        self.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+    fn update_lateness(&self, now: Instant) {
+        let next_sweeps = self.sweeps.iter().filter_map(BTreeSet::first);
+        let lateness = next_sweeps.map(|sweep| sweep.get_lateness_milliseconds(now));
+        self.lateness_milliseconds
+            .store(lateness.max().unwrap_or(0), Ordering::Relaxed);
     }
 }
 
@@ -174,8 +174,8 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Returns the link's index. The scheduler keeps `is_overloaded` up to date.
-    pub fn add_link(&mut self, edge_name: &str, is_overloaded: Arc<AtomicBool>) -> usize {
+    /// Returns the link's index. The scheduler keeps `lateness_milliseconds` up to date.
+    pub fn add_link(&mut self, edge_name: &str, lateness_milliseconds: Arc<AtomicU32>) -> usize {
         let edge_index = *self
             .edge_indexes
             .entry(edge_name.into())
@@ -191,7 +191,7 @@ impl Scheduler {
             edge_index,
             sweeps: PerQueue::default(),
             is_paused: false,
-            is_overloaded,
+            lateness_milliseconds,
         })
     }
 
@@ -313,10 +313,10 @@ impl Scheduler {
         let mut is_any_late = false;
         for (&link_index, sweep) in next_sweeps {
             is_any_late |= sweep.is_late(now);
-            if sweep.is_overdue(now) {
+            if let lateness @ 1.. = sweep.get_lateness_milliseconds(now) {
                 self.links[link_index]
-                    .is_overloaded
-                    .store(true, Ordering::Relaxed);
+                    .lateness_milliseconds
+                    .fetch_max(lateness, Ordering::Relaxed);
             }
         }
         let (&link_index, &sweep) = next_sweeps.iter().min_by_key(|&(&link_index, sweep)| {
@@ -326,7 +326,7 @@ impl Scheduler {
                 sweep,
             )
         })?;
-        self.links[link_index].update_overload(now);
+        self.links[link_index].update_lateness(now);
         Some(sweep)
     }
 
@@ -506,7 +506,7 @@ impl Scheduler {
             }
         }
         if !has_work {
-            link.is_overloaded.store(false, Ordering::Relaxed);
+            link.lateness_milliseconds.store(0, Ordering::Relaxed);
         }
     }
 }

@@ -1,5 +1,7 @@
 //! `/metrics`, `/health` and `/ready` on a node's `metrics_address`.
 
+mod listener;
+
 use std::{
     sync::{Arc, LazyLock},
     time::UNIX_EPOCH,
@@ -73,10 +75,6 @@ pub fn start_server<D: Daemon>(
                 ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
             }),
         );
-    splitkey_link::spawn_supervised(async {
-        axum::serve(listener, router)
-            .await
-            .expect("`serve` retries after errors")
-    });
+    splitkey_link::spawn_supervised(listener::serve_metrics_port(listener, router));
     Ok(())
 }

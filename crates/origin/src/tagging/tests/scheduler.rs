@@ -242,7 +242,7 @@ fn false_credits_take_only_spare_capacity_from_other_edges() {
         );
         assert!(simulation.sum_drained(100..16_100) > 60e9);
         assert_eq!(
-            flags.map(|flag| flag.load(Ordering::Relaxed)),
+            flags.map(|flag| flag.load(Ordering::Relaxed) >= 2000),
             [false, true]
         );
     }
@@ -262,13 +262,16 @@ fn sharing_recovers_from_overload() {
 #[test]
 fn new_download_overtakes_fast_downloads_on_a_saturated_origin() {
     let mut simulation = Simulation::new(10e9);
-    let is_overloaded = Arc::default();
+    let lateness_milliseconds = Arc::default();
     let link_index = simulation
         .scheduler
-        .add_link("edge", Arc::clone(&is_overloaded));
+        .add_link("edge", Arc::clone(&lateness_milliseconds));
     simulation.add_clients(100, link_index, 1 << 44, 1e12);
     simulation.run_seconds(30);
-    assert!(simulation.scheduler.has_work(Queue::Memory) && !is_overloaded.load(Ordering::Relaxed));
+    assert!(
+        simulation.scheduler.has_work(Queue::Memory)
+            && lateness_milliseconds.load(Ordering::Relaxed) == 0
+    );
     simulation.add_clients(1, link_index, 1 << 40, 1e12);
     simulation.run_seconds(1);
     assert!(simulation.sum_drained(100..101) > 10e6);
@@ -282,14 +285,14 @@ fn saturated_origin_reports_overload_and_stalls_no_download_for_long() {
             scan_cost,
             ..Simulation::new(1.5e9)
         };
-        let is_overloaded = Arc::default();
+        let lateness_milliseconds = Arc::default();
         let link_index = simulation
             .scheduler
-            .add_link("edge", Arc::clone(&is_overloaded));
+            .add_link("edge", Arc::clone(&lateness_milliseconds));
         simulation.add_clients(2000, link_index, 4 << 30, 1.25e6);
         let totals = simulation.run_seconds(300);
         assert!(totals.longest_stall < Duration::from_secs(6), "{totals:?}");
-        assert!(is_overloaded.load(Ordering::Relaxed));
+        assert!(lateness_milliseconds.load(Ordering::Relaxed) >= 2000);
     }
 }
 
@@ -351,13 +354,13 @@ fn outage_reserves_take_only_spare_capacity() {
         starts_at_zero: true,
         ..Simulation::new(2.5e9)
     };
-    let is_overloaded = Arc::default();
-    let link_index = (simulation.scheduler).add_link("edge", Arc::clone(&is_overloaded));
+    let lateness_milliseconds = Arc::default();
+    let link_index = (simulation.scheduler).add_link("edge", Arc::clone(&lateness_milliseconds));
     for _ in 0..50 {
         simulation.add_clients(10, link_index, 4 << 30, 1.25e6);
         let totals = simulation.run_seconds(1);
         assert!(totals.shortfall == 0.0, "{totals:?}");
-        assert!(!is_overloaded.load(Ordering::Relaxed));
+        assert_eq!(lateness_milliseconds.load(Ordering::Relaxed), 0);
     }
 }
 

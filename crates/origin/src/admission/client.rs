@@ -1,0 +1,248 @@
+//! The clients of one network behind one edge, and what they hold of the budgets.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    time::Instant,
+};
+
+use super::{
+    Budgets, EdgeAccount, EdgeShare, Refusal, Resource, Usages,
+    budget::{Charge, SHARE_FACTOR},
+};
+
+/// Memory charged for a connection apart from its buffered input and unread responses.
+const CONNECTION_MEMORY: f64 = 32.0 * 1024.0;
+
+/// An edge may use more than one of its clients may, so that a flooding client leaves some of the
+/// edge's share to the others.
+const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
+
+/// An edge's table of clients is pruned when it has doubled, and has at least this many entries.
+const MIN_PRUNED_CLIENT_COUNT: usize = 64;
+
+/// The /24 or /48 of a client. The edge states the address, so it counts only within that edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ClientPrefix(IpAddr);
+
+impl ClientPrefix {
+    pub fn new(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
+            IpAddr::V4(address) => Ipv4Addr::from_bits(address.to_bits() >> 8 << 8).into(),
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
+        })
+    }
+}
+
+/// The edge chooses the keys, so the hash function must be keyed.
+#[derive(Default)]
+pub(super) struct ClientTable {
+    usages: HashMap<ClientPrefix, Usages>,
+    pruned_count: usize,
+}
+
+impl ClientTable {
+    fn get_usages(&mut self, prefix: ClientPrefix, budgets: &Budgets) -> &mut Usages {
+        if self.usages.len() >= MIN_PRUNED_CLIENT_COUNT.max(2 * self.pruned_count) {
+            self.usages.retain(|_, usages| {
+                let mut pairs = budgets.resources.iter().zip(usages);
+                !pairs.all(|(budget, usage)| budget.is_negligible(usage))
+            });
+            self.pruned_count = self.usages.len();
+        }
+        self.usages.entry(prefix).or_default()
+    }
+}
+
+/// The budgets, and the usage of one client and of its edge, while they are locked.
+pub(super) struct Ledger<'a> {
+    pub budgets: &'a mut Budgets,
+    edge: &'a mut Usages,
+    client: &'a mut Usages,
+}
+
+impl Ledger<'_> {
+    /// Returns the most that the client can take within its own share and its edge's.
+    pub fn get_available(&self, resource: Resource) -> f64 {
+        let (budget, index) = (&self.budgets[resource], resource as usize);
+        let for_client = budget.get_available(&self.client[index], SHARE_FACTOR);
+        for_client.min(budget.get_available(&self.edge[index], EDGE_SHARE_FACTOR))
+    }
+
+    pub fn charge(&mut self, resource: Resource, charge: Charge) {
+        let budget = &mut self.budgets[resource];
+        budget.charge_edge(&mut self.edge[resource as usize], charge);
+        budget.charge_client(&mut self.client[resource as usize], charge);
+    }
+}
+
+/// One client prefix's access to the budgets, through one edge.
+#[derive(Clone)]
+pub(crate) struct ClientShare {
+    pub(super) edge: EdgeShare,
+    pub prefix: ClientPrefix,
+}
+
+impl ClientShare {
+    pub(super) fn update_ledger<T>(&self, update: impl FnOnce(&mut Ledger) -> T) -> T {
+        let (mut budgets, mut account) = self.edge.lock_budgets();
+        update(&mut self.open_ledger(&mut budgets, &mut account))
+    }
+
+    fn open_ledger<'a>(
+        &self,
+        budgets: &'a mut Budgets,
+        account: &'a mut EdgeAccount,
+    ) -> Ledger<'a> {
+        Ledger {
+            client: account.clients.get_usages(self.prefix, budgets),
+            edge: &mut account.usages,
+            budgets,
+        }
+    }
+
+    /// Takes a handshake, a connection and its memory from the budgets.
+    pub fn admit_connection(self, now: Instant) -> Result<ConnectionPermit, Refusal> {
+        const COSTS: [(Resource, Charge, Refusal); 3] = [
+            (
+                Resource::Connections,
+                Charge::Hold(1.0),
+                Refusal::Connections,
+            ),
+            (
+                Resource::Memory,
+                Charge::Hold(CONNECTION_MEMORY),
+                Refusal::Memory,
+            ),
+            (
+                Resource::Handshakes,
+                Charge::Spend(1.0),
+                Refusal::Handshakes,
+            ),
+        ];
+        {
+            let (mut budgets, mut account) = self.edge.lock_budgets();
+            budgets[Resource::Handshakes].advance_to(now);
+            let ledger = self.open_ledger(&mut budgets, &mut account);
+            for (resource, Charge::Hold(amount) | Charge::Spend(amount), refusal) in COSTS {
+                if ledger.get_available(resource) < amount {
+                    return Err(refusal);
+                }
+            }
+            if let Some(uplink) = &mut budgets.uplink
+                && !uplink.try_admit_connection(&mut account.uplink, now)
+            {
+                return Err(Refusal::Uplink);
+            }
+            let mut ledger = self.open_ledger(&mut budgets, &mut account);
+            for (resource, charge, _) in COSTS {
+                ledger.charge(resource, charge);
+            }
+        }
+        Ok(ConnectionPermit(self))
+    }
+
+    /// Returns an empty reservation of `resource`, which must be `Memory` or `UnreadResponses`.
+    pub fn create_reservation(&self, resource: Resource) -> Reservation {
+        Reservation {
+            client: self.clone(),
+            resource,
+            size: 0,
+        }
+    }
+}
+
+/// Returns a connection and its memory to the budgets when dropped.
+pub(crate) struct ConnectionPermit(ClientShare);
+
+impl ConnectionPermit {
+    pub fn get_client(&self) -> &ClientShare {
+        &self.0
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        self.0.update_ledger(|ledger| {
+            ledger.charge(Resource::Connections, Charge::Hold(-1.0));
+            ledger.charge(Resource::Memory, Charge::Hold(-CONNECTION_MEMORY));
+        });
+    }
+}
+
+/// Bytes that a client holds until this is resized or dropped.
+pub(crate) struct Reservation {
+    client: ClientShare,
+    resource: Resource,
+    size: u64,
+}
+
+impl Reservation {
+    /// Sizes are rounded down to this, so that most calls take no lock. `CONNECTION_MEMORY` covers
+    /// the remainder.
+    const STEP: u64 = 16 << 10;
+
+    /// Fails, and changes nothing, if growing to `size` would exceed the client's share.
+    #[inline]
+    pub fn try_resize(&mut self, size: u64) -> bool {
+        let size = size - size % Self::STEP;
+        let change = size as f64 - self.size as f64;
+        size == self.size
+            || self.client.update_ledger(|ledger| {
+                let fits = change < 0.0 || change <= ledger.get_available(self.resource);
+                if fits {
+                    ledger.charge(self.resource, Charge::Hold(change));
+                    self.size = size;
+                }
+                fits
+            })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.try_resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::{Admission, AdmissionConfig};
+
+    #[test]
+    fn prefix_leaves_capacity_for_its_edge_and_an_edge_for_other_edges() {
+        let admission = Admission::new(&AdmissionConfig {
+            max_connections: 1530,
+            uplink_megabits_per_second: 0,
+            ..AdmissionConfig::default()
+        });
+        let connect_until_refused = |edge_name, get_address: fn(u16) -> String| {
+            let edge = admission.get_edge_share(edge_name);
+            Vec::from_iter((0..).map_while(|index| {
+                let client = edge.get_client_share(get_address(index).parse().unwrap());
+                client.admit_connection(Instant::now()).ok()
+            }))
+        };
+        let permits = [
+            connect_until_refused("a", |index| format!("192.0.2.{}", index % 256)),
+            connect_until_refused("a", |_| "::ffff:192.0.2.1".into()),
+            connect_until_refused("a", |index| format!("2001:db8:{index:x}::1")),
+            connect_until_refused("b", |_| "192.0.2.1".into()),
+        ];
+        // 8/9 of the budget, then the rest of the edge's 16/17, then 8/9 of what remains.
+        assert_eq!(permits.each_ref().map(Vec::len), [1360, 0, 80, 80]);
+    }
+
+    #[test]
+    fn departed_clients_are_forgotten() {
+        let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
+        let start = Instant::now();
+        for index in 0..10_000 {
+            let client = edge.get_client_share(Ipv4Addr::from_bits(index << 8).into());
+            let now = start + std::time::Duration::from_millis(index.into());
+            client.admit_connection(now).unwrap();
+        }
+        assert!(edge.lock_budgets().1.clients.usages.len() <= MIN_PRUNED_CLIENT_COUNT);
+    }
+}

@@ -1,0 +1,143 @@
+//! Floods of requests from one client prefix.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use splitkey_harness::{Client, Cluster, ClusterOptions, Direction, Mode, http::format_request};
+
+use crate::flood::{MIB, connect_flood_clients, run_flood};
+
+fn publish_directory(cluster: &Cluster, entry_count: usize) -> Result<()> {
+    let paths = Vec::from_iter(
+        (0..entry_count).map(|index| format!("/pool/package-{index}_1.0_amd64.deb")),
+    );
+    cluster.publish_files(&Vec::from_iter(paths.iter().map(|path| (&**path, ""))))
+}
+
+/// Sends `request` up to `depth` times on each of `count` connections, and reads nothing.
+fn send_unread_requests(
+    cluster: &Cluster,
+    count: usize,
+    request: &str,
+    depth: usize,
+) -> Result<Vec<Client>> {
+    let mut clients = connect_flood_clients(cluster, Mode::Sha256, count)?;
+    for client in &mut clients {
+        client.get_socket().set_nonblocking(true)?;
+        // A connection that has been refused or is not read any more takes fewer.
+        let _ = (0..depth).try_for_each(|_| client.send_bytes(request));
+    }
+    Ok(clients)
+}
+
+#[test]
+fn unread_pipelines_of_many_ranges_stay_within_the_memory_budget() -> Result<()> {
+    let options =
+        ClusterOptions::new(1, 1).with_origin_setting("admission.connection_memory=\"128 MiB\"");
+    let cluster = Cluster::start_with(options)?;
+    cluster.publish_seeded_file("/file", 1, MIB)?;
+    let ranges = Vec::from_iter((0..512).map(|index| format!("{0}-{0}", 2 * index)));
+    let range = format!("bytes={}", ranges.join(","));
+    assert_eq!(
+        cluster
+            .connect(0, Mode::Sha256)?
+            .get("/file", &[("Range", &range)])?
+            .status,
+        206
+    );
+    let request = format_request("GET", "/file", "localhost", &[("Range", &range)]);
+    run_flood(&cluster, 128 * MIB, || {
+        send_unread_requests(&cluster, 300, &request, 32)
+    })
+    .map(drop)
+}
+
+#[test]
+fn unread_pipelines_of_listings_cost_bounded_memory_and_uplink() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let proxies = cluster.delay_paths_to_origins(&cluster.edges, Duration::ZERO)?;
+    publish_directory(&cluster, 100)?;
+    assert!((13_000..16_000).contains(&cluster.get(0, "/pool/")?.body.len()));
+    let request = format_request("GET", "/pool/", "localhost", &[]);
+    let _clients = run_flood(&cluster, 384 * MIB, || {
+        send_unread_requests(&cluster, 1000, &request, 160)
+    })?;
+    // The requests ask for 2.3 GB. The budget allows 120 MB, beside the clients' socket buffers.
+    let sent_length = proxies[0].get_forwarded_bytes(Direction::ToClient);
+    println!("the origin sent {} MiB", sent_length / MIB);
+    assert!(
+        (10 * MIB..400 * MIB).contains(&sent_length),
+        "{sent_length}"
+    );
+    Ok(())
+}
+
+#[test]
+fn head_of_a_large_directory_is_measured_once_and_measuring_is_charged() -> Result<()> {
+    let options = ClusterOptions::new(1, 1)
+        .with_origin_setting("workers=1")
+        .with_origin_setting("admission.passthrough_burst=\"64 MiB\"");
+    let cluster = Cluster::start_with(options)?;
+    publish_directory(&cluster, 40_000)?;
+    // Each alias is a listing with a length of its own.
+    let aliases = cluster.create_directory()?;
+    for index in 0..100 {
+        std::os::unix::fs::symlink("pool", aliases.join(format!("alias-{index}")))?;
+    }
+    cluster.publish_directory(&aliases)?;
+    let origin = cluster.origins[0].get_process();
+    let (first_time, repeat_time, statuses) = run_flood(&cluster, 64 * MIB, || {
+        let client = &mut connect_flood_clients(&cluster, Mode::Sha256, 1)?[0];
+        let mut measure_cpu_time = |request_count| -> Result<Duration> {
+            let start = origin.read_cpu_time()?;
+            for _ in 0..request_count {
+                assert_eq!(client.head("/pool/", &[])?.status, 200);
+            }
+            Ok((origin.read_cpu_time()? - start) / request_count)
+        };
+        let (first_time, repeat_time) = (measure_cpu_time(1)?, measure_cpu_time(500)?);
+        let statuses =
+            (0..100).map(|index| Ok(client.head(&format!("/alias-{index}/"), &[])?.status));
+        Ok((
+            first_time,
+            repeat_time,
+            statuses.collect::<Result<Vec<_>>>()?,
+        ))
+    })?;
+    println!("CPU time of the first HEAD: {first_time:?}; of a later one: {repeat_time:?}");
+    assert!(repeat_time < first_time / 5);
+    // The burst covers ten listings of 5.6 MB.
+    assert_eq!(statuses[..5], [200; 5]);
+    assert!(
+        statuses.iter().filter(|status| **status == 503).count() > 50,
+        "{statuses:?}"
+    );
+    Ok(())
+}
+
+/// The budget is a sixteenth of its default, so the image stands for one of 2 GiB.
+#[test]
+fn slow_and_unread_passthrough_downloads_leave_the_budget_to_others() -> Result<()> {
+    let options =
+        ClusterOptions::new(1, 1).with_origin_setting("admission.passthrough_burst=\"384 MiB\"");
+    let cluster = Cluster::start_with(options)?;
+    cluster.publish_seeded_file("/image", 1, 128 * MIB)?;
+    let start_download = |client: &mut Client| {
+        client.send_request("GET", "/image", &[])?;
+        anyhow::Ok(client.read_head()?.status)
+    };
+    let mut clients = run_flood(&cluster, 128 * MIB, || {
+        let mut clients = connect_flood_clients(&cluster, Mode::Tls13, 24)?;
+        for client in &mut clients[..2] {
+            assert_eq!(start_download(client)?, 200);
+            client.read_bytes(MIB / 2)?;
+        }
+        assert_eq!(start_download(&mut cluster.connect(0, Mode::Tls13)?)?, 200);
+        for client in &mut clients[2..] {
+            assert!(matches!(start_download(client)?, 200 | 503));
+        }
+        Ok(clients)
+    })?;
+    // The downloads that were admitted still progress.
+    clients[0].read_bytes(8 * MIB).map(drop)
+}

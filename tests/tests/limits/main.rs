@@ -1,0 +1,7 @@
+//! No single client or credential can exhaust a node. Each test floods a local cluster through
+//! [`flood::run_flood`], which caps the nodes' memory and checks that other clients are served.
+
+mod clients;
+mod flood;
+mod ports;
+mod routes;
