@@ -10,6 +10,8 @@ use splitkey_store::BlobRef;
 
 static SIGNED: LazyLock<(Manifest, TokenKey)> = LazyLock::new(|| {
     let edge = PeerIdentity {
+        grant: Default::default(),
+        issuer: None,
         role: Role::Edge,
         name: "edge".into(),
         public_key: [].into(),

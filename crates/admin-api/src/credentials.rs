@@ -1,20 +1,32 @@
 //! Requests that renew, revoke and check credentials.
 
 use splitkey_link::{
-    Rate, Role,
+    Placement, Rate, Role,
     rpc::{Limits, Route, Rpc},
 };
 
-/// Takes an edge's name.
-pub struct RevokeEdge;
+/// Takes a key from [`Role::format_revocation_key`].
+pub struct RevokeCredential;
 
-impl Rpc for RevokeEdge {
+impl Rpc for RevokeCredential {
     const ROUTE: Route = Route {
         path: "/admin/revoke",
         roles: &[Role::Origin, Role::Publisher],
         limits: Limits::TRUSTED,
     };
     type Request = String;
+    type Reply = ();
+}
+
+/// Binds the edge with this name to a region and addresses.
+pub struct AssignPlacement;
+
+impl Rpc for AssignPlacement {
+    const ROUTE: Route = Route {
+        path: "/admin/placement",
+        ..RevokeCredential::ROUTE
+    };
+    type Request = (String, Placement);
     type Reply = ();
 }
 

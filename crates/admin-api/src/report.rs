@@ -14,7 +14,7 @@ pub struct GetReport;
 impl Rpc for GetReport {
     const ROUTE: Route = Route {
         path: "/admin/report",
-        roles: &[Role::Origin, Role::Publisher],
+        roles: &[Role::Origin, Role::Publisher, Role::ScopedPublisher],
         limits: Limits::TRUSTED,
     };
     type Request = ();

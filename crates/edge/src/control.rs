@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -12,7 +11,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
-    Credentials, Endpoint, PeerIdentity, Role,
+    Credentials, Endpoint, PeerIdentity, Placement, Role,
     digest::{TOKEN_LIFETIME, TokenKey, TokenKeyId},
     fleet::{
         Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Member,
@@ -48,13 +47,6 @@ impl Default for ControlConfig {
             capacity: None,
         }
     }
-}
-
-/// How the edge describes itself to the origins.
-pub struct Registration {
-    pub region: String,
-    pub link_address: String,
-    pub public_addresses: Vec<SocketAddr>,
 }
 
 #[derive(Clone)]
@@ -98,7 +90,7 @@ impl Control {
     }
 
     pub fn is_revoked(&self, peer: &PeerIdentity) -> bool {
-        peer.role == Role::Edge && self.0.membership.lock().revoked.contains(&*peer.name)
+        (self.0.membership.lock().revoked).contains(&peer.format_revocation_key())
     }
 
     /// Returns whether the edge has learned the fleet's membership.
@@ -129,14 +121,14 @@ impl Control {
         &self,
         config: &ControlConfig,
         credentials: &Credentials,
-        registration: Registration,
+        placement: Placement,
         get_load: impl Fn() -> EdgeLoad + Send + Sync + 'static,
     ) {
         let sender = Arc::new(HeartbeatSender {
             shared: self.0.clone(),
             config: config.clone(),
             client: rpc::Client::new(credentials.clone()),
-            registration,
+            placement,
             get_load: Box::new(get_load),
             start_time: Instant::now(),
             membership_source: tokio::sync::Mutex::new(()),
@@ -165,7 +157,7 @@ struct HeartbeatSender {
     shared: Arc<Shared>,
     config: ControlConfig,
     client: rpc::Client,
-    registration: Registration,
+    placement: Placement,
     get_load: Box<dyn Fn() -> EdgeLoad + Send + Sync>,
     start_time: Instant,
     /// Held by the task whose origin supplies the membership, until a heartbeat to it fails.
@@ -201,9 +193,7 @@ impl HeartbeatSender {
 
     async fn send_heartbeat(&self, origin: &Endpoint, is_source: bool) -> anyhow::Result<()> {
         let heartbeat = Heartbeat {
-            region: self.registration.region.clone(),
-            link_address: self.registration.link_address.clone(),
-            public_addresses: self.registration.public_addresses.clone(),
+            placement: self.placement.clone(),
             capacity_bytes_per_second: self.config.capacity.map(|capacity| capacity.as_u64()),
             load: (self.get_load)(),
             cursor: is_source.then(|| self.shared.membership.lock().cursor),
@@ -244,8 +234,10 @@ impl HeartbeatSender {
                 Change::Revoke(name) => {
                     membership.members.remove(&name);
                     membership.revoked.insert(name);
+                    let origins = self.shared.origins.borrow().clone();
+                    self.set_origins(origins, &membership);
                 }
-                Change::Origins(announced) => self.update_origins(announced),
+                Change::Origins(announced) => self.update_origins(announced, &membership),
             }
         }
         self.shared
@@ -253,14 +245,20 @@ impl HeartbeatSender {
             .send_replace(Arc::new(membership.members.values().cloned().collect()));
     }
 
-    fn update_origins(&self, mut announced: Vec<Endpoint>) {
+    fn update_origins(&self, mut announced: Vec<Endpoint>, membership: &Membership) {
         // An origin that has not loaded the catalog yet announces an empty list.
         if !self.config.discover_origins || announced.is_empty() {
             return;
         }
         let configured = &self.shared.configured_origins;
         announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
-        let origins = [configured.clone(), announced].concat();
+        self.set_origins([configured.clone(), announced].concat(), membership);
+    }
+
+    fn set_origins(&self, mut origins: Vec<Endpoint>, membership: &Membership) {
+        origins.retain(|origin| {
+            !(membership.revoked).contains(&Role::Origin.format_revocation_key(&origin.name))
+        });
         if *self.shared.origins.borrow() != origins {
             self.shared.origins.send_replace(origins);
         }

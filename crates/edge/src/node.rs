@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     cache::Cache,
     config::EdgeConfig,
-    control::{Control, Registration},
+    control::Control,
     digest::DigestServer,
     fill::Upstream,
     lease::LeaseRenewer,
@@ -80,7 +80,7 @@ impl EdgeNode {
             }
         });
 
-        let registration = Registration {
+        let placement = splitkey_link::Placement {
             region: config.region.clone(),
             link_address: config.advertised_link_address.clone(),
             public_addresses: config.public_addresses.clone(),
@@ -94,7 +94,7 @@ impl EdgeNode {
             drain_delay: config.drain_delay,
         };
         node.control
-            .start(&config.control, credentials, registration, move || {
+            .start(&config.control, credentials, placement, move || {
                 let statistics = cache.get_statistics();
                 EdgeLoad {
                     is_draining: drain_signal.is_cancelled(),

@@ -1,14 +1,15 @@
 //! The cluster's certificate authority.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use anyhow::Context;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
 };
 use time::OffsetDateTime;
 
-use crate::{Role, validate_name};
+use crate::{Grant, PeerIdentity, Role, grant::GRANT_ATTRIBUTE, validate_name};
 
 /// Certificates are backdated so that a node whose clock is behind accepts a new one.
 pub(crate) const BACKDATE: Duration = Duration::from_hours(24);
@@ -16,7 +17,9 @@ const AUTHORITY_LIFETIME: Duration = Duration::from_hours(20 * 365 * 24);
 
 /// Issues node certificates. Its private key stays with the site.
 pub struct Authority {
+    /// Every trusted CA's certificate, this one's included.
     certificate_pem: String,
+    certificate: pem::Pem,
     issuer: Issuer<'static, KeyPair>,
 }
 
@@ -32,27 +35,41 @@ impl Authority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-        Ok(Self {
-            certificate_pem: parameters.self_signed(&key)?.pem(),
-            issuer: Issuer::new(parameters, key),
-        })
+        Self::from_pem(&parameters.self_signed(&key)?.pem(), &key.serialize_pem())
     }
 
     pub fn from_pem(certificate_pem: &str, private_key_pem: &str) -> anyhow::Result<Self> {
         let key = KeyPair::from_pem(private_key_pem)?;
-        let (_, certificate) = x509_parser::pem::parse_x509_pem(certificate_pem.as_bytes())?;
-        anyhow::ensure!(
-            certificate.parse_x509()?.public_key().raw == key.subject_public_key_info(),
-            "the private key does not match the CA's certificate"
-        );
+        let has_key = |certificate: &pem::Pem| {
+            x509_parser::parse_x509_certificate(certificate.contents())
+                .is_ok_and(|(_, parsed)| parsed.public_key().raw == key.subject_public_key_info())
+        };
+        let certificate = (pem::parse_many(certificate_pem)?.into_iter().find(has_key))
+            .context("the private key does not match the CA's certificate")?;
         Ok(Self {
             certificate_pem: certificate_pem.to_owned(),
-            issuer: Issuer::from_ca_cert_pem(certificate_pem, key)?,
+            issuer: Issuer::from_ca_cert_der(&certificate.contents().into(), key)?,
+            certificate,
         })
     }
 
     pub fn certificate_pem(&self) -> &str {
         &self.certificate_pem
+    }
+
+    pub fn get_own_certificate_pem(&self) -> String {
+        let format = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        pem::encode_config(&self.certificate, format)
+    }
+
+    pub fn has_issued(&self, peer: &PeerIdentity) -> bool {
+        peer.issuer.as_deref() == Some(self.certificate.contents())
+    }
+
+    /// Returns a PEM private key and its DER `SubjectPublicKeyInfo`.
+    pub fn generate_node_key() -> anyhow::Result<(String, Arc<[u8]>)> {
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        Ok((key.serialize_pem(), key.subject_public_key_info().into()))
     }
 
     pub fn private_key_pem(&self) -> String {
@@ -65,17 +82,24 @@ impl Authority {
         role: Role,
         name: &str,
         lifetime: Duration,
+        grant: &Grant,
     ) -> anyhow::Result<IssuedCredential> {
-        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let (private_key_pem, public_key) = Self::generate_node_key()?;
         Ok(IssuedCredential {
-            certificate_pem: self.issue_certificate(
-                role,
-                name,
-                &key.subject_public_key_info(),
-                lifetime,
-            )?,
-            private_key_pem: key.serialize_pem(),
+            certificate_pem: self.issue_certificate(role, name, &public_key, lifetime, grant)?,
+            private_key_pem,
         })
+    }
+
+    /// Returns a PEM certificate with the role, name, key, lifetime and grant of `peer`.
+    pub fn reissue_certificate(&self, peer: &PeerIdentity) -> anyhow::Result<String> {
+        self.issue_certificate(
+            peer.role,
+            &peer.name,
+            &peer.public_key,
+            peer.get_lifetime(),
+            &peer.grant,
+        )
     }
 
     /// Issues a credential for use in this process.
@@ -85,7 +109,7 @@ impl Authority {
         name: &str,
         lifetime: Duration,
     ) -> anyhow::Result<crate::Credentials> {
-        let issued = self.issue_credential(role, name, lifetime)?;
+        let issued = self.issue_credential(role, name, lifetime, &Grant::AnyPlacement)?;
         crate::Credentials::from_pem(
             self.certificate_pem(),
             &issued.certificate_pem,
@@ -94,12 +118,13 @@ impl Authority {
     }
 
     /// Returns a PEM certificate for `public_key`, a DER-encoded `SubjectPublicKeyInfo`.
-    pub fn issue_certificate(
+    fn issue_certificate(
         &self,
         role: Role,
         name: &str,
         public_key: &[u8],
         lifetime: Duration,
+        grant: &Grant,
     ) -> anyhow::Result<String> {
         validate_name(name)?;
         // The common name holds a space, so that no client can take it for a host name.
@@ -108,6 +133,10 @@ impl Authority {
             vec![role.format_certificate_name(name)],
             lifetime,
         )?;
+        if *grant != Grant::None {
+            let attribute = DnType::from_oid(&GRANT_ATTRIBUTE);
+            (parameters.distinguished_name).push(attribute, serde_json::to_string(grant)?);
+        }
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use rustls::{
-    CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    CipherSuite, ClientConfig, ServerConfig,
     client::Resumption,
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
@@ -23,7 +23,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Endpoint, PeerIdentity, Role, digest};
+use crate::{Endpoint, PeerIdentity, Role, digest, trust::TrustStore};
 
 pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
 pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
@@ -57,7 +57,7 @@ impl Protocol {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CredentialFiles {
-    /// Certificate of the cluster CA.
+    /// Certificate of the cluster CA, or of both during a rotation.
     pub ca_certificate: PathBuf,
     pub certificate: PathBuf,
     pub private_key: PathBuf,
@@ -89,6 +89,7 @@ pub struct Credentials(Arc<ArcSwap<TlsConfigs>>);
 
 struct TlsConfigs {
     identity: PeerIdentity,
+    trust: TrustStore,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     public_server: Arc<ServerConfig>,
@@ -117,13 +118,7 @@ impl Credentials {
         certificate: &str,
         private_key: &str,
     ) -> anyhow::Result<Self> {
-        let mut roots = RootCertStore::empty();
-        for root in CertificateDer::pem_slice_iter(ca_certificate.as_bytes()) {
-            roots
-                .add(root.context("invalid ca_certificate")?)
-                .context("invalid ca_certificate")?;
-        }
-        let roots = Arc::new(roots);
+        let trust = TrustStore::from_pem(ca_certificate)?;
         let certificate = CertificateDer::from_pem_slice(certificate.as_bytes())
             .context("certificate holds no PEM certificate")?;
         let private_key = PrivateKeyDer::from_pem_slice(private_key.as_bytes())
@@ -134,9 +129,6 @@ impl Credentials {
             .context("private_key does not match certificate")?;
         let resolver = Arc::new(SingleCertAndKey::from(key));
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .build()
-            .context("ca_certificate holds no PEM certificate")?;
         let create_server = |verifier, protocols: &[&str]| {
             let mut server = ServerConfig::builder_with_provider(provider.clone())
                 .with_protocol_versions(&[&TLS13])?
@@ -147,16 +139,17 @@ impl Credentials {
             server.send_tls13_tickets = 0;
             anyhow::Ok(Arc::new(server))
         };
-        let server = create_server(verifier, &Protocol::ALL.map(Protocol::alpn))?;
+        let server = create_server(trust.verifier.clone(), &Protocol::ALL.map(Protocol::alpn))?;
         let public_server =
             create_server(WebPkiClientVerifier::no_client_auth(), &[digest::BLOB_ALPN])?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
+            .with_root_certificates(trust.roots.clone())
             .with_client_cert_resolver(resolver);
         client.resumption = Resumption::disabled();
         Ok(Self(Arc::new(ArcSwap::from_pointee(TlsConfigs {
             identity,
+            trust,
             client: Arc::new(client),
             server,
             public_server,
@@ -165,6 +158,11 @@ impl Credentials {
 
     pub fn identity(&self) -> PeerIdentity {
         self.0.load().identity.clone()
+    }
+
+    /// Returns false once a reload has dropped the CA of a peer that [`Self::accept`] returned.
+    pub fn trusts_issuer(&self, peer: &PeerIdentity) -> bool {
+        (peer.issuer.as_ref()).is_some_and(|issuer| self.0.load().trust.contains(issuer))
     }
 
     /// Returns the acceptor for an edge's digest-mode clients, which have no certificate.
@@ -237,11 +235,11 @@ impl Credentials {
             .peer_certificates()
             .and_then(<[_]>::first)
             .context("the peer sent no certificate")?;
-        Ok((
-            protocol,
-            PeerIdentity::from_certificate(certificate)?,
-            stream,
-        ))
+        let peer = PeerIdentity {
+            issuer: self.0.load().trust.find_issuer(certificate),
+            ..PeerIdentity::from_certificate(certificate)?
+        };
+        Ok((protocol, peer, stream))
     }
 }
 

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Endpoint, Rate, Role,
+    Endpoint, Placement, Rate, Role,
     digest::TokenKey,
     rpc::{Limits, Route, Rpc},
 };
@@ -27,7 +27,12 @@ pub struct GetFleetStatus;
 impl Rpc for GetFleetStatus {
     const ROUTE: Route = Route {
         path: "/steering/fleet",
-        roles: &[Role::Origin, Role::Publisher, Role::Steering],
+        roles: &[
+            Role::Origin,
+            Role::Publisher,
+            Role::ScopedPublisher,
+            Role::Steering,
+        ],
         // Several DNS servers may share one credential.
         limits: Limits {
             rate: Rate::new(200, 1000),
@@ -64,11 +69,8 @@ pub struct EdgeLoad {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
-    pub region: String,
-    /// `host:port` at which peers reach the edge.
-    pub link_address: String,
-    /// Where clients reach the edge.
-    pub public_addresses: Vec<SocketAddr>,
+    /// An origin uses it only for an edge that is not bound to one.
+    pub placement: Placement,
     /// The edge's uplink, if its operator stated it.
     pub capacity_bytes_per_second: Option<u64>,
     pub load: EdgeLoad,

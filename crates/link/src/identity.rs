@@ -10,6 +10,8 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 
+use crate::{Grant, grant::GRANT_ATTRIBUTE, trust::Issuer};
+
 /// `.invalid` is reserved (RFC 6761), so a node's certificate can never match a site's host name.
 const NAME_SUFFIX: &str = ".splitkey.invalid";
 const MAX_NAME_LENGTH: usize = 63;
@@ -19,21 +21,51 @@ const MAX_NAME_LENGTH: usize = 63;
 pub enum Role {
     Origin,
     Edge,
+    /// Administers the cluster, and may publish anywhere.
     Publisher,
+    /// May only publish, below the prefixes of its [`Grant`].
+    ScopedPublisher,
     /// A DNS server, which may only read the list of edges.
     Steering,
 }
 
 impl Role {
-    pub const ALL: [Self; 4] = [Self::Origin, Self::Edge, Self::Publisher, Self::Steering];
+    pub const ALL: [Self; 5] = [
+        Self::Origin,
+        Self::Edge,
+        Self::Publisher,
+        Self::ScopedPublisher,
+        Self::Steering,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Origin => "origin",
             Self::Edge => "edge",
             Self::Publisher => "publisher",
+            Self::ScopedPublisher => "scoped-publisher",
             Self::Steering => "steering",
         }
+    }
+
+    /// Returns the entry for `name` in the list of revoked credentials. Administrators and
+    /// publishers share their names.
+    pub fn format_revocation_key(self, name: &str) -> String {
+        match self {
+            Self::Edge => name.into(),
+            Self::ScopedPublisher => Self::Publisher.format_revocation_key(name),
+            _ => format!("{self}/{name}"),
+        }
+    }
+
+    pub fn parse_revocation_key(key: &str) -> anyhow::Result<(Self, &str)> {
+        let name = key.rsplit_once('/').map_or(key, |(_, name)| name);
+        validate_name(name)?;
+        let role = (Self::ALL.into_iter()).find(|role| role.format_revocation_key(name) == key);
+        Ok((
+            role.with_context(|| format!("unknown role in {key:?}"))?,
+            name,
+        ))
     }
 
     /// Returns the DNS name in the certificate of the node with this role and `name`.
@@ -89,9 +121,34 @@ pub struct PeerIdentity {
     pub public_key: Arc<[u8]>,
     pub not_before: SystemTime,
     pub not_after: SystemTime,
+    pub grant: Arc<Grant>,
+    /// The CA whose signature a listener has verified.
+    pub issuer: Option<Issuer>,
 }
 
 impl PeerIdentity {
+    pub fn format_revocation_key(&self) -> String {
+        self.role.format_revocation_key(&self.name)
+    }
+
+    /// Returns the paths below which this peer may publish, or `None` if it may publish anywhere.
+    pub fn get_prefixes(&self) -> Option<&[String]> {
+        match (self.role, &*self.grant) {
+            (Role::Origin | Role::Publisher, _) => None,
+            (Role::ScopedPublisher, Grant::Prefixes(prefixes)) => Some(prefixes),
+            _ => Some(&[]),
+        }
+    }
+
+    /// Parses the first certificate of a PEM file without verifying it.
+    pub fn from_pem(text: &str) -> anyhow::Result<Self> {
+        Self::from_certificate(
+            &x509_parser::pem::parse_x509_pem(text.as_bytes())?
+                .1
+                .contents,
+        )
+    }
+
     /// Returns the time from the certificate's issuance to its expiry.
     pub fn get_lifetime(&self) -> Duration {
         self.not_after
@@ -109,7 +166,17 @@ impl PeerIdentity {
                 _ => None,
             })
             .context("the certificate is not a splitkey node certificate")?;
+        let grant = certificate.subject().iter_attributes().find(|attribute| {
+            (attribute.attr_type().iter()).is_some_and(|arcs| arcs.eq(GRANT_ATTRIBUTE))
+        });
+        let grant = match grant {
+            Some(attribute) => serde_json::from_str(attribute.as_str()?)
+                .context("the certificate has an unknown grant")?,
+            None => Grant::None,
+        };
         Ok(Self {
+            grant: Arc::new(grant),
+            issuer: None,
             role: Role::ALL
                 .into_iter()
                 .find(|candidate| candidate.as_str() == role)

@@ -11,18 +11,21 @@ pub mod digest;
 pub mod fill;
 pub mod fleet;
 pub mod frame;
+mod grant;
 mod identity;
 mod listener;
 mod rate;
 mod relay_stream;
 pub mod rpc;
 mod supervision;
+mod trust;
 
 pub use authority::{Authority, IssuedCredential};
 pub use credentials::{
     ClientStream, CredentialFiles, Credentials, Protocol, ServerStream, create_crypto_provider,
     read_pem,
 };
+pub use grant::{Grant, Placement};
 pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
 pub use listener::NodeListener;
 pub use rate::{Rate, RateLimiter};

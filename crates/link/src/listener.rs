@@ -63,6 +63,9 @@ impl NodeListener {
         is_revoked: impl Fn(&PeerIdentity) -> bool + Send + Sync + 'static,
         handle_stream: impl Fn(Protocol, PeerIdentity, ServerStream) + Send + Sync + 'static,
     ) {
+        let credentials = self.credentials.clone();
+        let is_revoked =
+            move |peer: &PeerIdentity| !credentials.trusts_issuer(peer) || is_revoked(peer);
         let server = Arc::new(Server {
             credentials: self.credentials,
             rpc: Arc::new(RpcServer::new(routes.into(), is_revoked)),

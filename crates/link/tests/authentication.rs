@@ -118,8 +118,12 @@ async fn wrong_role_name_or_authority_fails_the_handshake() -> Result<()> {
     }
 
     let origin = start_server(issue_credentials(&authority, Role::Origin, "server")?)?;
-    let foreign =
-        foreign_authority.issue_credential(Role::Origin, "client", Duration::from_hours(1))?;
+    let foreign = foreign_authority.issue_credential(
+        Role::Origin,
+        "client",
+        Duration::from_hours(1),
+        &Default::default(),
+    )?;
     let foreign = Credentials::from_pem(
         authority.certificate_pem(),
         &foreign.certificate_pem,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use splitkey_catalog::Catalog;
-use splitkey_link::{Credentials, NodeListener, Protocol, Role, digest::TokenSigner, rpc};
+use splitkey_link::{Credentials, NodeListener, Protocol, digest::TokenSigner, rpc};
 use splitkey_replication::Replicator;
 use splitkey_store::BlobStore;
 use splitkey_tls::SiteCertificates;
@@ -16,7 +16,7 @@ use crate::{
     fill,
     fleet::Fleet,
     lease::LeaseFile,
-    operations::{self, Reporter},
+    operations::{self, Reporter, Revocations},
     relay::{self, Relay},
     tagging::Tagging,
 };
@@ -109,11 +109,11 @@ impl OriginNode {
             .merge(operations::create_routes(catalog.clone()))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
             .merge(splitkey_replication::router(replicator, prefetch));
-        let state = catalog.subscribe();
+        let revocations = Revocations::start(&config.data_directory, &catalog)?;
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         splitkey_link::spawn_supervised(listener.serve(
             routes,
-            move |peer| peer.role == Role::Edge && state.borrow().is_revoked(&peer.name),
+            move |peer| revocations.is_revoked(peer),
             move |protocol, peer, stream| match protocol {
                 Protocol::Relay => stream_relay.accept_link(peer, stream),
                 Protocol::Consensus => stream_catalog.serve_connection(stream),

@@ -1,15 +1,43 @@
 //! The cluster CA's files, and the credential files that it issues.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
-use splitkey_link::{Authority, CredentialFiles, Role, read_pem};
+use splitkey_link::{Authority, CredentialFiles, Grant, PeerIdentity, Role, read_pem};
 
 use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file, write_file_durably};
 
 pub const CA_CERTIFICATE_FILE: &str = "cluster-ca.pem";
 pub const CA_PRIVATE_KEY_FILE: &str = "cluster-ca.key";
 pub const DEFAULT_LIFETIME: Duration = Duration::from_hours(365 * 24);
+
+/// Returns the directory of an admin configuration, which `init` fills.
+pub fn get_site_directory(config_file: &Path) -> &Path {
+    (config_file
+        .parent()
+        .filter(|parent| *parent != Path::new("")))
+    .unwrap_or(Path::new("."))
+}
+
+/// Returns the node certificates beside an admin configuration and in its subdirectories.
+pub fn list_credentials(config_file: &Path) -> Vec<(PathBuf, PeerIdentity)> {
+    let entries = walkdir::WalkDir::new(get_site_directory(config_file)).max_depth(2);
+    let paths = entries
+        .sort_by_file_name()
+        .into_iter()
+        .flatten()
+        .map(walkdir::DirEntry::into_path);
+    paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == "pem"))
+        .filter_map(|path| {
+            let identity = PeerIdentity::from_pem(&read_pem(&path).ok()?).ok()?;
+            Some((path, identity))
+        })
+        .collect()
+}
 
 pub fn load_authority(directory: &Path) -> anyhow::Result<Authority> {
     let certificate = read_pem(&directory.join(CA_CERTIFICATE_FILE))?;
@@ -42,12 +70,18 @@ pub fn write_credential(
     role: Role,
     name: &str,
     lifetime: Duration,
+    grant: &Grant,
 ) -> anyhow::Result<CredentialFiles> {
-    let credential = authority.issue_credential(role, name, lifetime)?;
+    let credential = authority.issue_credential(role, name, lifetime, grant)?;
+    let stem = if role == Role::ScopedPublisher {
+        Role::Publisher
+    } else {
+        role
+    };
     let files = CredentialFiles {
         ca_certificate: CA_CERTIFICATE_FILE.into(),
-        certificate: format!("{role}.pem").into(),
-        private_key: format!("{role}.key").into(),
+        certificate: format!("{stem}.pem").into(),
+        private_key: format!("{stem}.key").into(),
     };
     write_file(
         &directory.join(&files.ca_certificate),

@@ -159,9 +159,11 @@ fn restarted_nodes_refuse_a_revoked_edge_before_they_have_caught_up() -> Result<
         private_key: directory.join("edge.key"),
     })?;
     let heartbeat = Heartbeat {
-        region: "region-0".into(),
-        link_address: read_link_address(&cluster.edges[0]),
-        public_addresses: Vec::new(),
+        placement: splitkey_link::Placement {
+            region: "region-0".into(),
+            link_address: read_link_address(&cluster.edges[0]),
+            public_addresses: Vec::new(),
+        },
         capacity_bytes_per_second: None,
         load: Default::default(),
         cursor: None,

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use splitkey_edge::{
     cache::{Cache, Reader},
     config::EdgeConfig,
-    control::{Control, Registration},
+    control::Control,
     fill::Upstream,
     relay::{self, ContentSource, Relay, RelayInputs},
 };
@@ -106,13 +106,13 @@ impl FaultyEdge {
             relay_address,
             cache.clone(),
         ));
-        let registration = Registration {
+        let placement = splitkey_link::Placement {
             region: config.region.clone(),
             link_address: config.advertised_link_address.clone(),
             public_addresses: config.public_addresses.clone(),
         };
         let load_relay = relay.clone();
-        control.start(&config.control, &credentials, registration, move || {
+        control.start(&config.control, &credentials, placement, move || {
             load_relay.get_load()
         });
         Ok(Self {

@@ -73,7 +73,7 @@ impl Route {
             return self.path.to_owned();
         };
         match caller {
-            Role::Publisher => format!("/admin{suffix}"),
+            Role::Publisher | Role::ScopedPublisher => format!("/admin{suffix}"),
             role => format!("/{role}{suffix}"),
         }
     }
@@ -81,7 +81,9 @@ impl Route {
     /// Returns each path with the roles that may call it.
     pub(super) fn list_paths(&self) -> Vec<(String, &'static [Role])> {
         if self.path.starts_with(ROLE_PLACEHOLDER) {
-            Vec::from_iter((self.roles.chunks(1)).map(|role| (self.format_path(role[0]), role)))
+            let paths = (self.roles)
+                .chunk_by(|role, next| self.format_path(*role) == self.format_path(*next));
+            Vec::from_iter(paths.map(|roles| (self.format_path(roles[0]), roles)))
         } else {
             vec![(self.path.to_owned(), self.roles)]
         }

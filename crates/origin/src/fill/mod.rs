@@ -312,6 +312,8 @@ mod tests {
             public_key: [].into(),
             not_before: now,
             not_after: now,
+            grant: Default::default(),
+            issuer: None,
         };
         let path = serde_json::from_value(
             serde_json::json!({"hash": blob.hash, "size": blob.size, "index": 0}),

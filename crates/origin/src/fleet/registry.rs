@@ -5,14 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use splitkey_link::{
-    Endpoint,
+    Endpoint, Placement,
     fleet::{
         Change, Cursor, EdgeStatus, FleetStatus, HEARTBEAT_INTERVAL, Heartbeat, Member,
         MembershipDelta,
     },
-    validate_name,
 };
 
 /// An edge without a heartbeat for this long leaves the membership.
@@ -26,8 +25,6 @@ const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the rate at which an edge can make the origin send it changes.
 const TIME_PER_SENT_CHANGE: Duration = Duration::from_millis(1);
 const MAX_LOG_LENGTH: usize = 4096;
-const MAX_PUBLIC_ADDRESSES: usize = 8;
-const MAX_LINK_ADDRESS_LENGTH: usize = 260;
 
 pub(super) struct Registry {
     first_heartbeat_time: Option<Instant>,
@@ -91,7 +88,7 @@ impl Registry {
         heartbeat: Heartbeat,
         now: Instant,
     ) -> anyhow::Result<Option<MembershipDelta>> {
-        validate_heartbeat(&heartbeat)?;
+        heartbeat.placement.validate()?;
         ensure!(!self.revoked.contains(name), "edge {name} is revoked");
         let first_heartbeat_time = *self.first_heartbeat_time.get_or_insert(now);
         let sent_bytes = heartbeat.load.sent_bytes;
@@ -114,9 +111,9 @@ impl Registry {
         let member = Member {
             endpoint: Endpoint {
                 name: name.to_owned(),
-                address: heartbeat.link_address.clone(),
+                address: heartbeat.placement.link_address.clone(),
             },
-            region: heartbeat.region.clone(),
+            region: heartbeat.placement.region.clone(),
         };
         if heartbeat.load.is_draining {
             edge.leave_membership(&mut self.log);
@@ -187,9 +184,12 @@ impl Registry {
             let age = now - edge.heartbeat_time;
             let is_live = age < MEMBER_TIMEOUT;
             let Heartbeat {
-                region,
-                link_address,
-                public_addresses,
+                placement:
+                    Placement {
+                        region,
+                        link_address,
+                        public_addresses,
+                    },
                 capacity_bytes_per_second,
                 load,
                 ..
@@ -225,23 +225,6 @@ impl Edge {
     }
 }
 
-fn validate_heartbeat(heartbeat: &Heartbeat) -> anyhow::Result<()> {
-    validate_name(&heartbeat.region).context("invalid region")?;
-    let address = &heartbeat.link_address;
-    ensure!(
-        address.len() <= MAX_LINK_ADDRESS_LENGTH
-            && address
-                .parse::<http::uri::Authority>()
-                .is_ok_and(|authority| authority.port().is_some()),
-        "the link address is not host:port"
-    );
-    ensure!(
-        heartbeat.public_addresses.len() <= MAX_PUBLIC_ADDRESSES,
-        "an edge can have at most {MAX_PUBLIC_ADDRESSES} public addresses"
-    );
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use splitkey_link::fleet::EdgeLoad;
@@ -250,9 +233,11 @@ mod tests {
 
     fn create_heartbeat(cursor: Option<Cursor>) -> Heartbeat {
         Heartbeat {
-            region: "north".into(),
-            link_address: "127.0.0.1:7000".into(),
-            public_addresses: Vec::new(),
+            placement: Placement {
+                region: "north".into(),
+                link_address: "127.0.0.1:7000".into(),
+                public_addresses: Vec::new(),
+            },
             capacity_bytes_per_second: None,
             load: EdgeLoad::default(),
             cursor,
@@ -333,7 +318,7 @@ mod tests {
         let snapshot_count = (0..1000)
             .filter_map(|index| {
                 let mut heartbeat = create_heartbeat(Some(Cursor::default()));
-                heartbeat.region = format!("region-{index}");
+                heartbeat.placement.region = format!("region-{index}");
                 heartbeat.load.is_draining = index % 2 == 1;
                 registry.handle_heartbeat("a", heartbeat, now).unwrap()
             })

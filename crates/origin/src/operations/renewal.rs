@@ -1,58 +1,64 @@
-//! Renews a peer's certificate with the same role, name, key and lifetime.
+//! Renews a peer's certificate with the same role, name, key, lifetime and grant.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{path::PathBuf, sync::Arc, time::SystemTime};
 
 use anyhow::Context;
 use http::StatusCode;
 use splitkey_admin_api::credentials::RenewCertificate;
 use splitkey_catalog::Catalog;
-use splitkey_link::{Authority, PeerIdentity, Role, read_pem, rpc::Routes};
+use splitkey_link::{Authority, PeerIdentity, read_pem, rpc::Routes};
 
 use super::{Rejection, reject_as_unavailable};
 use crate::config::OriginConfig;
 
 struct Renewer {
-    authority: Option<Authority>,
+    ca_certificate: PathBuf,
+    ca_private_key: Option<PathBuf>,
     catalog: Catalog,
 }
 
+impl Renewer {
+    /// Reads the files each time, because a rotation replaces them.
+    fn load_authority(&self) -> anyhow::Result<Option<Authority>> {
+        let load = |path| Authority::from_pem(&read_pem(&self.ca_certificate)?, &read_pem(path)?);
+        (self.ca_private_key.as_deref().map(load).transpose()).context("key `ca_private_key`")
+    }
+}
+
 pub fn create_renewal_routes(config: &OriginConfig, catalog: Catalog) -> anyhow::Result<Routes> {
-    let load_authority = |path| {
-        Authority::from_pem(
-            &read_pem(&config.credentials.ca_certificate)?,
-            &read_pem(path)?,
-        )
-    };
-    let authority = (config
-        .ca_private_key
-        .as_deref()
-        .map(load_authority)
-        .transpose())
-    .context("key `ca_private_key`")?;
-    let renewer = Arc::new(Renewer { authority, catalog });
+    let renewer = Arc::new(Renewer {
+        ca_certificate: config.credentials.ca_certificate.clone(),
+        ca_private_key: config.ca_private_key.clone(),
+        catalog,
+    });
+    renewer.load_authority()?;
     Ok(Routes::default().add_rpc(RenewCertificate, |peer, ()| {
         renew_certificate(renewer, peer)
     }))
 }
 
 async fn renew_certificate(renewer: Arc<Renewer>, peer: PeerIdentity) -> Result<String, Rejection> {
-    let authority = (renewer.authority.as_ref())
+    let authority = (renewer.load_authority().map_err(reject_as_unavailable)?)
         .ok_or_else(|| reject_as_unavailable("this origin has no `ca_private_key`"))?;
+    // Otherwise a certificate made with a leaked CA key would survive the rotation.
+    if !authority.has_issued(&peer) {
+        return Err(reject_as_unavailable(
+            "this origin's CA did not issue the certificate",
+        ));
+    }
     // The listener checked the expiry at the handshake only, and revocation against a possibly stale state.
     let state = renewer
         .catalog
         .read_barrier()
         .await
         .map_err(reject_as_unavailable)?;
-    if peer.not_after < SystemTime::now()
-        || (peer.role == Role::Edge && state.is_revoked(&peer.name))
-    {
+    if peer.not_after < SystemTime::now() || state.is_revoked(&peer.format_revocation_key()) {
         return Err((
             StatusCode::FORBIDDEN,
             "the certificate is expired or revoked".into(),
         ));
     }
     authority
-        .issue_certificate(peer.role, &peer.name, &peer.public_key, peer.get_lifetime())
+        .reissue_certificate(&peer)
         .map_err(reject_as_unavailable)
 }

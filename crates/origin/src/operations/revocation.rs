@@ -1,23 +1,128 @@
-//! A restarted origin's list of revoked edges is empty or old until its first read barrier.
+//! Which peers this origin refuses, and the route that revokes one.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    collections::BTreeSet,
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
+use anyhow::Context;
 use axum::{
     Extension, Router,
     extract::{Request, State},
     middleware::map_request_with_state,
 };
 use http::StatusCode;
-use splitkey_catalog::Catalog;
-use splitkey_link::{PeerIdentity, Role};
+use splitkey_admin_api::credentials::RevokeCredential;
+use splitkey_catalog::{Catalog, CatalogState, Command, state::FormatVersion};
+use splitkey_link::{PeerIdentity, Role, rpc::Routes};
+use tokio::sync::watch;
 
 use super::{Rejection, reject_as_unavailable};
 
-/// Makes `router` refuse edges until a read barrier has succeeded. A later loss of the quorum
-/// refuses nothing, so that responses in progress can finish.
+const LIST_FILE: &str = "revoked";
+
+#[derive(Clone)]
+pub struct Revocations {
+    state: watch::Receiver<Arc<CatalogState>>,
+    /// What earlier processes knew. The log is not applied until there is a quorum, and `recover`
+    /// works without one.
+    stored_keys: Arc<BTreeSet<String>>,
+}
+
+impl Revocations {
+    pub fn start(data_directory: &Path, catalog: &Catalog) -> anyhow::Result<Self> {
+        let path = data_directory.join(LIST_FILE);
+        let text = match std::fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let mut keys = BTreeSet::from_iter(String::from_utf8_lossy(&text).lines().map(Into::into));
+        let revocations = Self {
+            state: catalog.subscribe(),
+            stored_keys: Arc::new(keys.clone()),
+        };
+        let mut states = catalog.subscribe();
+        splitkey_link::spawn_supervised(async move {
+            while states.changed().await.is_ok() {
+                let state = states.borrow_and_update().clone();
+                if state.get_revoked_edges().is_subset(&keys) {
+                    continue;
+                }
+                keys.extend(state.get_revoked_edges().iter().cloned());
+                let text = String::from_iter(keys.iter().map(|key| format!("{key}\n")));
+                let temporary_path = path.with_extension("new");
+                let store = async {
+                    tokio::fs::write(&temporary_path, text).await?;
+                    tokio::fs::File::open(&temporary_path)
+                        .await?
+                        .sync_all()
+                        .await?;
+                    tokio::fs::rename(&temporary_path, &path).await
+                };
+                if let Err(error) = store.await {
+                    tracing::warn!("cannot write {}: {error}", path.display());
+                }
+            }
+        });
+        Ok(revocations)
+    }
+
+    pub fn is_revoked(&self, peer: &PeerIdentity) -> bool {
+        let key = peer.format_revocation_key();
+        self.stored_keys.contains(&key) || self.state.borrow().is_revoked(&key)
+    }
+}
+
+pub fn create_revocation_routes(catalog: Catalog) -> Routes {
+    Routes::default().add_rpc(RevokeCredential, |peer, key| {
+        revoke_credential(catalog, peer, key)
+    })
+}
+
+async fn revoke_credential(
+    catalog: Catalog,
+    caller: PeerIdentity,
+    key: String,
+) -> Result<(), Rejection> {
+    let refuse = |message: String| (StatusCode::BAD_REQUEST, message);
+    let (role, name) =
+        Role::parse_revocation_key(&key).map_err(|error| refuse(error.to_string()))?;
+    if key == caller.format_revocation_key() {
+        return Err(refuse(format!(
+            "{name} cannot revoke itself; enroll another administrator, and use that one"
+        )));
+    }
+    if role != Role::Edge {
+        // An origin with an earlier format would go on accepting the credential.
+        (catalog.require_format(FormatVersion::SECOND).await).map_err(reject_as_unavailable)?;
+    }
+    if role == Role::Origin {
+        catalog
+            .read_barrier()
+            .await
+            .map_err(reject_as_unavailable)?;
+        let view = catalog.subscribe_cluster().borrow().clone();
+        if (view.members.iter()).any(|member| member.endpoint.name == name) {
+            return Err(refuse(format!(
+                "{name} is a member; run `splitkey origins remove {name}` first"
+            )));
+        }
+    }
+    let outcome = catalog.propose(Command::Revoke { edge: key.clone() }).await;
+    outcome
+        .map_err(reject_as_unavailable)?
+        .map_err(reject_as_unavailable)?;
+    tracing::info!(%role, name, caller = %caller.name, "revoked a credential");
+    Ok(())
+}
+
+/// Makes `router` refuse edges until a read barrier has succeeded, because a restarted origin's
+/// list may be old. A later loss of the quorum refuses nothing, so that responses can finish.
 pub fn require_revocation_list(router: Router, catalog: Catalog) -> Router {
     router.route_layer(map_request_with_state(
         (catalog, Arc::default()),

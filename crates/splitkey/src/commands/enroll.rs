@@ -1,25 +1,20 @@
 //! `splitkey enroll`.
 
-use std::{
-    net::SocketAddr,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use splitkey_link::{Endpoint, Role};
+use splitkey_catalog::state::CatalogPath;
+use splitkey_link::{Endpoint, Grant};
 
 use crate::{
     admin::AdminConfig,
-    config::{load_config, parse_socket_address},
+    config::load_config,
     enrollment::{
-        EDGE_LINK_PORT, Enrollment, ORIGIN_LINK_PORT, create_private_directory, parse_address,
-        parse_name,
+        Enrollment, ORIGIN_LINK_PORT, PlacementArguments, RoleArgument, create_private_directory,
+        parse_address, parse_name,
     },
-    issuance::{DEFAULT_LIFETIME, load_authority},
+    issuance::{DEFAULT_LIFETIME, get_site_directory, load_authority},
 };
-
-const HTTPS_PORT: u16 = 443;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,15 +27,11 @@ pub struct Arguments {
     /// What the credential permits
     #[arg(long, value_enum, default_value_t = RoleArgument::Edge)]
     role: RoleArgument,
-    /// An edge's public IP[:PORT], repeatable [default port: 443]; an origin's HOST[:PORT] [default port: 7400]
-    #[arg(long)]
-    address: Vec<String>,
-    /// An edge's region
-    #[arg(long, default_value = "default", value_parser = parse_name)]
-    region: String,
-    /// Where other edges reach this edge [default: port 7401 of the first --address]
-    #[arg(long, value_name = "HOST[:PORT]", value_parser = |text: &str| parse_address(text, EDGE_LINK_PORT))]
-    link_address: Option<String>,
+    #[command(flatten)]
+    placement: PlacementArguments,
+    /// A directory of the site below which a publisher may publish; repeatable [default: /]
+    #[arg(long, value_name = "PATH")]
+    prefix: Vec<String>,
     /// Directory to create [default: NAME, beside the admin configuration]
     #[arg(long, value_name = "DIRECTORY")]
     output: Option<PathBuf>,
@@ -49,21 +40,16 @@ pub struct Arguments {
     lifetime: Option<Duration>,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum RoleArgument {
-    /// Serves clients; untrusted
-    Edge,
-    /// Holds the site's keys and votes; trusted with everything
-    Origin,
-    /// Publishes and administers
-    Publisher,
-    /// Reads the list of edges, for `splitkey dns`
-    Steering,
-}
-
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (name, addresses) = (&arguments.name, &arguments.address);
-    let site_directory = arguments.config.parent().unwrap_or(Path::new("/"));
+    let name = &arguments.name;
+    ensure!(
+        arguments.prefix.is_empty() || matches!(arguments.role, RoleArgument::Publisher),
+        "--prefix needs --role publisher"
+    );
+    for prefix in &arguments.prefix {
+        CatalogPath::parse(prefix.as_bytes()).with_context(|| format!("--prefix {prefix:?}"))?;
+    }
+    let site_directory = get_site_directory(&arguments.config);
     let mut enrollment = Enrollment {
         origins: load_config::<AdminConfig>(&arguments.config)?.origins,
         authority: load_authority(site_directory)?,
@@ -79,35 +65,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     create_private_directory(directory)?;
     match arguments.role {
         RoleArgument::Edge => {
-            let public_addresses = addresses
-                .iter()
-                .map(|address| parse_socket_address(address, HTTPS_PORT));
-            let public_addresses = public_addresses
-                .collect::<Result<Vec<_>, _>>()
-                .context("--address")?;
-            let first_address = public_addresses
-                .first()
-                .context("an edge needs --address, its public IP address")?;
-            ensure!(
-                public_addresses
-                    .iter()
-                    .all(|address| address.port() == first_address.port()),
-                "every --address must have the same port"
-            );
-            let address = (arguments.link_address)
-                .unwrap_or(SocketAddr::new(first_address.ip(), EDGE_LINK_PORT).to_string());
-            enrollment.write_edge(
-                directory,
-                &Endpoint {
-                    name: name.clone(),
-                    address,
-                },
-                &arguments.region,
-                &public_addresses,
-            )?;
+            enrollment.write_edge(directory, name, arguments.placement.create_placement(None)?)?
         }
         RoleArgument::Origin => {
-            let [address] = addresses.as_slice() else {
+            let [address] = arguments.placement.address.as_slice() else {
                 bail!("an origin needs exactly one --address");
             };
             let origin = Endpoint {
@@ -118,8 +79,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             enrollment.origins.push(origin.clone());
             enrollment.write_origin(directory, &origin)?;
         }
-        RoleArgument::Publisher => enrollment.write_node(directory, Role::Publisher, name, &[])?,
-        RoleArgument::Steering => enrollment.write_node(directory, Role::Steering, name, &[])?,
+        RoleArgument::Publisher => {
+            let mut prefixes = arguments.prefix;
+            if prefixes.is_empty() {
+                prefixes.push("/".into());
+            }
+            let grant = Grant::Prefixes(prefixes);
+            enrollment.write_node(directory, arguments.role.into(), name, &grant, &[])?
+        }
+        role @ (RoleArgument::Admin | RoleArgument::Steering) => {
+            enrollment.write_node(directory, role.into(), name, &Grant::None, &[])?
+        }
     }
     print_outcome!(
         "Enrolled {name}. Copy the files in {} to its machine.",

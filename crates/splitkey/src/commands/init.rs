@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use splitkey_link::{Authority, Endpoint, Role};
+use splitkey_link::{Authority, Endpoint, Grant, Role};
 
 use crate::{
     config::validate_origins,
@@ -43,7 +43,7 @@ pub fn run(Arguments { directory, origins }: Arguments) -> anyhow::Result<()> {
     };
     issuance::write_authority(&directory, &enrollment.authority)?;
     FirstBootstrapMarker::new(&directory).create()?;
-    enrollment.write_node(&directory, Role::Publisher, "admin", &[])?;
+    enrollment.write_node(&directory, Role::Publisher, "admin", &Grant::None, &[])?;
     let describe_file = |name: &str, purpose: &str| {
         [
             format!("  {}", directory.join(name).display()),

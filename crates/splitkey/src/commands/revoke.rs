@@ -1,56 +1,107 @@
 //! `splitkey revoke`.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
-use anyhow::ensure;
-use splitkey_admin_api::{credentials::RevokeEdge, status::collect_status};
-use splitkey_link::validate_name;
+use anyhow::{bail, ensure};
+use futures::future::join_all;
+use splitkey_admin_api::{
+    credentials::{ProbeQuorum, RevokeCredential},
+    status::collect_status,
+};
+use splitkey_link::{Role, validate_name};
 use splitkey_publisher::Session;
 
-use crate::admin::{Admin, AdminArguments};
+use crate::{
+    admin::{Admin, AdminArguments},
+    enrollment::RoleArgument,
+    issuance::list_credentials,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     admin: AdminArguments,
     /// The name given to `enroll`. It can never be used again
-    edge_name: String,
-    /// Revoke the name even if no origin has heard from such an edge
+    name: String,
+    /// The credential's role [default: the one that has this name]
+    #[arg(long, value_enum)]
+    role: Option<RoleArgument>,
+    /// Revoke a name that is not known. Without --role, it is revoked in every role
     #[arg(long)]
     force: bool,
 }
 
-pub async fn run(
-    Arguments {
-        admin,
-        edge_name,
-        force,
-    }: Arguments,
-) -> anyhow::Result<()> {
-    validate_name(&edge_name)?;
-    let admin = Admin::load(&admin.config).await?;
-    if !force {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let name = &arguments.name;
+    validate_name(name)?;
+    let admin = Admin::load(&arguments.admin.config).await?;
+    let has_role = |role: &Role| {
+        (arguments.role).is_none_or(|expected| {
+            Role::from(expected).format_revocation_key(name) == role.format_revocation_key(name)
+        })
+    };
+    let mut roles = find_roles(&admin, &arguments.admin.config, name).await?;
+    roles.retain(has_role);
+    match roles[..] {
+        [_] => {}
+        [] if arguments.force => roles.extend(Role::ALL.into_iter().filter(has_role)),
         // A mistyped name must not look like a successful revocation.
-        let status = collect_status(&admin.rpc, &admin.origins).await;
-        ensure!(
-            status.origins.iter().any(|origin| origin.version.is_some()),
-            "no origin is reachable; see `splitkey status`"
-        );
-        ensure!(
-            status.revoked_edges.contains(&edge_name)
-                || status.edges.iter().any(|edge| edge.name == edge_name),
-            "no running origin has heard from an edge named {edge_name}; pass --force to revoke the name anyway"
+        [] => bail!(
+            "no running origin has heard from an edge named {name}, and no such credential is beside \
+             the configuration; pass --force to revoke the name anyway"
+        ),
+        _ => bail!("credentials of several roles have the name {name}; pass --role"),
+    }
+    let session = Session::connect(admin.origins.clone(), admin.credentials, TIMEOUT).await;
+    let client = &session.client;
+    // An edge's revocation comes first: it is the only one that works during an upgrade.
+    roles.sort_by_key(|role| *role != Role::Edge);
+    for key in roles.iter().map(|role| role.format_revocation_key(name)) {
+        let key = &key;
+        session
+            .run_with_failover(|origin| async move {
+                Ok(client.invoke(RevokeCredential, origin, key).await?)
+            })
+            .await?;
+    }
+    // After its read barrier, an origin has applied the revocation.
+    let probes = (admin.origins.iter()).map(|origin| client.invoke(ProbeQuorum, origin, &()));
+    let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, join_all(probes)).await;
+    print_outcome!("Revoked {name}.");
+    if roles == [Role::Origin] {
+        print_outcome!(
+            "It holds the cluster CA's key and the site's keys. If they may have leaked, run \
+             `splitkey rotate-ca` and replace the site's certificates."
         );
     }
-    let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
-    let (client, edge_name) = (&session.client, &edge_name);
-    session
-        .run_with_failover(|origin| async move {
-            Ok(client.invoke(RevokeEdge, origin, edge_name).await?)
-        })
-        .await?;
-    print_outcome!("Revoked {edge_name}.");
     Ok(())
+}
+
+/// Returns the roles in which the origins, or the files beside `config_file`, know `name`.
+async fn find_roles(admin: &Admin, config_file: &Path, name: &str) -> anyhow::Result<Vec<Role>> {
+    let status = collect_status(&admin.rpc, &admin.origins).await;
+    ensure!(
+        status.origins.iter().any(|origin| origin.version.is_some()),
+        "no origin is reachable; see `splitkey status`"
+    );
+    let enrolled = list_credentials(config_file);
+    let is_known = |role: &Role| {
+        let key = role.format_revocation_key(name);
+        (enrolled.iter()).any(|(_, identity)| identity.format_revocation_key() == key)
+            || status.revoked_edges.contains(&key)
+            || match role {
+                Role::Edge => status.edges.iter().any(|edge| edge.name == name),
+                Role::Origin => status
+                    .origins
+                    .iter()
+                    .any(|origin| origin.endpoint.name == name),
+                _ => false,
+            }
+    };
+    let mut roles = Vec::from_iter(Role::ALL.into_iter().filter(is_known));
+    roles.dedup_by_key(|role| role.format_revocation_key(name));
+    Ok(roles)
 }

@@ -1,5 +1,7 @@
 //! Writes a node's directory: its credential and a commented configuration.
 
+mod arguments;
+
 use std::{
     fs::DirBuilder,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -9,7 +11,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use splitkey_link::{Authority, Endpoint, Role, validate_name};
+pub use arguments::{PlacementArguments, RoleArgument};
+use splitkey_link::{Authority, Endpoint, Grant, Placement, Role, validate_name};
 
 use crate::{
     config::validate_address,
@@ -32,16 +35,20 @@ impl Enrollment {
     pub fn write_origin(&self, directory: &Path, origin: &Endpoint) -> anyhow::Result<()> {
         issuance::write_authority(directory, &self.authority)?;
         let values = [("link_address", get_listening_address(&origin.address)?)];
-        self.write_node(directory, Role::Origin, &origin.name, &values)
+        self.write_node(directory, Role::Origin, &origin.name, &Grant::None, &values)
     }
 
     pub fn write_edge(
         &self,
         directory: &Path,
-        edge: &Endpoint,
-        region: &str,
-        public_addresses: &[SocketAddr],
+        name: &str,
+        placement: Placement,
     ) -> anyhow::Result<()> {
+        let Placement {
+            region,
+            link_address,
+            public_addresses,
+        } = &placement;
         // An IPv6 listener accepts IPv4 clients too, and IPv6 addresses sort last.
         let listened_address = public_addresses
             .iter()
@@ -58,10 +65,16 @@ impl Enrollment {
                 "public_addresses",
                 toml::Value::from(public_addresses).to_string(),
             ),
-            ("link_address", get_listening_address(&edge.address)?),
-            ("advertised_link_address", edge.address.clone()),
+            ("link_address", get_listening_address(link_address)?),
+            ("advertised_link_address", link_address.clone()),
         ];
-        self.write_node(directory, Role::Edge, &edge.name, &values)
+        self.write_node(
+            directory,
+            Role::Edge,
+            name,
+            &Grant::Placement(placement),
+            &values,
+        )
     }
 
     /// `values` replace the placeholders that are particular to the role's template.
@@ -70,16 +83,25 @@ impl Enrollment {
         directory: &Path,
         role: Role,
         name: &str,
+        grant: &Grant,
         values: &[(&str, String)],
     ) -> anyhow::Result<()> {
         let (file_name, template) = match role {
             Role::Origin => ("origin.toml", include_str!("templates/origin.toml")),
             Role::Edge => ("edge.toml", include_str!("templates/edge.toml")),
-            Role::Publisher => (ADMIN_CONFIG_FILE, include_str!("templates/admin.toml")),
+            Role::Publisher | Role::ScopedPublisher => {
+                (ADMIN_CONFIG_FILE, include_str!("templates/admin.toml"))
+            }
             Role::Steering => ("dns.toml", include_str!("templates/dns.toml")),
         };
-        let credentials =
-            issuance::write_credential(directory, &self.authority, role, name, self.lifetime)?;
+        let credentials = issuance::write_credential(
+            directory,
+            &self.authority,
+            role,
+            name,
+            self.lifetime,
+            grant,
+        )?;
         let origins = (self.origins.iter()).map(|Endpoint { name, address }| {
             format!("  {{ name = \"{name}\", address = \"{address}\" }},\n")
         });

@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
 use splitkey_edge::{cache::CacheConfig, config::EdgeConfig};
-use splitkey_link::{Authority, Endpoint, Role};
+use splitkey_link::{Authority, Endpoint, Grant, Role};
 use splitkey_origin::{config::OriginConfig, tagging::TaggingConfig};
 
 use super::{Arguments, setting::Setting, site};
@@ -115,7 +115,13 @@ pub fn write_configurations(
     }
     let authority = issuance::load_authority(state_directory)?;
     let issue_credential = |directory: &Path, role, name: &str| {
-        issuance::write_credential(directory, &authority, role, name, DEFAULT_LIFETIME)
+        // Experiments may move these edges by editing their files.
+        let grant = if role == Role::Edge {
+            Grant::AnyPlacement
+        } else {
+            Grant::None
+        };
+        issuance::write_credential(directory, &authority, role, name, DEFAULT_LIFETIME, &grant)
     };
     let (ca_certificate, certificates) = site::write_certificates(&state_directory.join("site"))?;
 
