@@ -26,7 +26,8 @@ pub fn check_input(input: &[u8]) {
     let Some(Ok(request)) = Request::parse(input) else {
         return;
     };
-    let mut response = SITE.create_response_without_barrier(&request, &STATE);
+    let mut site = SITE.clone();
+    let mut response = site.create_response_without_barrier(&request, &STATE);
     match &mut response.body {
         Body::Listing(listing) => {
             while !listing.is_measured() {
@@ -40,7 +41,7 @@ pub fn check_input(input: &[u8]) {
         Body::None | Body::Text(_) => {}
     }
     let expected_length = (response.status != 304).then(|| response.body.get_length().to_string());
-    let (output, _) = response.finish(&request, "date");
+    let (output, _) = site.finish_response(response, &request, "date");
     let mut headers = [httparse::EMPTY_HEADER; 32];
     let mut head = httparse::Response::new(&mut headers);
     assert!(head.parse(&output).unwrap().is_complete());

@@ -6,5 +6,6 @@ pub mod credentials;
 pub mod pack;
 pub mod publishing;
 pub mod report;
+pub mod settings;
 pub mod status;
 pub mod view;

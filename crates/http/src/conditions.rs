@@ -19,6 +19,8 @@ pub(super) struct Validators<'a> {
     /// Without quotes.
     pub etag: &'a [u8],
     pub last_modified: HttpDate,
+    /// No other content has been served at the URL with this date. Otherwise no date matches.
+    pub is_date_unique: bool,
 }
 
 /// What a request's conditions say about the version to which its ranges refer.
@@ -79,7 +81,7 @@ impl Validators<'_> {
     /// Returns `None` if `value` is not a date.
     fn is_same_date(&self, value: &[u8]) -> Option<bool> {
         let date: HttpDate = str::from_utf8(value).ok()?.parse().ok()?;
-        Some(date == self.last_modified)
+        Some(self.is_date_unique && date == self.last_modified)
     }
 }
 

@@ -3,12 +3,14 @@
 #![forbid(unsafe_code)]
 
 mod conditions;
+mod file;
 mod framing;
 mod listing;
 mod range;
 mod request;
 mod response;
 mod resume_guard;
+mod settings;
 mod site;
 mod target;
 #[cfg(test)]
@@ -23,6 +25,7 @@ pub use self::{
     listing::ListingBody,
     request::{MAX_HEAD_LENGTH, Request, RequestError},
     response::{Body, Response},
+    settings::Settings,
     site::Site,
 };
 

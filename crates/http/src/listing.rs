@@ -21,6 +21,7 @@ enum Cursor {
 }
 
 pub struct ListingBody {
+    root: String,
     path: Vec<u8>,
     listing: Listing,
     cursor: Cursor,
@@ -31,8 +32,9 @@ pub struct ListingBody {
 }
 
 impl ListingBody {
-    pub(super) fn new(path: Vec<u8>, listing: Listing) -> Self {
+    pub(super) fn new(root: &str, path: Vec<u8>, listing: Listing) -> Self {
         Self {
+            root: root.into(),
             path,
             listing,
             cursor: Cursor::Start,
@@ -56,7 +58,10 @@ impl ListingBody {
 
     /// Listings with equal keys have equal lengths.
     pub fn get_cache_key(&self) -> (Vec<u8>, u64) {
-        (self.path.clone(), self.listing.last_modified)
+        (
+            [self.root.as_bytes(), b"\0", &self.path].concat(),
+            self.listing.last_modified,
+        )
     }
 
     /// Ends the measurement with the `length` of a listing that has the same cache key.

@@ -1,10 +1,13 @@
 //! Request heads, their limits and their framing.
 
-use std::mem::MaybeUninit;
+use std::{borrow::Cow, mem::MaybeUninit};
 
 use http::StatusCode;
 
-use super::framing::{Framing, select_framing};
+use super::{
+    framing::{Framing, select_framing},
+    target::{parse_host, split_authority},
+};
 
 /// Longest request line and header section: a 4,096-byte path in percent escapes and 512 ranges fit.
 pub const MAX_HEAD_LENGTH: usize = 32 * 1024;
@@ -55,6 +58,8 @@ pub struct Request<'a> {
     pub referer: Option<&'a [u8]>,
     /// Bytes of input that the head occupies.
     pub length: usize,
+    /// In lowercase and without a port. It is empty if an HTTP/1.0 request names none.
+    pub(super) host: Cow<'a, str>,
     pub(super) framing: Framing,
     pub(super) want_digest: Option<&'a [u8]>,
     pub(super) range: Option<&'a [u8]>,
@@ -90,6 +95,15 @@ impl<'a> Request<'a> {
             }
             Err(_) => Err(RequestError::bad_request("The request head is malformed.")),
         })
+    }
+
+    /// Returns what is known of the invalid or incomplete request at the start of `input`.
+    pub fn from_rejected_input(input: &[u8]) -> Request<'static> {
+        let is_head = input.trim_ascii_start().starts_with(b"HEAD ");
+        Request {
+            method: if is_head { "HEAD" } else { "" },
+            ..Request::default()
+        }
     }
 
     fn from_head(head: &httparse::Request<'_, 'a>, length: usize) -> Result<Self, RequestError> {
@@ -136,6 +150,13 @@ impl<'a> Request<'a> {
         }
         if host.is_none() && !is_http_1_0 {
             return Err(RequestError::bad_request("The Host field is missing."));
+        }
+        let target_authority =
+            split_authority(request.target).map(|(authority, _)| authority.as_bytes());
+        // The target's authority takes precedence, but both must be valid.
+        for authority in [host, target_authority].into_iter().flatten() {
+            request.host =
+                parse_host(authority).ok_or(RequestError::bad_request("The host is invalid."))?;
         }
         if let Some(content_length) = content_length {
             let error = RequestError::bad_request("Content-Length is not a decimal number.");

@@ -1,6 +1,6 @@
 //! Response heads and descriptions of bodies.
 
-use std::{fmt::Display, io::Write};
+use std::{borrow::Cow, fmt::Display, io::Write};
 
 use http::StatusCode;
 use splitkey_link::digest::Part;
@@ -12,7 +12,7 @@ use super::{
 };
 
 /// micromamba ignores `no-cache`, and revalidates only with `max-age=0`.
-pub(super) const REVALIDATE_CACHE_CONTROL: &str = "no-cache, max-age=0";
+const REVALIDATE_CACHE_CONTROL: &str = "no-cache, max-age=0";
 
 pub enum Body {
     /// A 304 response, which has no `Content-Length` either.
@@ -40,12 +40,13 @@ impl Body {
     }
 }
 
-/// A response whose head can only be obtained from [`Response::finish`], with its framing.
+/// A response whose head can only be obtained from [`super::Site::finish_response`], with its framing.
 pub struct Response {
     pub status: StatusCode,
     pub body: Body,
-    /// The response must not start without a `Digest` field that has the blob's SHA-256.
+    /// The response must not start without a `Digest` field, and the catalog lacks the blob's SHA-256.
     pub needs_digest: bool,
+    pub(super) cache_control: Cow<'static, str>,
     head: Vec<u8>,
 }
 
@@ -60,6 +61,7 @@ impl Response {
             status,
             body,
             needs_digest: false,
+            cache_control: REVALIDATE_CACHE_CONTROL.into(),
             head,
         }
     }
@@ -68,7 +70,6 @@ impl Response {
     pub fn with_message(status: StatusCode, message: &str) -> Self {
         let mut response = Self::new(status, Body::Text(format!("{status}\n{message}\n").into()));
         response.add_field("Content-Type", &[b"text/plain"]);
-        response.add_field("Cache-Control", &[REVALIDATE_CACHE_CONTROL.as_bytes()]);
         response
     }
 
@@ -98,6 +99,8 @@ impl Response {
 
     /// Returns the head and the body to send. A text body is appended to the head.
     pub fn finish(mut self, request: &Request, date: &str) -> (Vec<u8>, Body) {
+        let cache_control = std::mem::take(&mut self.cache_control);
+        self.add_field("Cache-Control", &[cache_control.as_bytes()]);
         self.add_field("Date", &[date.as_bytes()]);
         // A text body shares a TLS record with the head, so it cannot be truncated.
         let framing = match self.body {

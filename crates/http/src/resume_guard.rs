@@ -54,17 +54,18 @@ pub(super) fn is_aria2(request: &Request) -> bool {
 
 /// Returns the hazard of answering with the satisfiable `ranges` of a file of `size` bytes, whatever
 /// the path's history. No range at all counts as a part, because wget and curl take 416
-/// to mean that their partial file is complete.
+/// to mean that their partial file is complete. `has_digest` says that every origin sends `Digest`.
 pub(super) fn find_hazard(
     request: &Request,
     ranges: &[Range<u64>],
     size: u64,
+    has_digest: bool,
     config: &HttpConfig,
 ) -> Option<Hazard> {
     // `bytes=0-0` asks for the size or for range support; no downloader has so short a segment.
     let is_whole_file_or_probe =
         matches!(ranges, [range] if *range == (0..size) || *range == (0..1));
-    let is_verified = (is_aria2(request) && !ranges.is_empty())
+    let is_verified = (is_aria2(request) && has_digest && !ranges.is_empty())
         || (config.resume_guard_exempt_agents.iter()).any(|agent| request.has_user_agent(agent));
     let is_lftp = request.has_user_agent("lftp/");
     if is_whole_file_or_probe || is_verified {

@@ -1,6 +1,6 @@
 //! Normalization of request targets.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, net::Ipv6Addr};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str};
 
@@ -26,9 +26,8 @@ impl<'a> Target<'a> {
             None => (target, None),
         };
         if !path.starts_with('/') {
-            let (_, authority_and_path) = (path.split_once("://"))
+            (_, path) = split_authority(path)
                 .ok_or("The request target is neither an absolute path nor a URL.")?;
-            path = (authority_and_path.find('/')).map_or("/", |index| &authority_and_path[index..]);
         }
         let has_valid_escapes = path.split('%').skip(1).all(|rest| {
             matches!(rest.as_bytes(), [high, low, ..] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit())
@@ -51,7 +50,41 @@ impl<'a> Target<'a> {
     }
 }
 
-fn remove_dot_segments(decoded: &[u8]) -> Option<Vec<u8>> {
+/// Returns the lowercase host of `HOST[:PORT]`, without a trailing dot, or `None` if it is invalid.
+pub(super) fn parse_host(authority: &[u8]) -> Option<Cow<'_, str>> {
+    let authority = str::from_utf8(authority).ok()?;
+    let (host, port) = match authority.rsplit_once(':') {
+        Some((host, port)) if !authority.ends_with(']') => (host, port),
+        _ => (authority, ""),
+    };
+    let host = host.strip_suffix('.').unwrap_or(host);
+    let is_valid = match host
+        .strip_prefix('[')
+        .and_then(|rest| rest.strip_suffix(']'))
+    {
+        Some(address) => address.parse::<Ipv6Addr>().is_ok(),
+        None => host.split('.').all(|label| {
+            let is_allowed =
+                |byte: u8| byte.is_ascii_alphanumeric() || b"-_~!$&'()*+,;=%".contains(&byte);
+            !label.is_empty() && label.bytes().all(is_allowed)
+        }),
+    };
+    (is_valid && port.bytes().all(|byte| byte.is_ascii_digit())).then(|| {
+        if host.bytes().any(|byte| byte.is_ascii_uppercase()) {
+            host.to_ascii_lowercase().into()
+        } else {
+            host.into()
+        }
+    })
+}
+
+/// Splits a target in absolute form into its authority and the rest.
+pub(super) fn split_authority(target: &str) -> Option<(&str, &str)> {
+    let (_, rest) = (!target.starts_with('/')).then(|| target.split_once("://"))??;
+    Some(rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len())))
+}
+
+pub(super) fn remove_dot_segments(decoded: &[u8]) -> Option<Vec<u8>> {
     let mut path = Vec::with_capacity(decoded.len());
     let mut names_directory = true;
     for segment in decoded.split(|&byte| byte == b'/') {

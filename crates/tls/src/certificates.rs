@@ -12,6 +12,7 @@ use arc_swap::ArcSwap;
 use openssl::{
     asn1::Asn1Time,
     error::ErrorStack,
+    nid::Nid,
     pkey::{Id, PKey, Private},
     ssl::{
         AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMode, SslOptions,
@@ -25,7 +26,7 @@ use zeroize::Zeroizing;
 
 use super::{
     CertificateFiles, Mode, TlsConfig,
-    client_hello::{CIPHER_LIST, ClientOffer, iterate_protocols},
+    client_hello::{CIPHER_LIST, ClientOffer, GROUP_LIST, HostKey, iterate_protocols},
     ffi, provider,
 };
 
@@ -128,14 +129,14 @@ fn get_matching_names(host_name: &str) -> impl Iterator<Item = String> {
 /// A context with at most one certificate of each key type.
 struct Host {
     context: SslContext,
-    key_types: Vec<KeyType>,
+    keys: Vec<HostKey>,
 }
 
 impl Host {
     /// Builds the host `host_name`. `None` selects the certificates without a DNS name.
     fn build(certificates: &[Certificate], host_name: Option<&String>) -> anyhow::Result<Self> {
         let mut builder = create_context_builder()?;
-        let mut key_types = Vec::new();
+        let mut keys = Vec::new();
         for key_type in [KeyType::Ecdsa, KeyType::Rsa] {
             let find_certificate = |matches: &dyn Fn(&[String]) -> bool| {
                 certificates.iter().find(|Certificate { summary, .. }| {
@@ -160,11 +161,23 @@ impl Host {
             for intermediate in &certificate.chain[1..] {
                 ffi::add_chain_certificate(&mut builder, intermediate)?;
             }
-            key_types.push(key_type);
+            let curve = certificate
+                .private_key
+                .ec_key()
+                .ok()
+                .and_then(|key| key.group().curve_name());
+            let group = curve.map(|curve| match curve {
+                Nid::X9_62_PRIME256V1 => [0, 23],
+                Nid::SECP384R1 => [0, 24],
+                Nid::SECP521R1 => [0, 25],
+                // Reserved, so no client offers it.
+                _ => [0, 0],
+            });
+            keys.push(HostKey { key_type, group });
         }
         Ok(Self {
             context: builder.build(),
-            key_types,
+            keys,
         })
     }
 }
@@ -210,11 +223,13 @@ fn configure_handshake(
         server_name: ffi::get_extension(ssl, ffi::SERVER_NAME),
         alpn: ffi::get_extension(ssl, ffi::ALPN),
         supported_versions: ffi::get_extension(ssl, ffi::SUPPORTED_VERSIONS),
+        supported_groups: ffi::get_extension(ssl, ffi::SUPPORTED_GROUPS),
+        signature_algorithms: ffi::get_extension(ssl, ffi::SIGNATURE_ALGORITHMS),
     };
     let host = (offer.get_host_name())
         .and_then(|host_name| get_matching_names(&host_name).find_map(|name| hosts.get(&name)))
         .unwrap_or(default_host);
-    let mode = offer.select_mode(&host.key_types);
+    let mode = offer.select_mode(&host.keys);
     ssl.set_ssl_context(&host.context)?;
     match mode {
         // With TLS 1.2 as its highest version, the library sends no downgrade sentinel.
@@ -239,8 +254,8 @@ fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
     builder.set_num_tickets(0)?;
     builder.set_min_proto_version(Some(SslVersion::TLS1_2))?;
     builder.set_cipher_list(CIPHER_LIST)?;
-    // With the default order, TLS 1.2 would use P-256, which is slower than X25519.
-    builder.set_groups_list("X25519MLKEM768:X25519:P-256:P-384:P-521")?;
+    builder.set_groups_list(GROUP_LIST)?;
+    ffi::enable_automatic_dh_group(&mut builder);
     builder.set_ciphersuites(
         "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256",
     )?;

@@ -5,12 +5,32 @@ use splitkey_record::MacAlgorithm;
 
 use super::{KeyType, Mode};
 
-/// TLS 1.2 suites in the server's order of preference: those of `SPLIT_SUITES`, then AEAD suites.
+/// TLS 1.2 suites in the server's order of preference: those of `SPLIT_SUITES`, then those of
+/// `passthrough`. RSA key exchange is absent: a padding oracle in it would let an edge sign as the site.
 pub(super) const CIPHER_LIST: &str = "ECDHE-ECDSA-AES128-SHA256:ECDHE-RSA-AES128-SHA256:\
     ECDHE-ECDSA-AES128-SHA:ECDHE-RSA-AES128-SHA:\
     ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-RSA-AES128-GCM-SHA256:\
     ECDHE-ECDSA-AES256-GCM-SHA384:ECDHE-RSA-AES256-GCM-SHA384:\
-    ECDHE-ECDSA-CHACHA20-POLY1305:ECDHE-RSA-CHACHA20-POLY1305";
+    ECDHE-ECDSA-CHACHA20-POLY1305:ECDHE-RSA-CHACHA20-POLY1305:\
+    ECDHE-ECDSA-AES256-SHA384:ECDHE-RSA-AES256-SHA384:ECDHE-ECDSA-AES256-SHA:ECDHE-RSA-AES256-SHA:\
+    DHE-RSA-AES128-GCM-SHA256:DHE-RSA-AES256-GCM-SHA384:DHE-RSA-CHACHA20-POLY1305:\
+    DHE-RSA-AES128-SHA256:DHE-RSA-AES256-SHA256:DHE-RSA-AES128-SHA:DHE-RSA-AES256-SHA";
+/// With the library's default order, TLS 1.2 would use P-256, which is slower than X25519.
+pub(super) const GROUP_LIST: &str =
+    "X25519MLKEM768:X25519:P-256:P-384:P-521:X448:ffdhe2048:ffdhe3072";
+/// The groups of `GROUP_LIST` that ECDHE in TLS 1.2 can use.
+const ECDHE_GROUPS: [[u8; 2]; 5] = [[0, 29], [0, 23], [0, 24], [0, 25], [0, 30]];
+/// The signature algorithms with SHA-256 or better that TLS 1.2 can use with each key type.
+const ECDSA_SIGNATURES: [[u8; 2]; 3] = [[4, 3], [5, 3], [6, 3]];
+const RSA_SIGNATURES: [[u8; 2]; 6] = [[4, 1], [5, 1], [6, 1], [8, 4], [8, 5], [8, 6]];
+
+/// A certificate's key, as far as it decides whether a client can use it in TLS 1.2.
+#[derive(Clone, Copy)]
+pub(super) struct HostKey {
+    pub key_type: KeyType,
+    /// The group ID of an ECDSA key's curve. TLS 1.2 needs it among the client's groups.
+    pub group: Option<[u8; 2]>,
+}
 
 const SPLIT_SUITES: [([u8; 2], KeyType, MacAlgorithm); 4] = [
     ([0xc0, 0x23], KeyType::Ecdsa, MacAlgorithm::Sha256),
@@ -35,6 +55,8 @@ pub(super) struct ClientOffer<'a> {
     pub server_name: Option<&'a [u8]>,
     pub alpn: Option<&'a [u8]>,
     pub supported_versions: Option<&'a [u8]>,
+    pub supported_groups: Option<&'a [u8]>,
+    pub signature_algorithms: Option<&'a [u8]>,
 }
 
 impl ClientOffer<'_> {
@@ -44,8 +66,8 @@ impl ClientOffer<'_> {
         Some(name.trim_end_matches('.').to_ascii_lowercase())
     }
 
-    /// Selects the mode for a host that has certificates of `key_types`.
-    pub fn select_mode(&self, key_types: &[KeyType]) -> Mode {
+    /// Selects the mode for a host that has certificates with `keys`.
+    pub fn select_mode(&self, keys: &[HostKey]) -> Mode {
         let protocols = self.alpn.and_then(|extension| extension.get(2..));
         if iterate_protocols(protocols.unwrap_or_default())
             .any(|name| name == MANIFEST_ALPN.as_bytes())
@@ -57,14 +79,34 @@ impl ClientOffer<'_> {
             versions.as_chunks().0.contains(&TLS_1_2)
         });
         let offers_split_suite = SPLIT_SUITES.iter().any(|(id, key_type, _)| {
-            key_types.contains(key_type) && self.cipher_suites.as_chunks().0.contains(id)
+            self.cipher_suites.as_chunks().0.contains(id)
+                && keys
+                    .iter()
+                    .any(|key| key.key_type == *key_type && self.accepts_key(key))
         });
-        if offers_tls_1_2 && offers_split_suite {
+        if offers_tls_1_2 && offers_split_suite && allows_any(self.supported_groups, &ECDHE_GROUPS)
+        {
             Mode::Split
         } else {
             Mode::Passthrough
         }
     }
+
+    fn accepts_key(&self, key: &HostKey) -> bool {
+        let signatures = match key.key_type {
+            KeyType::Ecdsa => &ECDSA_SIGNATURES[..],
+            KeyType::Rsa => &RSA_SIGNATURES,
+        };
+        allows_any(self.signature_algorithms, signatures)
+            && key
+                .group
+                .is_none_or(|group| allows_any(self.supported_groups, &[group]))
+    }
+}
+
+/// Whether an `extension` with a list of 2-byte IDs is absent or lists one of `ids`.
+fn allows_any(extension: Option<&[u8]>, ids: &[[u8; 2]]) -> bool {
+    extension.is_none_or(|list| list.as_chunks().0.iter().skip(1).any(|id| ids.contains(id)))
 }
 
 /// Iterates over the length-prefixed names of an ALPN protocol list.
@@ -79,18 +121,27 @@ pub(super) fn iterate_protocols(mut list: &[u8]) -> impl Iterator<Item = &[u8]> 
 mod tests {
     use super::*;
 
+    const RSA: HostKey = HostKey {
+        key_type: KeyType::Rsa,
+        group: None,
+    };
+    const ECDSA: HostKey = HostKey {
+        key_type: KeyType::Ecdsa,
+        group: Some([0, 23]),
+    };
+
     #[test]
     fn split_mode_needs_tls_1_2_and_a_suite_for_a_loaded_key_type() {
         let mut offer = ClientOffer {
             cipher_suites: &[0x13, 0x01, 0xc0, 0x13],
             ..Default::default()
         };
-        assert_eq!(offer.select_mode(&[KeyType::Rsa]), Mode::Split);
-        assert_eq!(offer.select_mode(&[KeyType::Ecdsa]), Mode::Passthrough);
+        assert_eq!(offer.select_mode(&[RSA]), Mode::Split);
+        assert_eq!(offer.select_mode(&[ECDSA]), Mode::Passthrough);
         offer.supported_versions = Some(&[4, 3, 4, 3, 3]);
-        assert_eq!(offer.select_mode(&[KeyType::Rsa]), Mode::Split);
+        assert_eq!(offer.select_mode(&[RSA]), Mode::Split);
         offer.supported_versions = Some(&[2, 3, 4]);
-        assert_eq!(offer.select_mode(&[KeyType::Rsa]), Mode::Passthrough);
+        assert_eq!(offer.select_mode(&[RSA]), Mode::Passthrough);
     }
 
     #[test]
@@ -100,8 +151,10 @@ mod tests {
             server_name: Some(&[0, 9]),
             alpn: Some(&[0, 9, 200, 1]),
             supported_versions: Some(&[]),
+            supported_groups: Some(&[0]),
+            signature_algorithms: Some(&[]),
         };
         assert_eq!(offer.get_host_name(), None);
-        assert_eq!(offer.select_mode(&[KeyType::Rsa]), Mode::Passthrough);
+        assert_eq!(offer.select_mode(&[RSA]), Mode::Passthrough);
     }
 }

@@ -12,6 +12,8 @@ use openssl::{
 };
 
 pub const SERVER_NAME: c_uint = 0;
+pub const SUPPORTED_GROUPS: c_uint = 10;
+pub const SIGNATURE_ALGORITHMS: c_uint = 13;
 pub const ALPN: c_uint = 16;
 pub const SUPPORTED_VERSIONS: c_uint = 43;
 
@@ -55,4 +57,13 @@ pub fn add_chain_certificate(
         1 => Ok(()),
         _ => Err(ErrorStack::get()),
     }
+}
+
+/// Lets the library choose a DHE group that matches the certificate's strength.
+pub fn enable_automatic_dh_group(builder: &mut SslContextBuilder) {
+    const SSL_CTRL_SET_DH_AUTO: std::ffi::c_int = 118;
+    // SAFETY: this is the macro `SSL_CTX_set_dh_auto`, which only sets a field of the valid context.
+    unsafe {
+        openssl_sys::SSL_CTX_ctrl(builder.as_ptr(), SSL_CTRL_SET_DH_AUTO, 1, ptr::null_mut())
+    };
 }

@@ -41,12 +41,12 @@ pub struct RecordReader {
 }
 
 impl RecordReader {
-    /// The first call of [`Self::read`] begins with `unread_input`.
-    pub(super) fn new(key: OpeningKey, unread_input: Vec<u8>) -> Self {
+    /// The first call of [`Self::read`] begins with `unread_input`, whose first record has
+    /// `sequence_number`.
+    pub(super) fn new(key: OpeningKey, sequence_number: u64, unread_input: Vec<u8>) -> Self {
         Self {
             key,
-            // Finished used 0. After a Finished in several records, verification would fail.
-            sequence_number: 1,
+            sequence_number,
             unread_input,
             ignored_record_count: 0,
             status: Ok(()),
@@ -140,12 +140,12 @@ pub(super) mod tests {
     fn create_reader(algorithm: MacAlgorithm) -> RecordReader {
         let mac_key = &MAC_KEY[..algorithm.tag_length()];
         let key = OpeningKey::new(algorithm, mac_key, &ENCRYPTION_KEY);
-        RecordReader::new(key, Vec::new())
+        RecordReader::new(key, 1, Vec::new())
     }
 
     fn seal_records(algorithm: MacAlgorithm, records: &[(u8, &[u8])]) -> Vec<Vec<u8>> {
         let mac_key = &MAC_KEY[..algorithm.tag_length()];
-        seal_records_with_keys(algorithm, mac_key, &ENCRYPTION_KEY, records)
+        seal_records_with_keys(algorithm, mac_key, &ENCRYPTION_KEY, 1, records)
     }
 
     /// Seals with OpenSSL. Record N has N - 1 more blocks of padding than it needs, modulo 16.
@@ -153,6 +153,7 @@ pub(super) mod tests {
         algorithm: MacAlgorithm,
         mac_key: &[u8],
         encryption_key: &[u8],
+        first_sequence_number: u64,
         records: &[(u8, &[u8])],
     ) -> Vec<Vec<u8>> {
         let mac_key = PKey::hmac(mac_key).unwrap();
@@ -166,7 +167,9 @@ pub(super) mod tests {
                 [&[content_type, 3, 3], &length[..], body].concat()
             };
             let mut signer = Signer::new(digest, &mac_key).unwrap();
-            signer.update(&(index as u64 + 1).to_be_bytes()).unwrap();
+            signer
+                .update(&(index as u64 + first_sequence_number).to_be_bytes())
+                .unwrap();
             signer.update(&add_header(content)).unwrap();
             let mut body = [content, &signer.sign_to_vec().unwrap()].concat();
             let padding_length = 16 - body.len() % 16 + index % 16 * 16;

@@ -24,12 +24,45 @@ use super::{
 const RECEIVED_BAD_RECORD_MAC: i32 = 1020;
 /// The library's reason code for a record that failed verification.
 const DECRYPTION_FAILED_OR_BAD_RECORD_MAC: i32 = 281;
+const CHANGE_CIPHER_SPEC: u8 = 20;
 
 /// The library's transport. Both buffers are unallocated between calls.
 #[derive(Default)]
 pub(super) struct Buffers {
     pub input: VecDeque<u8>,
     pub output: Vec<u8>,
+    counter: RecordCounter,
+}
+
+/// Counts the records that the library has read since ChangeCipherSpec, because it does not expose
+/// its sequence number and a client may fragment Finished.
+#[derive(Default)]
+struct RecordCounter {
+    header: [u8; 5],
+    header_length: usize,
+    unread_fragment_length: usize,
+    record_count: u64,
+}
+
+impl RecordCounter {
+    fn count_records(&mut self, mut input: &[u8]) {
+        loop {
+            let skipped_length = self.unread_fragment_length.min(input.len());
+            self.unread_fragment_length -= skipped_length;
+            let [byte, rest @ ..] = &input[skipped_length..] else {
+                return;
+            };
+            (self.header[self.header_length], input) = (*byte, rest);
+            self.header_length = (self.header_length + 1) % self.header.len();
+            if let (0, [content_type, _, _, high, low]) = (self.header_length, self.header) {
+                self.unread_fragment_length = u16::from_be_bytes([high, low]).into();
+                self.record_count = match content_type {
+                    CHANGE_CIPHER_SPEC => 0,
+                    _ => self.record_count + 1,
+                };
+            }
+        }
+    }
 }
 
 impl Read for Buffers {
@@ -38,6 +71,7 @@ impl Read for Buffers {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         let length = self.input.read(buffer)?;
+        self.counter.count_records(&buffer[..length]);
         if self.input.is_empty() {
             self.input = VecDeque::new();
         }
@@ -115,8 +149,9 @@ impl Handshake {
             algorithm,
         );
         // The library does not read ahead, so the input resumes at a record boundary.
-        let unread_input = mem::take(&mut self.0.get_mut().input).into();
-        Established::Split(RecordReader::new(opening_key, unread_input), tagger, key)
+        let Buffers { input, counter, .. } = mem::take(self.0.get_mut());
+        let reader = RecordReader::new(opening_key, counter.record_count, input.into());
+        Established::Split(reader, tagger, key)
     }
 }
 

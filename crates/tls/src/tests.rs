@@ -1,6 +1,7 @@
 use std::{collections::HashSet, fs, io::Write, path::Path};
 
 use openssl::ssl::{SslConnector, SslConnectorBuilder, SslMethod, SslStream, SslVersion};
+use openssl::symm::{Cipher, Crypter, Mode::Decrypt};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use splitkey_crypto::MasterSecret;
 use splitkey_link::digest::MANIFEST_ALPN;
@@ -194,6 +195,52 @@ fn host_name_and_offer_select_the_certificate_and_mode() {
 }
 
 #[test]
+fn client_that_cannot_use_split_mode_gets_passthrough() {
+    let authority = Authority::new();
+    let [ecdsa, rsa] =
+        [KeyType::Ecdsa, KeyType::Rsa].map(|key_type| authority.issue("a.test", key_type));
+    let both = load(&[ecdsa.clone(), rsa.clone()]).unwrap();
+    let [ecdsa, rsa] = [ecdsa, rsa].map(|files| load(&[files]).unwrap());
+    for (certificates, groups, expected_mode) in [
+        (&both, "X25519MLKEM768", Mode::Passthrough),
+        (&both, "ffdhe2048", Mode::Passthrough),
+        (&ecdsa, "X25519", Mode::Passthrough),
+        (&ecdsa, "X25519:P-256", Mode::Split),
+        (&both, "X25519", Mode::Split),
+        (&both, "X448", Mode::Split),
+    ] {
+        let result = authority.connect(certificates, "a.test", |builder| {
+            builder.set_groups_list(groups).unwrap()
+        });
+        assert_eq!(describe(result.unwrap().1).0, expected_mode, "{groups}");
+    }
+    // The only CBC suite needs RSA signatures, which the client does not accept.
+    let result = authority.connect(&both, "a.test", |builder| {
+        builder.set_cipher_list("ECDHE-RSA-AES128-SHA").unwrap();
+        builder.set_sigalgs_list("ECDSA+SHA256").unwrap();
+    });
+    assert_eq!(describe(result.unwrap().1).0, Mode::Passthrough);
+    for (suite, expected_mode) in [
+        ("DHE-RSA-AES128-GCM-SHA256", Some(Mode::Passthrough)),
+        ("DHE-RSA-AES128-SHA", Some(Mode::Passthrough)),
+        ("ECDHE-RSA-AES256-SHA", Some(Mode::Passthrough)),
+        ("AES128-GCM-SHA256", None),
+    ] {
+        let result = authority.connect(&rsa, "a.test", |builder| {
+            builder.set_cipher_list(suite).unwrap();
+            builder
+                .set_max_proto_version(Some(SslVersion::TLS1_2))
+                .unwrap();
+        });
+        assert_eq!(
+            result.ok().map(|(_, session)| describe(session).0),
+            expected_mode,
+            "{suite}"
+        );
+    }
+}
+
+#[test]
 fn reader_rejects_a_modified_or_replayed_request() {
     let authority = Authority::new();
     let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
@@ -224,10 +271,10 @@ fn reader_rejects_a_modified_or_replayed_request() {
 
 /// TLS False Start (RFC 7918): the request arrives together with the client's Finished message.
 #[test]
-fn reader_receives_the_input_that_follows_finished() {
+fn reader_receives_the_input_that_follows_a_whole_or_fragmented_finished() {
     let authority = Authority::new();
     let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
-    for late_length in [0, 1, 50] {
+    for (late_length, fragment_length) in [(0, 16), (1, 16), (50, 16), (0, 1), (50, 9)] {
         let mut client = authority.create_client("a.test", offer_suites("ECDHE-ECDSA-AES128-SHA"));
         let handshake = exchange_hellos(&mut client, &certificates);
         client.connect().unwrap_err();
@@ -236,10 +283,28 @@ fn reader_receives_the_input_that_follows_finished() {
         client.ssl().client_random(&mut client_random);
         client.ssl().server_random(&mut server_random);
         let keys = MasterSecret::new(&secret).derive_key_block(&client_random, &server_random, 56);
-        let request = (ContentType::ApplicationData as u8, &b"request"[..]);
+        // Finished is the flight's last record: a header, an IV, and 48 bytes with its MAC and padding.
+        let flight = take_output(&mut client);
+        let (plain_records, finished) = flight.split_at(flight.len() - 69);
+        let mut crypter = Crypter::new(
+            Cipher::aes_128_cbc(),
+            Decrypt,
+            &keys[40..],
+            Some(&finished[5..21]),
+        )
+        .unwrap();
+        crypter.pad(false);
+        let mut message = [0; 64];
+        crypter.update(&finished[21..], &mut message).unwrap();
+        let mut records = Vec::from_iter(
+            message[..16]
+                .chunks(fragment_length)
+                .map(|fragment| (22, fragment)),
+        );
+        records.push((ContentType::ApplicationData as u8, b"request"));
         let records =
-            seal_records_with_keys(MacAlgorithm::Sha1, &keys[..20], &keys[40..], &[request]);
-        let input = [take_output(&mut client), records.concat()].concat();
+            seal_records_with_keys(MacAlgorithm::Sha1, &keys[..20], &keys[40..], 0, &records);
+        let input = [plain_records, &records.concat()].concat();
 
         let (early_input, late_input) = input.split_at(input.len() - late_length);
         let (_, progress) = handshake.advance(early_input);

@@ -177,9 +177,11 @@ fn lftp_with_four_segments_cannot_mix_versions() -> Result<()> {
 fn lftp_does_not_take_a_preallocated_file_for_complete() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     cluster.publish_seeded_file(PATH, 1, SIZE)?;
-    let proxy = Proxy::start(cluster.addresses[0])?;
+    let segment_proxy = Proxy::start(cluster.addresses[0])?;
+    segment_proxy.hold_next_connection_after(u64::MAX);
+    segment_proxy.hold_new_connections_after(Some(100));
+    let proxy = Proxy::start(segment_proxy.address)?;
     proxy.hold_next_connection_after(CUT_OFFSETS[2]);
-    proxy.hold_new_connections_after(Some(100));
     let url = format!(
         "https://{}:{}{PATH}",
         cluster.hostname,
@@ -199,8 +201,9 @@ fn lftp_does_not_take_a_preallocated_file_for_complete() -> Result<()> {
         wait_until("every segment is held", || {
             proxy.get_forwarded_bytes(Direction::ToClient) >= CUT_OFFSETS[2] + 300
         })?;
-        proxy.hold_new_connections_after(None);
-        proxy.cut_connections();
+        proxy.wait_until_held()?;
+        segment_proxy.hold_new_connections_after(None);
+        proxy.cut_held_connections();
         client.join().unwrap()
     })?;
     let rerun = download(LFTP_ARGUMENTS)?;

@@ -9,7 +9,7 @@
 
 mod site_settings;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -19,18 +19,25 @@ use super::{CatalogState, Outcome};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Extensions {
     site_settings: Arc<str>,
+    root_history: Arc<site_settings::RootHistory>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ExtensionCommand {
-    SetSiteSettings(Arc<str>),
+    /// `roots` repeats the text's roots per host name.
+    SetSiteSettings {
+        text: Arc<str>,
+        roots: BTreeMap<String, String>,
+    },
 }
 
 impl CatalogState {
     pub(super) fn apply_extension_command(&mut self, command: ExtensionCommand) -> Outcome {
         match command {
-            ExtensionCommand::SetSiteSettings(text) => self.set_site_settings(text),
+            ExtensionCommand::SetSiteSettings { text, roots } => {
+                self.set_site_settings(text, roots)
+            }
         }
     }
 }

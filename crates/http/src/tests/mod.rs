@@ -1,10 +1,15 @@
+mod settings;
+
 use proptest::prelude::*;
-use splitkey_catalog::state::{CatalogPath, CatalogState, Change, Command, Content, PublicationId};
+use splitkey_catalog::state::{
+    CatalogPath, CatalogState, Change, Command, Content, FormatVersion, PublicationId,
+};
 use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
 
 use super::{range::parse_ranges, *};
 
+const PUBLISH_TIME: u64 = 1_700_000_000;
 const CONTENT: &[u8] = b"0123456789abcdefghij";
 
 fn publish<P: AsRef<[u8]>>(state: &mut CatalogState, paths: &[P], content: &[u8]) {
@@ -16,7 +21,7 @@ fn publish<P: AsRef<[u8]>>(state: &mut CatalogState, paths: &[P], content: &[u8]
     let changes = (paths.iter())
         .map(|path| Change::Put(CatalogPath::parse(path).unwrap(), file.clone().into()))
         .collect();
-    let time = 1_700_000_000;
+    let time = PUBLISH_TIME;
     state.apply(Command::Begin { id, time }).unwrap();
     state
         .apply(Command::Stage {
@@ -38,6 +43,9 @@ fn publish<P: AsRef<[u8]>>(state: &mut CatalogState, paths: &[P], content: &[u8]
 /// Every file holds `CONTENT`, and `/replaced` has held something else.
 fn create_state() -> CatalogState {
     let mut state = CatalogState::default();
+    state
+        .apply(Command::RaiseFormat(FormatVersion::LATEST))
+        .unwrap();
     publish(&mut state, &["replaced"], b"earlier content");
     let paths = [
         "replaced",
@@ -63,19 +71,29 @@ impl Reply {
 }
 
 fn send(state: &CatalogState, method: &str, target: &str, fields: &[&str]) -> Reply {
+    send_to_host(state, "h", method, target, fields)
+}
+
+fn send_to_host(
+    state: &CatalogState,
+    host: &str,
+    method: &str,
+    target: &str,
+    fields: &[&str],
+) -> Reply {
     let fields: String = fields.iter().flat_map(|field| [field, "\r\n"]).collect();
-    let input = format!("{method} {target} HTTP/1.1\r\nHost: h\r\n{fields}\r\n");
+    let input = format!("{method} {target} HTTP/1.1\r\nHost: {host}\r\n{fields}\r\n");
     let request = Request::parse(input.as_bytes()).unwrap().unwrap();
-    let mut response = Site::new(&HttpConfig::default())
-        .unwrap()
-        .select_response(&request, state);
+    let mut site = Site::new(&HttpConfig::default()).unwrap();
+    site.set_unix_time(PUBLISH_TIME + 7200);
+    let mut response = site.select_response(&request, state);
     if let Body::Listing(listing) = &mut response.body {
         while !listing.is_measured() {
             listing.measure_slice();
         }
     }
     let status = response.status.as_u16();
-    let (mut output, body) = response.finish(&request, "date");
+    let (mut output, body) = site.finish_response(response, &request, "date");
     match body {
         Body::Blob(_, parts) => parts.iter().for_each(|part| match part {
             Part::Text { text } => output.extend(text.as_bytes()),
@@ -372,6 +390,13 @@ fn invalid_heads_are_rejected() {
         ("\x16\x03\x01".into(), 400),
         ("GET / HTTP/1.1\r\n\r\n".into(), 400),
         ("GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost:\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost: a b\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost: a/b\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost: a..b\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost: a:x\r\n\r\n".into(), 400),
+        ("GET / HTTP/1.1\r\nHost: [::1\r\n\r\n".into(), 400),
+        ("GET https://u@a/ HTTP/1.1\r\nHost: a\r\n\r\n".into(), 400),
         ("GET / HTTP/1.1\r\nHost : a\r\n\r\n".into(), 400),
         (
             "GET / HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\n\r\n".into(),
