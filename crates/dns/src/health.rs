@@ -29,11 +29,18 @@ pub(crate) struct Health {
     /// Consecutive probes, up to the latest, that got an authentic 503.
     origin_failure_count: u32,
     required_success_count: u32,
+    /// Good probes that are still missing since the last corrupt one.
+    quarantine_probe_count: u32,
 }
 
 impl Health {
     pub fn is_healthy(&self) -> bool {
         self.last_success_time.is_some() && self.required_success_count == 0
+    }
+
+    /// Whether the edge corrupted a recent probe, which keeps all of its addresses out.
+    pub fn is_quarantined(&self) -> bool {
+        self.quarantine_probe_count > 0
     }
 
     /// An edge prefers origins that accept connections, so repeated 503s mean that it reaches none.
@@ -52,11 +59,15 @@ impl Health {
             Ok(()) | Err(ProbeError::OriginUnavailable) => {
                 self.last_success_time = Some(now);
                 self.required_success_count = self.required_success_count.saturating_sub(1);
+                self.quarantine_probe_count = self.quarantine_probe_count.saturating_sub(1);
                 self.error.take_if(|_| self.required_success_count == 0);
                 self.is_refusing &= !self.is_healthy();
                 return;
             }
-            Err(ProbeError::Corrupt(error)) => (PROBES_AFTER_CORRUPTION, error),
+            Err(ProbeError::Corrupt(error)) => {
+                self.quarantine_probe_count = PROBES_AFTER_CORRUPTION;
+                (PROBES_AFTER_CORRUPTION, error)
+            }
             Err(ProbeError::Refused(error) | ProbeError::Unavailable(error)) => {
                 (PROBES_AFTER_FAILURE, error)
             }

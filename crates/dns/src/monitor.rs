@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     health::Health,
     selection::{Candidate, EdgeTable},
-    server::Shared,
+    server::SteeringState,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ const TABLE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_OMISSION_COUNT: u32 = 10;
 
 pub(crate) struct Monitor {
-    shared: Arc<Shared>,
+    state: Arc<SteeringState>,
     targets: Mutex<HashMap<(String, SocketAddr), Target>>,
 }
 
@@ -42,9 +42,9 @@ struct Target {
 }
 
 impl Monitor {
-    pub async fn run(shared: Arc<Shared>, client: rpc::Client) {
+    pub async fn run(state: Arc<SteeringState>, client: rpc::Client) {
         let monitor = Self {
-            shared,
+            state,
             targets: Mutex::default(),
         };
         tokio::join!(monitor.poll_origins(client), monitor.publish_tables());
@@ -56,7 +56,7 @@ impl Monitor {
         // Addresses are only added, so that a failed name lookup cannot expose an origin.
         let mut origin_addresses = HashSet::new();
         loop {
-            let settings = self.shared.settings.load_full();
+            let settings = self.state.settings.load_full();
             let origin = &settings.origins[origin_index % settings.origins.len()];
             let call = client.invoke(GetFleetStatus, origin, &());
             match async { anyhow::Ok(timeout(POLL_TIMEOUT, call).await??) }.await {
@@ -85,9 +85,16 @@ impl Monitor {
         let mut targets = self.targets.lock();
         // An origin that no edge can reach is no reason to forget the whole fleet.
         let omission = u32::from(!edges.is_empty());
-        targets.retain(|(_, address), target| {
+        let listed_addresses: HashMap<_, _> = (edges
+            .iter()
+            .map(|edge| (&edge.name, &edge.public_addresses)))
+        .collect();
+        targets.retain(|(name, address), target| {
             target.omission_count += omission;
-            target.omission_count <= MAX_OMISSION_COUNT && !origin_addresses.contains(&address.ip())
+            target.omission_count <= MAX_OMISSION_COUNT
+                && !origin_addresses.contains(&address.ip())
+                && (listed_addresses.get(name))
+                    .is_none_or(|listed| **listed == target.edge.public_addresses)
         });
         for edge in edges {
             let addresses = edge
@@ -102,7 +109,7 @@ impl Monitor {
                     .or_insert_with(|| {
                         let health = Arc::default();
                         let task = splitkey_link::spawn_supervised(run_probes(
-                            self.shared.clone(),
+                            self.state.clone(),
                             edge.name.clone(),
                             address,
                             Arc::clone(&health),
@@ -130,22 +137,20 @@ impl Monitor {
                     Candidate::new(&target.edge, *address, &target.health.lock())
                 })
                 .collect();
-            self.shared
-                .table
-                .store(Arc::new(EdgeTable::new(candidates)));
+            self.state.table.store(Arc::new(EdgeTable::new(candidates)));
             sleep(TABLE_INTERVAL).await;
         }
     }
 }
 
 async fn run_probes(
-    shared: Arc<Shared>,
+    state: Arc<SteeringState>,
     edge: String,
     address: SocketAddr,
     health: Arc<Mutex<Health>>,
 ) {
     loop {
-        let result = shared.settings.load_full().prober.probe_edge(address).await;
+        let result = state.settings.load_full().prober.probe_edge(address).await;
         {
             let mut health = health.lock();
             let had_error = health.error.is_some();

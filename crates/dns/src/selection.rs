@@ -37,6 +37,8 @@ pub(crate) struct Candidate {
     #[serde(skip)]
     is_refusing: bool,
     #[serde(skip)]
+    is_quarantined: bool,
+    #[serde(skip)]
     last_success_time: Option<Instant>,
 }
 
@@ -64,6 +66,7 @@ impl Candidate {
             // the origins are overloaded.
             is_refusing: (health.is_refusing || health.is_healthy() && !health.has_usable_origin())
                 && edge.is_live,
+            is_quarantined: health.is_quarantined(),
             last_success_time: health.last_success_time,
         }
     }
@@ -76,16 +79,23 @@ impl Candidate {
 #[derive(Default)]
 pub(crate) struct EdgeTable {
     pub candidates: Vec<Candidate>,
-    /// Addresses in DNS by region, for IPv4 and IPv6.
-    families: [BTreeMap<String, Vec<IpAddr>>; 2],
+    /// The addresses of each edge in DNS, by region, for IPv4 and IPv6.
+    families: [BTreeMap<String, Vec<Vec<IpAddr>>>; 2],
 }
 
 impl EdgeTable {
     pub fn new(mut candidates: Vec<Candidate>) -> Self {
         candidates
             .sort_by(|left, right| (&left.name, left.address).cmp(&(&right.name, right.address)));
+        for addresses in candidates.chunk_by_mut(|left, right| left.name == right.name) {
+            if addresses.iter().any(|address| address.is_quarantined) {
+                for address in addresses {
+                    (address.healthy, address.is_refusing) = (false, false);
+                }
+            }
+        }
         let families = [false, true].map(|is_ipv6| {
-            let family: Vec<_> = candidates
+            let mut family: Vec<_> = candidates
                 .iter_mut()
                 .filter(|edge| edge.address.is_ipv6() == is_ipv6)
                 .collect();
@@ -95,8 +105,14 @@ impl EdgeTable {
                 .max();
             // Overloaded origins refuse probes at random. The few edges whose probes pass are no
             // better than the others, and could not serve every client.
-            let is_fleet_overloaded = family.iter().filter(|edge| edge.is_refusing).count()
-                > family.iter().filter(|edge| edge.is_serving()).count();
+            let count_edges = |condition: fn(&Candidate) -> bool| {
+                let edges = family.chunk_by(|left, right| left.name == right.name);
+                edges
+                    .filter(|addresses| addresses.iter().any(|edge| condition(edge)))
+                    .count()
+            };
+            let is_fleet_overloaded =
+                count_edges(|edge| edge.is_refusing) > count_edges(Candidate::is_serving);
             // The first condition that any edge meets applies, so that an answer is never empty.
             let conditions: [&dyn Fn(&Candidate) -> bool; 6] = [
                 &|edge| {
@@ -116,12 +132,11 @@ impl EdgeTable {
                 .into_iter()
                 .find(|condition| family.iter().any(|edge| condition(edge)))
             {
-                for edge in family.into_iter().filter(|edge| condition(edge)) {
-                    edge.in_dns = true;
-                    regions
-                        .entry(edge.region.clone())
-                        .or_default()
-                        .push(edge.address);
+                family.retain(|edge| condition(edge));
+                family.iter_mut().for_each(|edge| edge.in_dns = true);
+                for addresses in family.chunk_by(|left, right| left.name == right.name) {
+                    let edges = regions.entry(addresses[0].region.clone()).or_default();
+                    edges.push(addresses.iter().map(|edge| edge.address).collect());
                 }
             }
             regions
@@ -137,7 +152,8 @@ impl EdgeTable {
         self.families.iter().all(BTreeMap::is_empty)
     }
 
-    /// Draws addresses from the nearest regions. Regions at equal distance are drawn from together.
+    /// Draws edges from the nearest regions, and one address of each. Regions at equal distance are
+    /// drawn from together.
     pub fn select_addresses(
         &self,
         is_ipv6: bool,
@@ -145,18 +161,19 @@ impl EdgeTable {
     ) -> Vec<IpAddr> {
         let regions = self.families[usize::from(is_ipv6)].iter();
         let mut regions: Vec<_> = regions
-            .map(|(name, addresses)| (compute_distance(name), addresses))
+            .map(|(name, edges)| (compute_distance(name), edges))
             .collect();
         regions.sort_by(|left, right| left.0.total_cmp(&right.0));
         let mut answer = Vec::new();
         for group in regions.chunk_by(|left, right| left.0 == right.0) {
-            let addresses: Vec<_> = group.iter().flat_map(|(_, addresses)| *addresses).collect();
+            let edges: Vec<_> = group.iter().flat_map(|(_, edges)| *edges).collect();
             let count = if answer.is_empty() {
                 MAX_ANSWER_SIZE
             } else {
                 MIN_ANSWER_SIZE - answer.len()
             };
-            for &&address in addresses.sample(&mut rand::rng(), count) {
+            for addresses in edges.sample(&mut rand::rng(), count) {
+                let address = addresses[rand::random_range(..addresses.len())];
                 if !answer.contains(&address) {
                     answer.push(address);
                 }
@@ -189,6 +206,7 @@ mod tests {
                 draining: false,
                 error: None,
                 is_refusing: false,
+                is_quarantined: false,
                 last_success_time: Some(now),
             };
             modify_edge(index, &mut edge);
@@ -199,6 +217,20 @@ mod tests {
         (0..6)
             .filter(|&index| answer.contains(&[192, 0, 2, index].into()))
             .collect()
+    }
+
+    #[test]
+    fn an_edge_with_many_addresses_counts_once() {
+        let merge_edges = |index, edge: &mut Candidate| {
+            edge.region = "0".into();
+            edge.name = if index < 5 { "large" } else { "small" }.into();
+        };
+        assert!(matches!(select_edges(merge_edges)[..], [0..5, 5]));
+        let answer = select_edges(|index, edge| {
+            merge_edges(index, edge);
+            edge.is_quarantined = index == 0;
+        });
+        assert_eq!(answer, [5]);
     }
 
     #[test]

@@ -46,9 +46,9 @@ const TCP_RESPONSE_QUEUE_LENGTH: usize = 32;
 const MAX_UDP_PAYLOAD: u16 = 1232;
 
 #[derive(Clone)]
-pub struct DnsServer(Arc<Shared>);
+pub struct DnsServer(Arc<SteeringState>);
 
-pub(crate) struct Shared {
+pub(crate) struct SteeringState {
     pub settings: ArcSwap<Settings>,
     pub table: ArcSwap<EdgeTable>,
 }
@@ -79,7 +79,7 @@ impl Settings {
 impl DnsServer {
     /// Starts to probe and to answer on the current tokio runtime.
     pub fn start(config: &DnsConfig, credentials: Credentials) -> anyhow::Result<Self> {
-        let handler = Self(Arc::new(Shared {
+        let handler = Self(Arc::new(SteeringState {
             settings: ArcSwap::new(Settings::load(config)?),
             table: ArcSwap::default(),
         }));

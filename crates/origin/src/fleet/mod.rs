@@ -9,12 +9,17 @@ use std::{
 
 use http::StatusCode;
 use parking_lot::Mutex;
-use splitkey_catalog::{Catalog, state::CatalogState};
+use splitkey_admin_api::credentials::AssignPlacement;
+use splitkey_catalog::{
+    Catalog, Command,
+    state::{CatalogState, ExtensionCommand, FormatVersion},
+};
 use splitkey_link::{
-    PeerIdentity,
+    Grant, PeerIdentity, Placement,
     digest::TokenSigner,
     fleet::{EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat},
     rpc::{self, Rejection, Routes},
+    validate_name,
 };
 use tokio::sync::watch;
 
@@ -22,6 +27,7 @@ use self::registry::Registry;
 use crate::{
     admission::Admission,
     metrics::{SentKind, count_sent_bytes},
+    operations::reject_as_unavailable,
 };
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,6 +39,7 @@ const MAX_UNCHARGED_REPLY_LENGTH: usize = 256;
 pub struct Fleet {
     registry: Arc<Mutex<Registry>>,
     token_signer: Arc<TokenSigner>,
+    catalog: Catalog,
     state: watch::Receiver<Arc<CatalogState>>,
 }
 
@@ -43,6 +50,7 @@ impl Fleet {
         let fleet = Self {
             registry: registry.clone(),
             token_signer,
+            catalog: catalog.clone(),
             state: catalog.subscribe(),
         };
         let (state, cluster) = (catalog.subscribe(), catalog.subscribe_cluster());
@@ -67,8 +75,14 @@ impl Fleet {
 
     /// A heartbeat's reply that is longer than usual waits for the edge's share of the uplink.
     pub fn create_routes(&self, admission: Admission) -> Routes {
-        let (heartbeat_fleet, fleet) = (self.clone(), self.clone());
+        let (heartbeat_fleet, placement_fleet, fleet) = (self.clone(), self.clone(), self.clone());
         Routes::default()
+            .add_rpc(AssignPlacement, async move |_, (edge, placement)| {
+                (validate_name(&edge).and(placement.validate())).map_err(reject_as_invalid)?;
+                placement_fleet
+                    .propose_command(ExtensionCommand::AssignPlacement(edge, placement))
+                    .await
+            })
             .add_rpc(SendHeartbeat, async move |edge, heartbeat| {
                 handle_heartbeat(&heartbeat_fleet, &admission, &edge, heartbeat).await
             })
@@ -80,6 +94,43 @@ impl Fleet {
         self.get_status().edges
     }
 
+    async fn propose_command(&self, command: ExtensionCommand) -> Result<(), Rejection> {
+        let outcome = self
+            .catalog
+            .propose(Command::Extension(command))
+            .await
+            .map_err(reject_as_unavailable)?;
+        outcome.map(drop).map_err(reject_as_unavailable)
+    }
+
+    /// Returns the placement to which `edge` is bound. One that has none is bound to `announced`,
+    /// as soon as every origin supports that.
+    async fn bind_placement(
+        &self,
+        edge: &PeerIdentity,
+        announced: Placement,
+    ) -> Result<Placement, Rejection> {
+        announced.validate().map_err(reject_as_invalid)?;
+        let mut state = self.state.borrow().clone();
+        if state.find_placement(&edge.name, &edge.grant).is_none()
+            && *edge.grant != Grant::AnyPlacement
+            && state.get_format_version() >= FormatVersion::SECOND
+        {
+            let command = ExtensionCommand::PinPlacement(edge.name.to_string(), announced.clone());
+            self.propose_command(command).await?;
+            // Another origin may have pinned another announcement first.
+            self.catalog
+                .read_barrier()
+                .await
+                .map_err(reject_as_unavailable)?;
+            state = self.state.borrow().clone();
+        }
+        Ok(state
+            .find_placement(&edge.name, &edge.grant)
+            .cloned()
+            .unwrap_or(announced))
+    }
+
     fn get_status(&self) -> FleetStatus {
         self.registry.lock().get_status(Instant::now())
     }
@@ -89,15 +140,16 @@ async fn handle_heartbeat(
     fleet: &Fleet,
     admission: &Admission,
     edge: &PeerIdentity,
-    heartbeat: Heartbeat,
+    mut heartbeat: Heartbeat,
 ) -> Result<HeartbeatReply, Rejection> {
+    heartbeat.placement = fleet.bind_placement(edge, heartbeat.placement).await?;
     let result = {
         let mut registry = fleet.registry.lock();
         // An edge serves its peers after its first snapshot, which must have every revocation.
         registry.revoke_edges(fleet.state.borrow().get_revoked_edges());
         registry.handle_heartbeat(&edge.name, heartbeat, Instant::now())
     };
-    let delta = result.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))?;
+    let delta = result.map_err(reject_as_invalid)?;
     let reply = HeartbeatReply {
         token_key: fleet.token_signer.get_public_key(),
         delta,
@@ -109,4 +161,8 @@ async fn handle_heartbeat(
     }
     count_sent_bytes(SentKind::Control, length);
     Ok(reply)
+}
+
+fn reject_as_invalid(error: anyhow::Error) -> Rejection {
+    (StatusCode::BAD_REQUEST, format!("{error:#}"))
 }

@@ -7,17 +7,21 @@
 //! postcard encodes by position. Once a format is released, any change to these types needs the
 //! next [`FormatVersion`](super::FormatVersion) and a reader for the previous one.
 
+mod placements;
 mod site_settings;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use placements::PlacementRecord;
 use serde::{Deserialize, Serialize};
+use splitkey_link::Placement;
 
 use super::{CatalogState, Outcome};
 
 /// Each field must be cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Extensions {
+    placements: placements::Placements,
     site_settings: Arc<str>,
     root_history: Arc<site_settings::RootHistory>,
 }
@@ -25,6 +29,8 @@ pub(super) struct Extensions {
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ExtensionCommand {
+    AssignPlacement(String, Placement),
+    PinPlacement(String, Placement),
     /// `roots` repeats the text's roots per host name.
     SetSiteSettings {
         text: Arc<str>,
@@ -35,6 +41,12 @@ pub enum ExtensionCommand {
 impl CatalogState {
     pub(super) fn apply_extension_command(&mut self, command: ExtensionCommand) -> Outcome {
         match command {
+            ExtensionCommand::AssignPlacement(edge, placement) => {
+                self.record_placement(edge, PlacementRecord::Assigned(placement))
+            }
+            ExtensionCommand::PinPlacement(edge, placement) => {
+                self.record_placement(edge, PlacementRecord::Pinned(placement))
+            }
             ExtensionCommand::SetSiteSettings { text, roots } => {
                 self.set_site_settings(text, roots)
             }

@@ -1,0 +1,50 @@
+# Identity comes from enrolment
+
+## Problem
+
+At 0bbc685 an edge's region and addresses were whatever its heartbeats said, only edges could be revoked, every
+publisher was an administrator, and the remedy for a leaked key stopped the site.
+
+## Where the placement lives
+
+| Option | For | Against |
+|---|---|---|
+| Only in the catalog | One place; easy to change | `enroll` is documented to work without any node, also before the bootstrap |
+| Only in the certificate | Works offline | A change needs the edge's cooperation, and its old certificate stays valid for a year |
+| Certificate, overridden by the catalog (chosen) | Both | Two places, and a rule of precedence |
+
+The grant is JSON in the subject's `description` attribute. A private extension needs an OID, and the UUID arc has
+128-bit components that rcgen cannot write. A second subject alternative name would make released nodes refuse new edges.
+
+Old certificates have no placement. Importing the `edge.toml` files of the site's directory would be authoritative,
+but an operator who skips the step stays exposed, and addresses may have been edited since. The first announcement
+after the upgrade is pinned instead: no step is needed, and a malicious edge gets one choice, which `status` shows.
+
+## Publishers
+
+A publisher's scope as a mere attribute fails open twice: a released origin ignores it, and drops it on renewal. So a scoped
+publisher has a role label of its own, which released nodes reject, and which no route allows unless it lists it.
+Released publisher certificates keep their label and their powers, and are now called administrators.
+
+## Revocation
+
+Other roles share the list of revoked edges, as `ROLE/NAME`, so snapshots, heartbeats and read groups needed no change.
+After a full restart the log is not applied until there is a quorum, and `recover --accept-data-loss` works exactly
+then: a revoked administrator could have used it. Each origin therefore also keeps the list in a file.
+
+## Rotation
+
+- *Distribute the new CA through renewal.* It needs no copying to 300 edges, but the reason to rotate is a leaked CA key, and
+  renewal would then move the attacker's certificates, of any name, to the new CA. Rejected; renewal now refuses a
+  certificate of another CA.
+- *Tell the CAs apart by the authority key identifier.* Whoever has the old key writes that field. The listener verifies the
+  signature against each CA instead.
+- *New keys for edges too.* A manifest names the key of the relay link that carried it, and links outlive a reload, so digest
+  clients would have rejected the edge. Edges keep their keys; a leaked one is revoked by name.
+- *Close relay links of the old CA.* It would cut downloads, to take from an attacker only what every edge has.
+
+## DNS
+
+A wildcard UDP socket replies from the address that the routing table picks. Binding each interface address, as BIND does,
+misses addresses that appear later, so the server reads `IP_PKTINFO` through quinn-udp. certbot's RFC 2136 plugin does not follow
+a CNAME, but it finds a zone that begins at `_acme-challenge`, so the guide delegates that name with an NS record.
