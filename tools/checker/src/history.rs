@@ -29,6 +29,8 @@ pub enum Event {
         generation: u64,
         period: Range<u64>,
     },
+    /// Some nodes run release 0.1.0, whose `Cache-Control` has no `max-age=0`.
+    PreviousRelease,
     /// The first publish made this directory immutable. It ends with a slash.
     ImmutablePrefix(String),
     /// A publish that would give an immutable path other content.

@@ -35,6 +35,7 @@ pub fn check_history(history: &[Event]) -> Report {
             | Event::Status { .. }
             | Event::Expiry { .. }
             | Event::ImmutablePrefix(_)
+            | Event::PreviousRelease
             | Event::Revocation { .. } => {}
             Event::ForbiddenWrite(write) => check_forbidden_write(write, &mut report),
             Event::ForeignGeneration(_) => report.add_count("generations of other publishers", 1),
@@ -180,10 +181,13 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     } else {
         "no-cache, max-age=0"
     };
+    let is_previous_value = model.has_previous_release
+        && !is_immutable
+        && response.cache_control.as_deref() == Some("no-cache");
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
         && (response.last_modified.is_none()
-            || response.cache_control.as_deref() != Some(cache_control))
+            || response.cache_control.as_deref() != Some(cache_control) && !is_previous_value)
     {
         add_violation(
             Guarantee::Validators,

@@ -16,7 +16,10 @@ use clap::Parser;
 use injector::{Injector, InjectorOptions};
 use machines::Machines;
 use recorder::Recorder;
-use splitkey_checker::{check_history, history::read_history};
+use splitkey_checker::{
+    check_history,
+    history::{Event, read_history},
+};
 use splitkey_harness::TIMEOUT;
 use tokio::signal::unix::{SignalKind, signal};
 use workload::{Site, Workload, WorkloadOptions};
@@ -54,6 +57,9 @@ fn main() -> Result<()> {
     let recorder = Recorder::create(&history_path)?;
     recorder.record_outage(match &arguments {
         Arguments::Run { faults, .. } => {
+            if faults.previous_binary.is_some() {
+                recorder.record_event(Event::PreviousRelease);
+            }
             let machines = Machines::start(
                 faults.origins,
                 faults.edges + 1,
