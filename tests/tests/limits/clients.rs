@@ -1,9 +1,11 @@
 //! Floods of requests from one client prefix.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use splitkey_harness::{Client, Cluster, ClusterOptions, Direction, Mode, http::format_request};
+use splitkey_harness::{
+    Client, Cluster, ClusterOptions, Direction, Mode, TIMEOUT, http::format_request,
+};
 
 use crate::flood::{MIB, connect_flood_clients, run_flood};
 
@@ -113,6 +115,24 @@ fn head_of_a_large_directory_is_measured_once_and_measuring_is_charged() -> Resu
         "{statuses:?}"
     );
     Ok(())
+}
+
+#[test]
+fn flood_of_heads_that_saturates_the_uplink_loses_its_connection() -> Result<()> {
+    let options =
+        ClusterOptions::new(1, 1).with_origin_setting("admission.uplink_megabits_per_second=10");
+    let cluster = Cluster::start_with(options)?;
+    cluster.publish_files(&[("/file", "content")])?;
+    let request = format_request("HEAD", "/file", "localhost", &[]);
+    let client = &mut connect_flood_clients(&cluster, Mode::Sha256, 1)?[0];
+    // The responses in flight take half a second of the uplink.
+    client.send_bytes(request.repeat(2000))?;
+    let start = Instant::now();
+    while client.read_head()?.get_header("connection") != Some("close") {
+        assert!(start.elapsed() < TIMEOUT, "the connection stayed open");
+        client.send_bytes(&request)?;
+    }
+    cluster.wait_until_serving(0)
 }
 
 /// The budget is a sixteenth of its default, so the image stands for one of 2 GiB.

@@ -49,7 +49,8 @@ pub fn run_flood<T>(
     let (is_finished, round_count) = (&AtomicBool::new(false), &AtomicUsize::new(0));
     scope(|scope| {
         let mut monitors = Vec::new();
-        for node in cluster.origins.iter().chain(&cluster.edges) {
+        let nodes = cluster.origins.iter().chain(&cluster.edges);
+        for node in nodes.filter(|node| node.get_process().is_running()) {
             let initial_size = node.get_process().read_anonymous_memory()?;
             monitors
                 .push(scope.spawn(move || cap_memory(node, initial_size, max_growth, is_finished)));

@@ -2,6 +2,7 @@
 //! [`flood::run_flood`], which caps the nodes' memory and checks that other clients are served.
 
 mod clients;
+mod fill;
 mod flood;
 mod ports;
 mod routes;

@@ -92,6 +92,10 @@ impl Work {
         work
     }
 
+    pub fn add_cost(&mut self, cost: u64) {
+        self.cost += cost;
+    }
+
     pub fn add_queue(&mut self, queue: Queue) {
         self.queues[queue as usize] = true;
     }

@@ -219,7 +219,7 @@ impl Established {
         };
         let drained_length = self.transport.get_drained_length();
         let admission = if self.unread.try_reserve(estimate_cost(body), drained_length) {
-            self.admit_body(body, lookup, context)
+            self.admit_body(body, &mut request.keep_alive, lookup, context)
         } else if self.unread.try_wait_for_credit() {
             self.phase = Phase::Backlogged;
             return Ok(0);
@@ -270,6 +270,7 @@ impl Established {
     fn admit_body(
         &self,
         body: &Body,
+        keep_alive: &mut bool,
         lookup: Option<Lookup>,
         context: &mut Context,
     ) -> Result<Option<BodyPermit>, Obstacle> {
@@ -286,9 +287,17 @@ impl Established {
         };
         let mut work = Work::for_response(stage, length);
         let (is_sent_by_origin, cold_blob) = match body {
-            Body::None | Body::Text(_) => return Ok(None),
+            Body::None | Body::Text(_) => {
+                // A 503 would cost as much. The client's next connection is refused instead.
+                let (controller, prefix) = (&mut peer.controller, self.client.prefix);
+                *keep_alive &= controller.check_work(prefix, &work, *now).is_ok();
+                controller.record_work(prefix, &work);
+                return Ok(None);
+            }
             Body::Listing(_) => (length > SMALL_LISTING_LENGTH, None),
-            Body::Blob(blob, _) => {
+            Body::Blob(blob, parts) => {
+                // Each range may need a load of its own, and has a text part before it.
+                work.add_cost(parts.len() as u64 / 2);
                 if mode == Mode::Split {
                     work.add_queue(Queue::Tags);
                 }

@@ -1,14 +1,16 @@
 //! Fill stays bounded under requests that are made to amplify it, and other clients keep their
 //! service meanwhile.
 
-use std::{process::Command, time::Duration};
+use std::time::Duration;
 
 use anyhow::Result;
 use splitkey::config::load_config;
 use splitkey_edge::config::EdgeConfig;
-use splitkey_harness::{Cluster, ClusterOptions, Content, Node, identify_version, wait_until};
+use splitkey_harness::{Cluster, ClusterOptions, Content, identify_version, wait_until};
 use splitkey_link::{Credentials, Endpoint, Role, fill::format_segment_uri, rpc};
 use splitkey_store::{BlobRef, GROUP_SIZE, Segment};
+
+use crate::flood::run_flood;
 
 const IMAGE_SIZE: u64 = 512 << 20;
 const PACKAGE_SIZE: u64 = 600_000;
@@ -20,22 +22,6 @@ fn start_cluster(edge_count: usize) -> Result<Cluster> {
     let cluster = Cluster::start_with(options)?;
     cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
     Ok(cluster)
-}
-
-/// Caps the node's private writable memory, which includes reserved stacks and arenas.
-fn cap_memory(node: &Node) -> Result<u64> {
-    let process = node.get_process();
-    let status = std::fs::read_to_string(format!("/proc/{}/status", process.pid))?;
-    let mut words = status
-        .split_whitespace()
-        .skip_while(|word| *word != "VmData:");
-    let reserved_size = words.nth(1).expect("Linux reports it").parse::<u64>()? << 10;
-    let limit = format!("--data={}", reserved_size + (1 << 30));
-    let status = Command::new("prlimit")
-        .args([&limit, &format!("--pid={}", process.pid)])
-        .status()?;
-    assert!(status.success());
-    process.read_anonymous_memory()
 }
 
 /// Downloads new packages, some of which each edge owns.
@@ -54,19 +40,20 @@ fn check_cold_downloads(cluster: &Cluster, edge_index: usize) -> Result<()> {
 #[test]
 fn one_byte_ranges_of_a_cold_file_fill_one_group_each() -> Result<()> {
     let cluster = start_cluster(3)?;
-    let initial_memory = cap_memory(&cluster.edges[0])?;
     let offsets = || (0..IMAGE_SIZE).step_by(1 << 20);
     let ranges: Vec<_> = offsets()
         .map(|offset| format!("{offset}-{offset}"))
         .collect();
-    let mut client = cluster.connect(0, splitkey_harness::Mode::Sha256)?;
-    client.send_request(
-        "GET",
-        "/image",
-        &[("Range", &format!("bytes={}", ranges.join(",")))],
-    )?;
-    check_cold_downloads(&cluster, 0)?;
-    let response = client.read_response()?;
+    let response = run_flood(&cluster, MAX_MEMORY_GROWTH, || {
+        let mut client = cluster.connect(0, splitkey_harness::Mode::Sha256)?;
+        client.send_request(
+            "GET",
+            "/image",
+            &[("Range", &format!("bytes={}", ranges.join(",")))],
+        )?;
+        check_cold_downloads(&cluster, 0)?;
+        client.read_response()
+    })?;
     assert_eq!(response.status, 206);
     let (content, mut body) = (Content::new("/image", 1), &response.body[..]);
     for offset in offsets() {
@@ -85,11 +72,6 @@ fn one_byte_ranges_of_a_cold_file_fill_one_group_each() -> Result<()> {
     let fill_bytes = metrics.sum(r#"splitkey_origin_sent_bytes_total{kind="fill"}"#);
     let expected_bytes = (512 * GROUP_SIZE + 8 * PACKAGE_SIZE) as f64;
     assert!(fill_bytes < 1.1 * expected_bytes, "{fill_bytes}");
-    let memory = cluster.edges[0].get_process().read_anonymous_memory()?;
-    assert!(
-        memory < initial_memory + MAX_MEMORY_GROWTH,
-        "{initial_memory} to {memory}"
-    );
     Ok(())
 }
 
@@ -106,47 +88,41 @@ fn unread_segment_responses_hold_bounded_memory_at_a_peer_and_an_origin() -> Res
     };
     let content = Content::new("/image", 1).generate_bytes(0, IMAGE_SIZE as usize);
     let segments = Segment::list(BlobRef::from_content(&content)).collect::<Vec<_>>();
-    let nodes = [&cluster.edges[1], &cluster.origins[0]];
-    let initial_memories = nodes.map(cap_memory);
 
     // Each connection's flow-control window admits some responses, and no more is ever read.
     let runtime = tokio::runtime::Runtime::new()?;
     let (head_sender, head_receiver) = std::sync::mpsc::channel();
-    for (endpoint, role) in [
-        (peer, Role::Edge),
-        (misused_config.origins[0].clone(), Role::Origin),
-    ] {
-        let clients = [(); 4].map(|()| rpc::Client::new(credentials.clone()));
-        for (segment, client) in segments
-            .iter()
-            .cycle()
-            .zip(clients.iter().cycle())
-            .take(3200)
-        {
-            let request =
-                http::Request::get(format_segment_uri(segment, None)).body(Default::default())?;
-            let (client, endpoint, head_sender) =
-                (client.clone(), endpoint.clone(), head_sender.clone());
-            runtime.spawn(async move {
-                let response = client.send(&endpoint, role, request).await;
-                let _ = head_sender.send(response.is_ok());
-                std::future::pending::<()>().await;
-            });
+    run_flood(&cluster, MAX_MEMORY_GROWTH, || {
+        for (endpoint, role) in [
+            (peer, Role::Edge),
+            (misused_config.origins[0].clone(), Role::Origin),
+        ] {
+            let clients = [(); 4].map(|()| rpc::Client::new(credentials.clone()));
+            for (segment, client) in segments
+                .iter()
+                .cycle()
+                .zip(clients.iter().cycle())
+                .take(3200)
+            {
+                let request = http::Request::get(format_segment_uri(segment, None))
+                    .body(Default::default())?;
+                let (client, endpoint, head_sender) =
+                    (client.clone(), endpoint.clone(), head_sender.clone());
+                runtime.spawn(async move {
+                    let response = client.send(&endpoint, role, request).await;
+                    let _ = head_sender.send(response.is_ok());
+                    std::future::pending::<()>().await;
+                });
+            }
         }
-    }
-    let mut head_count = 0;
-    wait_until("the nodes stop answering", || {
-        let earlier_count = head_count;
-        while let Ok(is_success) = head_receiver.recv_timeout(Duration::from_secs(1)) {
-            head_count += usize::from(is_success);
-        }
-        head_count >= 64 && head_count == earlier_count
-    })?;
-    check_cold_downloads(&cluster, 2)?;
-    for (node, initial_memory) in nodes.into_iter().zip(initial_memories) {
-        let (initial_memory, memory) =
-            (initial_memory?, node.get_process().read_anonymous_memory()?);
-        assert!(memory < initial_memory + MAX_MEMORY_GROWTH);
-    }
-    Ok(())
+        let mut head_count = 0;
+        wait_until("the nodes stop answering", || {
+            let earlier_count = head_count;
+            while let Ok(is_success) = head_receiver.recv_timeout(Duration::from_secs(1)) {
+                head_count += usize::from(is_success);
+            }
+            head_count >= 64 && head_count == earlier_count
+        })?;
+        check_cold_downloads(&cluster, 2)
+    })
 }
