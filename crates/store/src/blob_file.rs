@@ -5,7 +5,6 @@ use std::{
     fs::File,
     io::{self, Write},
     ops::Range,
-    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -14,6 +13,7 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     BlobRef, GROUP_SIZE, Proof, ReadError, SEGMENT_SIZE, Segment,
+    io_mode::IoMode,
     proof::{NODE_SIZE, Node, compute_node, encode_proof, hash_group, matches_root},
     tree::TreeLevels,
 };
@@ -147,9 +147,15 @@ pub(crate) struct BlobFile {
 }
 
 impl BlobFile {
-    pub fn open(path: &Path, blob: BlobRef) -> Result<Self, ReadError> {
+    /// `path` is relative to `directory`.
+    pub fn open(
+        directory: &File,
+        path: &str,
+        blob: BlobRef,
+        mode: IoMode,
+    ) -> Result<Self, ReadError> {
         let convert_error = |error| ReadError::from_io(blob, error);
-        let file = File::open(path).map_err(convert_error)?;
+        let file = mode.open_file(directory, path).map_err(convert_error)?;
         if file.metadata().map_err(convert_error)?.len() != get_file_size(blob) {
             return Err(ReadError::Corrupt(blob));
         }
@@ -160,18 +166,20 @@ impl BlobFile {
         };
         if blob.size > SEGMENT_SIZE {
             let first_index = blob.size.div_ceil(GROUP_SIZE);
-            let level =
-                opened.read_nodes(first_index..first_index + blob.size.div_ceil(SEGMENT_SIZE))?;
+            let level = opened.read_nodes(
+                first_index..first_index + blob.size.div_ceil(SEGMENT_SIZE),
+                mode,
+            )?;
             opened.upper_levels = TreeLevels::from_lowest(level);
         }
         Ok(opened)
     }
 
     /// Reads and verifies the proof of `part`, which must lie within one segment.
-    pub fn read_proof(&self, part: &Range<u64>) -> Result<Proof, ReadError> {
+    pub fn read_proof(&self, part: &Range<u64>, mode: IoMode) -> Result<Proof, ReadError> {
         let segment_node = get_segment_node(Segment::from_offset(self.blob, part.start));
         let leaves = if self.blob.size > GROUP_SIZE {
-            self.read_nodes(segment_node.clone())?
+            self.read_nodes(segment_node.clone(), mode)?
         } else {
             Vec::new()
         };
@@ -193,25 +201,30 @@ impl BlobFile {
         proof: &Proof,
         offset: u64,
         buffer: &mut [u8],
+        mode: IoMode,
     ) -> Result<(), ReadError> {
-        self.read_exact_at(buffer, offset)?;
+        self.read_exact_at(buffer, offset, mode)?;
         proof
             .verify_data(offset, buffer)
             .map_err(|_| ReadError::Corrupt(self.blob))
     }
 
-    fn read_nodes(&self, indexes: Range<u64>) -> Result<Vec<ChainingValue>, ReadError> {
+    fn read_nodes(
+        &self,
+        indexes: Range<u64>,
+        mode: IoMode,
+    ) -> Result<Vec<ChainingValue>, ReadError> {
         let mut nodes = vec![[0; NODE_SIZE]; (indexes.end - indexes.start) as usize];
         self.read_exact_at(
             nodes.as_flattened_mut(),
             get_node_offset(self.blob, indexes.start),
+            mode,
         )?;
         Ok(nodes)
     }
 
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> Result<(), ReadError> {
-        self.file
-            .read_exact_at(buffer, offset)
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: IoMode) -> Result<(), ReadError> {
+        mode.read_exact_at(&self.file, buffer, offset)
             .map_err(|error| ReadError::from_io(self.blob, error))
     }
 }

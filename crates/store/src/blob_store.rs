@@ -22,6 +22,8 @@ use crate::{
     align_to_groups,
     blob_file::{BlobFile, get_file_size},
     check_format_version,
+    encoder::Encoder,
+    io_mode::IoMode,
     pin::PinTable,
     stream::list_parts,
 };
@@ -31,7 +33,7 @@ const MAX_OPEN_FILES: usize = 512;
 const MAX_INDIVIDUAL_SYNCS: usize = 256;
 /// Concurrent `fsync` calls share journal commits.
 const SYNC_THREAD_COUNT: usize = 16;
-const READ_SIZE: u64 = 4 * GROUP_SIZE;
+pub(crate) const READ_SIZE: u64 = 4 * GROUP_SIZE;
 
 /// Failure of a verified read.
 #[derive(Debug, thiserror::Error)]
@@ -61,9 +63,9 @@ pub struct ProofCache(Option<(Segment, Proof)>);
 
 /// Blobs in one directory, one file each. Methods block unless they say otherwise.
 #[derive(Clone)]
-pub struct BlobStore(Arc<Shared>);
+pub struct BlobStore(Arc<StoreState>);
 
-struct Shared {
+struct StoreState {
     directory: PathBuf,
     /// Holds the lock. `syncfs` on it reports write errors since it was opened.
     directory_file: File,
@@ -87,7 +89,7 @@ impl BlobStore {
                 directory.display()
             ))
         })?;
-        let store = Self(Arc::new(Shared {
+        let store = Self(Arc::new(StoreState {
             directory,
             directory_file,
             has_syncfs_failed: Mutex::new(false),
@@ -165,6 +167,15 @@ impl BlobStore {
     /// Tells, with one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
     pub fn contains(&self, blob: BlobRef) -> bool {
         fs::metadata(self.get_path(blob))
+            .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
+            && !self.0.unreliable.read().contains(&blob)
+    }
+
+    /// Returns true if [`Self::contains`] would, and the kernel's caches show it. Does not wait for the
+    /// disk.
+    pub fn is_known_present(&self, blob: BlobRef) -> bool {
+        (IoMode::Nonblocking.open_file(&self.0.directory_file, &format_relative_path(blob)))
+            .and_then(|file| file.metadata())
             .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
             && !self.0.unreliable.read().contains(&blob)
     }
@@ -250,6 +261,32 @@ impl BlobStore {
         buffer: &mut [u8],
         proof_cache: &mut ProofCache,
     ) -> Result<(), ReadError> {
+        self.read_groups(blob, offset, buffer, proof_cache, IoMode::Blocking)
+    }
+
+    /// Returns the verified bytes of `range`, which must be whole groups, if they are in the kernel's
+    /// page cache. Does not wait for the disk. After `None`, only a blocking read tells the cause.
+    pub fn try_read_verified(&self, blob: BlobRef, range: Range<u64>) -> Option<Vec<u8>> {
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        let proof_cache = &mut ProofCache::default();
+        let result = self.read_groups(
+            blob,
+            range.start,
+            &mut buffer,
+            proof_cache,
+            IoMode::Nonblocking,
+        );
+        result.ok().map(|()| buffer)
+    }
+
+    fn read_groups(
+        &self,
+        blob: BlobRef,
+        offset: u64,
+        buffer: &mut [u8],
+        proof_cache: &mut ProofCache,
+        mode: IoMode,
+    ) -> Result<(), ReadError> {
         let range = offset..offset.saturating_add(buffer.len() as u64);
         if !range.is_empty() && align_to_groups(blob, &range) != range {
             let message = format!(
@@ -258,16 +295,16 @@ impl BlobStore {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
         }
-        self.read_file(blob, |file| {
+        self.read_file(blob, mode, |file| {
             list_parts(blob, range.clone()).try_for_each(|part| {
                 let target =
                     &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize];
                 let segment = Segment::from_offset(blob, part.start);
                 let (_, proof) = match &mut proof_cache.0 {
                     Some(entry) if entry.0 == segment => entry,
-                    entry => entry.insert((segment, file.read_proof(&segment.range())?)),
+                    entry => entry.insert((segment, file.read_proof(&segment.range(), mode)?)),
                 };
-                file.read_data(proof, part.start, target)
+                file.read_data(proof, part.start, target, mode)
             })
         })
     }
@@ -275,7 +312,7 @@ impl BlobStore {
     /// Reads and verifies all of `blob`, including its stored tree nodes.
     pub fn verify_blob(&self, blob: BlobRef) -> Result<(), ReadError> {
         self.0.open_files.remove(&blob);
-        self.read_file(blob, |_| Ok(()))?;
+        self.read_file(blob, IoMode::Blocking, |_| Ok(()))?;
         self.encode_range(blob, 0..blob.size)
             .try_for_each(|chunk| chunk.map(drop))
     }
@@ -287,29 +324,25 @@ impl BlobStore {
         blob: BlobRef,
         range: Range<u64>,
     ) -> impl Iterator<Item = Result<Bytes, ReadError>> + Send + use<> {
-        let mut encoder = Encoder {
-            store: self.clone(),
-            pin: self.pin(blob),
-            proof: None,
-        };
-        list_parts(blob, range)
-            .flat_map(|part| {
-                part.clone()
-                    .step_by(READ_SIZE as usize)
-                    .map(move |offset| (part.clone(), offset))
-            })
-            .map(move |(part, offset)| encoder.encode_chunk(&part, offset))
+        let mut encoder = Encoder::new(self.clone(), blob, range);
+        std::iter::from_fn(move || encoder.encode_next(IoMode::Blocking).transpose())
     }
 
-    /// Runs [`Self::encode_range`] on tokio's blocking threads, one chunk per poll. Does not block.
+    /// Like [`Self::encode_range`], one chunk per poll, but does not wait for the disk: a chunk that is
+    /// not in the kernel's page cache is read on one of tokio's blocking threads.
     pub fn stream_range(
         &self,
         blob: BlobRef,
         range: Range<u64>,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
-        futures::stream::try_unfold(self.encode_range(blob, range), |mut chunks| async move {
+        let encoder = Encoder::new(self.clone(), blob, range);
+        futures::stream::try_unfold(encoder, |mut encoder| async move {
+            tokio::task::coop::consume_budget().await;
+            if let Ok(chunk) = encoder.encode_next(IoMode::Nonblocking) {
+                return Ok(chunk.map(|chunk| (chunk, encoder)));
+            }
             tokio::task::spawn_blocking(move || {
-                Ok(chunks.next().transpose()?.map(|chunk| (chunk, chunks)))
+                Ok((encoder.encode_next(IoMode::Blocking)?).map(|chunk| (chunk, encoder)))
             })
             .await
             .map_err(io::Error::from)?
@@ -327,10 +360,13 @@ impl BlobStore {
         let _ = self.0.damage_sender.send(blob);
     }
 
+    pub fn get_directory(&self) -> &Path {
+        &self.0.directory
+    }
+
     /// Returns the path of the blob's file, which starts with its content.
     pub fn get_path(&self, blob: BlobRef) -> PathBuf {
-        self.get_shard_directory(blob.hash.0[0])
-            .join(format!("{}-{}", blob.hash, blob.size))
+        self.0.directory.join(format_relative_path(blob))
     }
 
     /// `syncfs` reports a write error once, to a caller that may not be the writer. After one
@@ -349,19 +385,22 @@ impl BlobStore {
         self.0.directory.join("staging")
     }
 
-    fn read_file<T>(
+    pub(crate) fn read_file<T>(
         &self,
         blob: BlobRef,
+        mode: IoMode,
         mut read: impl FnMut(&BlobFile) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
         if let Some(file) = self.0.open_files.get(&blob) {
             match read(&file) {
                 Ok(value) => return Ok(value),
+                Err(error) if mode == IoMode::Nonblocking => return Err(error),
                 // The descriptor may refer to a file that a repair has replaced.
                 Err(_) => drop(self.0.open_files.remove(&blob)),
             }
         }
-        let result = BlobFile::open(&self.get_path(blob), blob).and_then(|file| {
+        let path = format_relative_path(blob);
+        let result = BlobFile::open(&self.0.directory_file, &path, blob, mode).and_then(|file| {
             let value = read(&file)?;
             // A small blob is read in one call, so its descriptor would only displace others.
             if blob.size > READ_SIZE {
@@ -369,6 +408,9 @@ impl BlobStore {
             }
             Ok(value)
         });
+        if mode == IoMode::Nonblocking {
+            return result;
+        }
         if let Err(ReadError::Corrupt(_)) = result {
             self.0.unreliable.write().insert(blob);
         }
@@ -379,31 +421,8 @@ impl BlobStore {
     }
 }
 
-struct Encoder {
-    store: BlobStore,
-    pin: BlobPin,
-    proof: Option<Proof>,
-}
-
-impl Encoder {
-    /// Reads the chunk of `part` at `offset`. The first chunk of a part starts with its proof.
-    fn encode_chunk(&mut self, part: &Range<u64>, offset: u64) -> Result<Bytes, ReadError> {
-        self.store.read_file(self.pin.blob(), |file| {
-            let proof = match self.proof.take() {
-                Some(proof) if offset != part.start => proof,
-                _ => file.read_proof(part)?,
-            };
-            let prefix = if offset == part.start {
-                proof.encode(part)
-            } else {
-                Bytes::new()
-            };
-            let mut chunk = vec![0; prefix.len() + READ_SIZE.min(part.end - offset) as usize];
-            chunk[..prefix.len()].copy_from_slice(&prefix);
-            file.read_data(self.proof.insert(proof), offset, &mut chunk[prefix.len()..])?;
-            Ok(chunk.into())
-        })
-    }
+fn format_relative_path(blob: BlobRef) -> String {
+    format!("{:02x}/{}-{}", blob.hash.0[0], blob.hash, blob.size)
 }
 
 fn parse_file_name(name: &str) -> Option<BlobRef> {

@@ -5,7 +5,9 @@
 mod blob;
 mod blob_file;
 mod blob_store;
+mod encoder;
 mod format_version;
+mod io_mode;
 mod lease;
 mod partial_blob;
 mod pin;

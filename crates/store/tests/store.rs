@@ -378,3 +378,56 @@ fn segments_in_any_order_make_the_same_file_as_a_sequential_write() {
         );
     }
 }
+
+#[test]
+fn a_nonblocking_read_returns_only_verified_bytes_and_reports_no_damage() {
+    let (_directory, store) = create_store();
+    let content = generate_content(SEGMENT_SIZE + 1000);
+    let blob = store.insert(&content).unwrap();
+    let mut damage = store.subscribe_to_damage();
+    let file = (fs::File::options().read(true).write(true)).open(store.get_path(blob));
+    let file = file.unwrap();
+    let has_nonblocking_reads = rustix::io::preadv2(
+        &file,
+        &mut [std::io::IoSliceMut::new(&mut [0])],
+        0,
+        rustix::io::ReadWriteFlags::NOWAIT,
+    );
+    let range = SEGMENT_SIZE - GROUP_SIZE..blob.size;
+    let expected = has_nonblocking_reads.map(|_| content[range.start as usize..].to_vec());
+    assert!(store.try_read_verified(blob, range.clone()) == expected.ok());
+    assert!(store.is_known_present(blob));
+
+    file.write_all_at(b"corrupt", SEGMENT_SIZE).unwrap();
+    assert_eq!(store.try_read_verified(blob, range), None);
+    let absent = BlobRef::from_content(b"absent");
+    assert_eq!(store.try_read_verified(absent, 0..absent.size), None);
+    assert!(!store.is_known_present(absent));
+    assert!(damage.try_recv().is_err());
+    assert!(store.verify_blob(blob).is_err());
+    assert!(!store.is_known_present(blob));
+}
+
+#[tokio::test]
+async fn a_stream_is_the_same_when_its_pages_are_evicted_between_chunks() {
+    use futures::TryStreamExt;
+
+    let (_directory, store) = create_store();
+    let blob = store
+        .insert(&generate_content(2 * SEGMENT_SIZE + 1000))
+        .unwrap();
+    let file = fs::File::open(store.get_path(blob)).unwrap();
+    let range = 70_000..blob.size - 10;
+    let mut chunks = std::pin::pin!(store.stream_range(blob, range.clone()));
+    let mut streamed = Vec::new();
+    for index in 0.. {
+        if index % 3 == 0 {
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        match chunks.try_next().await.unwrap() {
+            Some(chunk) => streamed.extend(chunk),
+            None => break,
+        }
+    }
+    assert!(streamed == encode_range(&store, blob, range));
+}

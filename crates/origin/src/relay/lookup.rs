@@ -16,6 +16,19 @@ pub struct LookupBatch {
 pub struct LookupResults(pub(super) Vec<(ConnectionKey, BlobRef, bool)>);
 
 impl LookupBatch {
+    /// Returns the results if the kernel's caches show that the store has every blob, and otherwise
+    /// the batch. Does not wait for the disk.
+    pub(super) fn try_run(self) -> Result<LookupResults, Self> {
+        if !(self.lookups.iter()).all(|(_, blob)| self.store.is_known_present(*blob)) {
+            return Err(self);
+        }
+        let results = self
+            .lookups
+            .into_iter()
+            .map(|(key, blob)| (key, blob, true));
+        Ok(LookupResults(results.collect()))
+    }
+
     /// Blocks on the file system, and reports the missing blobs for repair.
     pub fn run(self) -> LookupResults {
         let results = self.lookups.into_iter().map(|(key, blob)| {

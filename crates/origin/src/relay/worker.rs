@@ -384,8 +384,15 @@ impl Worker {
             if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
                 && let Some(batch) = self.engine.take_lookup_batch()
             {
-                self.lookups
-                    .push(self.runtime.spawn_blocking(|| batch.run()));
+                match batch.try_run() {
+                    Ok(results) => {
+                        self.engine.complete_lookups(results, now);
+                        continue;
+                    }
+                    Err(batch) => self
+                        .lookups
+                        .push(self.runtime.spawn_blocking(|| batch.run())),
+                }
             }
             // A batch fails only when the runtime shuts down.
             match self

@@ -80,12 +80,33 @@ impl WindowCache {
         let start = offset - offset % WINDOW_SIZE;
         let window = self.windows.get_or_insert_with(&(blob, start), || {
             let mut buffer = ScanBuffer::default();
-            let length = self.read_window(blob, start, &mut buffer)?.len() as u64;
-            self.unused_capacity
-                .update(Relaxed, Relaxed, |unused| unused.saturating_sub(length));
+            self.read_window(blob, start, &mut buffer)?;
+            self.charge_capacity(&buffer.content);
             Ok::<_, ReadError>(buffer.content.into())
         })?;
         Ok(skip_to_offset(window, offset))
+    }
+
+    /// Like [`Self::get_content`], but on a miss also reads and verifies a window that is in the
+    /// kernel's page cache. That costs less than waking a loader. Does not wait for the disk.
+    pub fn try_load_content(&self, blob: BlobRef, offset: u64) -> Option<Bytes> {
+        if let Some(content) = self.get_content(blob, offset) {
+            return Some(content);
+        }
+        let start = offset - offset % WINDOW_SIZE;
+        let range = start..blob.size.min(start + WINDOW_SIZE);
+        let window = Bytes::from(self.store.try_read_verified(blob, range)?);
+        DISK_READ_BYTES.inc_by(window.len() as u64);
+        if !self.should_bypass(blob, start) {
+            self.charge_capacity(&window);
+            self.windows.insert((blob, start), window.clone());
+        }
+        Some(skip_to_offset(window, offset))
+    }
+
+    fn charge_capacity(&self, window: &[u8]) {
+        let weight = window.len() as u64 + ENTRY_OVERHEAD;
+        (self.unused_capacity).update(Relaxed, Relaxed, |unused| unused.saturating_sub(weight));
     }
 
     /// Returns true if inserting the window at `start` would evict another one, and it has not

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
-use super::{Shared, task::LoadTask};
+use super::{TaggingState, task::LoadTask};
 
 /// 16 MiB. Loaders that run further ahead of the port only move windows out of the CPU's cache.
 const MAX_WINDOW_COUNT: usize = 64;
@@ -45,7 +45,7 @@ impl LoadQueue {
     }
 
     /// Gives the loaders the tasks for which there are permits.
-    pub fn submit_tasks(&mut self, shared: &Shared) {
+    pub fn submit_tasks(&mut self, shared: &TaggingState) {
         while Arc::strong_count(&self.permits) <= MAX_WINDOW_COUNT
             && let Some(mut task) = self.tasks.get_mut().pop_front()
         {

@@ -29,10 +29,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use bytesize::ByteSize;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use splitkey_store::BlobStore;
+use splitkey_store::{BlobRef, BlobStore};
 
 use self::{
     cache::WindowCache,
@@ -89,13 +90,15 @@ impl Default for TaggingConfig {
 /// An origin's tagging service. Its threads end when the last clone and the last port are dropped.
 #[derive(Clone)]
 pub struct Tagging {
-    shared: Arc<Shared>,
+    shared: Arc<TaggingState>,
     _stop_guard: Arc<StopGuard>,
 }
 
-struct Shared {
+struct TaggingState {
     cache: WindowCache,
     config: TaggingConfig,
+    /// False in simulations, whose course must not depend on the page cache.
+    has_inline_loads: bool,
     scheduler: Mutex<Scheduler>,
     bulk_task_ready: PerQueue<Condvar>,
     load_tasks: Mutex<VecDeque<LoadTask>>,
@@ -103,14 +106,19 @@ struct Shared {
     is_stopped: AtomicBool,
 }
 
-struct StopGuard(Arc<Shared>);
+struct StopGuard(Arc<TaggingState>);
 
 impl Tagging {
     /// Creates the service without threads, for simulations that call [`Self::run_background_work`].
     pub fn new(config: &TaggingConfig, store: BlobStore) -> Self {
-        let shared = Arc::new(Shared {
+        Self::create(config, store, false)
+    }
+
+    fn create(config: &TaggingConfig, store: BlobStore, has_inline_loads: bool) -> Self {
+        let shared = Arc::new(TaggingState {
             cache: WindowCache::new(store, config.memory_cache_size.as_u64()),
             config: config.clone(),
+            has_inline_loads,
             scheduler: Mutex::default(),
             bulk_task_ready: PerQueue::default(),
             load_tasks: Mutex::default(),
@@ -130,18 +138,22 @@ impl Tagging {
         store: BlobStore,
         thread_count: usize,
     ) -> io::Result<Self> {
-        let tagging = Self::new(config, store);
+        let tagging = Self::create(config, store, true);
         tagging.spawn_threads("tag-memory", thread_count, |shared| {
             shared.run_bulk_thread(Queue::Memory)
         })?;
         tagging.spawn_threads("tag-disk", thread_count, |shared| {
             shared.run_bulk_thread(Queue::Disk)
         })?;
-        tagging.spawn_threads("tag-loader", LOADER_THREAD_COUNT, Shared::run_loader_thread)?;
+        tagging.spawn_threads(
+            "tag-loader",
+            LOADER_THREAD_COUNT,
+            TaggingState::run_loader_thread,
+        )?;
         Ok(tagging)
     }
 
-    fn spawn_threads(&self, name: &str, count: usize, run: fn(&Shared)) -> io::Result<()> {
+    fn spawn_threads(&self, name: &str, count: usize, run: fn(&TaggingState)) -> io::Result<()> {
         for _ in 0..count {
             let shared = Arc::clone(&self.shared);
             thread::Builder::new()
@@ -175,7 +187,16 @@ impl Tagging {
     }
 }
 
-impl Shared {
+impl TaggingState {
+    /// Returns the verified bytes from `offset` to the end of its window, unless a loader must read them.
+    fn try_get_content(&self, blob: BlobRef, offset: u64) -> Option<Bytes> {
+        if self.has_inline_loads {
+            self.cache.try_load_content(blob, offset)
+        } else {
+            self.cache.get_content(blob, offset)
+        }
+    }
+
     /// Applies `update` to the scheduler and wakes a thread for each queue that has work.
     fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler) -> T) -> T {
         let mut scheduler = self.scheduler.lock();

@@ -12,7 +12,7 @@ use splitkey_record::{ContentType, RecordTagger, Reservation, WINDOW_LENGTH, cou
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    INLINE_LIMIT, Shared, StreamId, TagSink, WINDOW_SIZE,
+    INLINE_LIMIT, StreamId, TagSink, TaggingState, WINDOW_SIZE,
     demand::DrainMeter,
     load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
@@ -46,7 +46,7 @@ pub(super) struct Chunk {
 /// What a stream needs of its port.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
-    pub shared: &'a Shared,
+    pub shared: &'a TaggingState,
     pub mailbox: &'a Arc<Mailbox>,
     pub load_queue: &'a LoadQueue,
     pub link_index: usize,
@@ -166,7 +166,7 @@ impl Stream {
                 let (blob, offset) = (pin.blob(), range.start);
                 let content = loaded
                     .take()
-                    .or_else(|| context.shared.cache.get_content(blob, offset));
+                    .or_else(|| context.shared.try_get_content(blob, offset));
                 let Some(mut plaintext) = content else {
                     context.load_queue.push_task(LoadTask {
                         pin: pin.clone(),
@@ -243,7 +243,7 @@ impl Stream {
     }
 
     /// Returns true if the edge should have tags that may be waiting in the mailbox.
-    pub fn handle_credit(&mut self, drained: u64, shared: &Shared, now: Instant) -> bool {
+    pub fn handle_credit(&mut self, drained: u64, shared: &TaggingState, now: Instant) -> bool {
         let drained = drained.min(self.position);
         self.meter.record_credit(drained, now);
         while self
@@ -277,7 +277,7 @@ impl Stream {
     pub fn handle_tagged(
         &mut self,
         tagged: TaggedRange,
-        shared: &Shared,
+        shared: &TaggingState,
         sink: &mut impl TagSink,
     ) -> u64 {
         let State::Scheduled(scheduled) = &mut self.state else {
@@ -301,13 +301,13 @@ impl Stream {
     }
 
     /// Cancels the stream's work for good. Returns false if it was already cancelled.
-    pub fn cancel_work(&mut self, shared: &Shared) -> bool {
+    pub fn cancel_work(&mut self, shared: &TaggingState) -> bool {
         let was_active = !matches!(self.state, State::Failed);
         self.replace_state(State::Failed, shared);
         was_active
     }
 
-    fn replace_state(&mut self, state: State, shared: &Shared) {
+    fn replace_state(&mut self, state: State, shared: &TaggingState) {
         if let State::Scheduled(scheduled) = std::mem::replace(&mut self.state, state) {
             shared
                 .scheduler

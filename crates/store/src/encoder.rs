@@ -1,0 +1,59 @@
+//! Produces the [verified stream](crate::stream) of a range of a stored blob.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{
+    BlobPin, BlobRef, BlobStore, Proof, ReadError, blob_store::READ_SIZE, io_mode::IoMode,
+    stream::list_parts,
+};
+
+pub(crate) struct Encoder {
+    store: BlobStore,
+    pin: BlobPin,
+    remaining: Range<u64>,
+    /// The proof of the current part, once its first chunk has been encoded.
+    proof: Option<Proof>,
+}
+
+impl Encoder {
+    pub fn new(store: BlobStore, blob: BlobRef, range: Range<u64>) -> Self {
+        Self {
+            pin: store.pin(blob),
+            store,
+            remaining: range,
+            proof: None,
+        }
+    }
+
+    /// Returns the next chunk, or `None` at the end. The first chunk of a part starts with its proof.
+    /// After an error, the next call tries the same chunk again.
+    pub fn encode_next(&mut self, mode: IoMode) -> Result<Option<Bytes>, ReadError> {
+        let blob = self.pin.blob();
+        let Some(part) = list_parts(blob, self.remaining.clone()).next() else {
+            return Ok(None);
+        };
+        let end = part.end.min(part.start + READ_SIZE);
+        let chunk = self.store.read_file(blob, mode, |file| {
+            let read_chunk = |prefix: &[u8], proof| {
+                let mut chunk = vec![0; prefix.len() + (end - part.start) as usize];
+                chunk[..prefix.len()].copy_from_slice(prefix);
+                file.read_data(proof, part.start, &mut chunk[prefix.len()..], mode)?;
+                Ok(chunk)
+            };
+            if let Some(proof) = &self.proof {
+                return read_chunk(&[], proof);
+            }
+            let proof = file.read_proof(&part, mode)?;
+            let chunk = read_chunk(&proof.encode(&part), &proof)?;
+            self.proof = Some(proof);
+            Ok(chunk)
+        })?;
+        self.remaining.start = end;
+        if end == part.end {
+            self.proof = None;
+        }
+        Ok(Some(chunk.into()))
+    }
+}

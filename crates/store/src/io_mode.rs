@@ -1,0 +1,51 @@
+//! File access that either waits for the disk or is answered from the kernel's caches.
+
+use std::{
+    fs::File,
+    io::{self, IoSliceMut},
+    os::unix::fs::FileExt,
+};
+
+use rustix::{
+    fs::{Mode, OFlags, ResolveFlags, openat, openat2},
+    io::{ReadWriteFlags, preadv2},
+};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum IoMode {
+    Blocking,
+    /// Fails instead of waiting for the disk. It also fails where the kernel or the file system has no
+    /// such mode (tmpfs), so an error says nothing about the file.
+    Nonblocking,
+}
+
+impl IoMode {
+    /// Opens `path`, which is relative to `directory`, for reading.
+    pub fn open_file(self, directory: &File, path: &str) -> io::Result<File> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        let descriptor = match self {
+            Self::Blocking => openat(directory, path, flags, Mode::empty()),
+            // Updating the access time could wait for the file system's journal.
+            Self::Nonblocking => openat2(
+                directory,
+                path,
+                flags | OFlags::NOATIME,
+                Mode::empty(),
+                ResolveFlags::CACHED,
+            ),
+        };
+        Ok(descriptor?.into())
+    }
+
+    pub fn read_exact_at(self, file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self == Self::Blocking {
+            return file.read_exact_at(buffer, offset);
+        }
+        let expected_length = buffer.len();
+        let buffers = &mut [IoSliceMut::new(buffer)];
+        if preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT)? < expected_length {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        Ok(())
+    }
+}
