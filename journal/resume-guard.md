@@ -54,8 +54,9 @@ publish follows, and the retry has no `Range`.
 | Put the first body byte in the head's record, so that a retry has a range | By lftp's source: it learns the size, and starts the segments, even if an error makes it discard that byte |
 | **Refuse its segments** | Chosen. Only they have a last position. lftp continues with its first connection |
 
-The test then found a second fault, without any publish. A cut after the first byte is fatal for `pget` in lftp 4.9.2, which
-deletes its status file. The last segment has already given the file its full length, so `pget -c` resumes at the end, takes
-416 as success and leaves zeros. Refusing the segments under immutable prefixes too seemed to fix it, but only because the test's
-first run had `-c`. Without it lftp preallocates the file, and an edge that stalls the segments' refusals gets the same result.
-So lftp gets 412 instead of 416 from 2 MiB up. The cost is that `get -c` of such a complete file fails.
+The test then found a second fault, without any publish. A cut after the first byte is fatal for `pget` in lftp 4.9.2, and a run
+with `-c` writes no status file in its first seconds. The last segment has already given the file its full length, so the rerun
+resumes at the end, takes 416 as success and leaves zeros. Refusing the segments under immutable prefixes too fixes that.
+
+A wrong guess: I blamed preallocation and refused lftp's 416, which broke `get -c` of a complete file. The test for it passed on
+the old code too. lftp preallocates only after it has written its status file, and keeps that file after a failure.

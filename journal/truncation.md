@@ -14,6 +14,10 @@ after one body record (`tests/tests/faulty_edge/truncation.rs`, between records 
 
 apt, dnf, zypper 1.14.42, pacman, curl, wget, aria2, lftp, rclone, uv, micromamba, Node.js, Ruby 3.1 and Chromium failed properly.
 
+Run once by hand after the change: urllib on Python 2.7, 3.6, 3.8 and 3.13, requests on urllib3 2, httpx, aiohttp, Go 1.19 and Perl's
+`HTTP::Tiny` download whole files and fail on a cut. PHP 8.2's `file_get_contents` and `LWP::Simple::getstore` still accept a prefix,
+and accept an incomplete chunk from a test server too.
+
 ## Options
 
 | Option | Result |

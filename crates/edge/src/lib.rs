@@ -8,4 +8,5 @@ pub mod fill;
 pub mod lease;
 pub mod metrics;
 pub mod node;
+mod redirect;
 pub mod relay;

@@ -14,6 +14,7 @@ use crate::{
     digest::DigestServer,
     fill::Upstream,
     lease::LeaseRenewer,
+    redirect,
     relay::{self, Relay, RelayInputs},
 };
 
@@ -65,6 +66,17 @@ impl EdgeNode {
         };
         let relay = relay::start(config.relay.clone(), inputs)
             .context("keys `https_address` and `relay`")?;
+        if let Some(address) = config.http_address {
+            let listener = redirect::bind_listener(address).context("key `http_address`")?;
+            let https_address = config
+                .public_addresses
+                .first()
+                .unwrap_or(&config.https_address);
+            splitkey_link::spawn_supervised(redirect::serve_redirects(
+                listener,
+                https_address.port(),
+            ));
+        }
 
         let revocations = control.clone();
         let serving = listener.serve(

@@ -98,7 +98,7 @@ impl Response {
     }
 
     /// Returns the head and the body to send. A text body is appended to the head.
-    pub fn finish(mut self, request: &Request, date: &str) -> (Vec<u8>, Body) {
+    pub(super) fn finish(mut self, request: &Request, date: &str) -> (Vec<u8>, Body) {
         let cache_control = std::mem::take(&mut self.cache_control);
         self.add_field("Cache-Control", &[cache_control.as_bytes()]);
         self.add_field("Date", &[date.as_bytes()]);

@@ -9,9 +9,6 @@ use http::StatusCode;
 use super::{HttpConfig, Request, Response};
 
 const ARIA2_WANT_DIGEST: &[u8] = b"SHA-512;q=1, SHA-256;q=1, SHA;q=0.1";
-/// Twice the default of `pget:min-chunk-size`.
-const LFTP_MIN_PREALLOCATED_SIZE: u64 = 2 << 20;
-
 /// Why a range request without a validator could produce a wrong file.
 #[derive(Clone, Copy)]
 pub(super) enum Hazard {
@@ -20,8 +17,6 @@ pub(super) enum Hazard {
     /// lftp's segments leave a gap at the start of the file. It fills the gap with a request that has
     /// no range and may get a later version, or, after a failure, takes the file for complete.
     Gap,
-    /// lftp may hold a preallocated file, which 416 would confirm as complete.
-    Preallocation,
 }
 
 impl Hazard {
@@ -36,10 +31,6 @@ impl Hazard {
             Self::Gap => {
                 "This client's segments could produce a wrong file after a cut connection.\n\
                  Download the file with one connection."
-            }
-            Self::Preallocation => {
-                "The local file has the full length, but this client may have preallocated it.\n\
-                 Verify its checksum, or delete it and download it again."
             }
         };
         Response::with_message(StatusCode::PRECONDITION_FAILED, message)
@@ -70,8 +61,6 @@ pub(super) fn find_hazard(
     let is_lftp = request.has_user_agent("lftp/");
     if is_whole_file_or_probe || is_verified {
         None
-    } else if is_lftp && ranges.is_empty() && size >= LFTP_MIN_PREALLOCATED_SIZE {
-        Some(Hazard::Preallocation)
     } else if is_lftp && request.range.is_some_and(|field| !field.ends_with(b"-")) {
         // lftp resumes with `bytes=N-`. Only the segments of `pget` have a last position.
         Some(Hazard::Gap)

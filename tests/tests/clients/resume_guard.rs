@@ -6,7 +6,6 @@ use splitkey_harness::{Cluster, Direction, Proxy, identify_version, wait_until};
 
 const PATH: &str = "/image.iso";
 const REFUSALS: &str = r#"splitkey_origin_responses_total{status="412"}"#;
-const LFTP_ARGUMENTS: &[&str] = &["pget -c -n 4"];
 const SIZE: u64 = 16 << 20;
 /// Bytes on the wire: in the first body record, in the second, and in aria2's second piece.
 const CUT_OFFSETS: [u64; 3] = [8_000, 24_000, 1_500_000];
@@ -165,54 +164,11 @@ fn aria2_without_want_digest_cannot_mix_versions() -> Result<()> {
 fn lftp_with_four_segments_cannot_mix_versions() -> Result<()> {
     Scenario {
         downloader: Downloader::Lftp,
-        arguments: LFTP_ARGUMENTS,
+        arguments: &["pget -c -n 4"],
         other_bytes: SIZE / 4 * 3,
         is_record_aligned: true,
     }
     .check_resumption()
-}
-
-/// lftp deletes its status file if it fails while it waits for its other segments.
-#[test]
-fn lftp_does_not_take_a_preallocated_file_for_complete() -> Result<()> {
-    let cluster = Cluster::start(1, 1)?;
-    cluster.publish_seeded_file(PATH, 1, SIZE)?;
-    let segment_proxy = Proxy::start(cluster.addresses[0])?;
-    segment_proxy.hold_next_connection_after(u64::MAX);
-    segment_proxy.hold_new_connections_after(Some(100));
-    let proxy = Proxy::start(segment_proxy.address)?;
-    proxy.hold_next_connection_after(CUT_OFFSETS[2]);
-    let url = format!(
-        "https://{}:{}{PATH}",
-        cluster.hostname,
-        proxy.address.port()
-    );
-    let directory = cluster.create_directory()?;
-    let download = |arguments| {
-        Downloader::Lftp.download_with_arguments(
-            &url,
-            &cluster.ca_certificate,
-            &directory,
-            arguments,
-        )
-    };
-    std::thread::scope(|scope| {
-        let client = scope.spawn(|| download(&["pget -n 4"]));
-        wait_until("every segment is held", || {
-            proxy.get_forwarded_bytes(Direction::ToClient) >= CUT_OFFSETS[2] + 300
-        })?;
-        proxy.wait_until_held()?;
-        segment_proxy.hold_new_connections_after(None);
-        proxy.cut_held_connections();
-        client.join().unwrap()
-    })?;
-    let rerun = download(LFTP_ARGUMENTS)?;
-    if rerun.is_success {
-        assert_single_version(&rerun);
-    } else {
-        assert!(rerun.log.contains("412"), "{}", rerun.log);
-    }
-    Ok(())
 }
 
 #[test]

@@ -44,6 +44,8 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
         .get("/index", &[("Range", "bytes=1-")])?;
     assert_eq!(resumed.status, 412);
 
+    assert_released_validators_match(&cluster)?;
+
     let run_admin = |arguments| cluster.create_admin_command(arguments).run_checked();
     assert_eq!(cluster.get_generation()?, 5);
     assert_contains(&run_admin("history")?, &["/pool"]);
@@ -54,8 +56,46 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
             .count(),
         300
     );
+    // The same content with another modification time changes no validator.
+    cluster.publish_files(&[("/index", "third"), ("/pool/image", &image)])?;
+    assert_released_validators_match(&cluster)?;
     run_admin("rollback 1")?;
     assert_eq!(cluster.get(0, "/index")?.get_text(), "first");
     assert!(read_filled_bytes()? > 0.0);
+    Ok(())
+}
+
+/// The values are those that the first release sent for the fixture.
+fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
+    const IMAGE_ETAG: &str = "5e1ccee74226615ffce752b76b6c892c03a4164253b13287d21141853708c0a0";
+    const INDEX_ETAG: &str = "42f1d0a285aebbec81c29b9e334aaa322f6f24ac7d5f14c3b89aa50a9bc7b2d1";
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    for (path, etag, time) in [
+        ("/index", INDEX_ETAG, "05:05:22"),
+        ("/link", IMAGE_ETAG, "05:05:17"),
+        ("/pool/image", IMAGE_ETAG, "05:05:17"),
+        ("/pool/", "listing-1799384717", "05:05:17"),
+    ] {
+        for condition in [
+            ("If-None-Match", &*format!("\"{etag}\"")),
+            (
+                "If-Modified-Since",
+                &*format!("Fri, 08 Jan 2027 {time} GMT"),
+            ),
+        ] {
+            assert_eq!(
+                client.get(path, &[condition])?.status,
+                304,
+                "{path} {condition:?}"
+            );
+        }
+    }
+    // That release stored no SHA-256.
+    let response = client.get(
+        "/link",
+        &[("User-Agent", "aria2/1.37.0"), ("Range", "bytes=0-9")],
+    )?;
+    let expected_digest = "SHA-256=DQNsek7dyHlmuirohgkWcRU1P2MhF+IihVEidxnBjVY=";
+    assert_eq!(response.get_header("digest"), Some(expected_digest));
     Ok(())
 }

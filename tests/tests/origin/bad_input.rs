@@ -84,6 +84,7 @@ fn bad_input_ends_only_its_own_connection() -> Result<()> {
         for (request, expected_status) in [
             ("\0\r\n".to_owned(), 400),
             ("GET /file HTTP/1.1\r\n\r\n".into(), 400),
+            ("GET /file HTTP/1.1\r\nHost: a/b\r\n\r\n".into(), 400),
             ("GET /file HTTP/2.0\r\n\r\n".into(), 505),
             (format!("GET /{long_text} HTTP/1.1\r\n\r\n"), 414),
             (format!("GET / HTTP/1.1\r\nCookie: {long_text}"), 431),
@@ -96,6 +97,11 @@ fn bad_input_ends_only_its_own_connection() -> Result<()> {
             assert_eq!((response.status, response.get_header("connection")), (expected_status, Some("close")));
             assert_close_notify(&mut client);
         }
+
+        let mut client = cluster.connect(0, mode)?;
+        client.send_bytes("HEAD /file HTTP/1.1\r\n\r\n")?;
+        assert_eq!(client.read_head()?.status, 400);
+        assert_close_notify(&mut client);
 
         let mut client = cluster.connect(0, mode)?;
         client

@@ -100,7 +100,7 @@ impl Established {
             let mut request = match Request::parse(&input[offset..covered_length]) {
                 Some(Ok(request)) => request,
                 Some(Err(error)) => {
-                    self.reject_request(error, context);
+                    self.reject_input(&input[offset..], error, context);
                     break;
                 }
                 None => break,
@@ -193,8 +193,19 @@ impl Established {
     }
 
     pub(super) fn reject_request(&mut self, error: RequestError, context: &mut Context) {
+        let input = mem::take(&mut self.requests.bytes);
+        self.reject_input(&input, error, context);
+        self.requests.bytes = input;
+    }
+
+    fn reject_input(&mut self, input: &[u8], error: RequestError, context: &mut Context) {
         let response = Response::with_message(error.status, error.message);
-        self.start_response(&Request::default(), response, None, context);
+        self.start_response(
+            &Request::from_rejected_input(input),
+            response,
+            None,
+            context,
+        );
     }
 
     /// Returns the length of input that was consumed, which is 0 if the response has to wait, or the
@@ -371,7 +382,8 @@ impl Established {
         }
         (self.progressed_at, self.deferred_since) = (context.now, None);
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
-        let (head, body) = response.finish(request, &context.environment.date);
+        let (site, date) = (&context.environment.site, &context.environment.date);
+        let (head, body) = site.finish_response(response, request, date);
         let cost = estimate_cost(&body) + (head.len() as u64).saturating_sub(HEAD_COST);
         self.transport.write(head.into(), context);
         // A record's overhead in an ordinary session makes the real end slightly later.

@@ -4,6 +4,7 @@ mod page;
 mod renewal;
 mod report;
 mod revocation;
+mod settings;
 mod traffic;
 
 use http::StatusCode;
@@ -19,13 +20,11 @@ pub(crate) use self::{
 };
 
 pub(crate) fn create_routes(catalog: Catalog) -> Routes {
-    revocation::create_revocation_routes(catalog.clone()).add_rpc(
-        ProbeQuorum,
-        async move |_, ()| {
-            let result = catalog.read_barrier().await;
-            result.map(drop).map_err(reject_as_unavailable)
-        },
-    )
+    let routes = revocation::create_revocation_routes(catalog.clone());
+    settings::add_routes(routes, catalog.clone()).add_rpc(ProbeQuorum, async move |_, ()| {
+        let result = catalog.read_barrier().await;
+        result.map(drop).map_err(reject_as_unavailable)
+    })
 }
 
 pub(crate) fn reject_as_unavailable(error: impl std::fmt::Display) -> Rejection {

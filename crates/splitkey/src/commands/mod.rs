@@ -21,6 +21,7 @@ mod recover;
 mod remove;
 mod revoke;
 mod rollback;
+mod settings;
 mod status;
 
 use splitkey_edge::node::EdgeNode;
@@ -52,6 +53,8 @@ pub enum Command {
     Remove(remove::Arguments),
     /// Publish an earlier tree as a new generation
     Rollback(rollback::Arguments),
+    /// Print or replace the site's roots, redirects and headers
+    Settings(settings::Arguments),
     /// List the retained generations
     History(history::Arguments),
     /// List published paths
@@ -93,6 +96,7 @@ impl Command {
             Self::Publish(arguments) => publish::run(arguments).await,
             Self::Remove(arguments) => remove::run(arguments).await,
             Self::Rollback(arguments) => rollback::run(arguments).await,
+            Self::Settings(arguments) => settings::run(arguments).await,
             Self::History(arguments) => history::run(arguments).await,
             Self::Ls(arguments) => ls::run(arguments).await,
             Self::Export(arguments) => export::run(arguments).await,

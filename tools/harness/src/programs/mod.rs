@@ -4,6 +4,7 @@ mod apt;
 mod chromium;
 mod conda;
 mod dnf;
+mod nginx;
 mod python;
 
 use std::fs;
@@ -17,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 pub use apt::{Apt, write_apt_repository};
 pub use conda::{create_micromamba_command, write_conda_channel};
 pub use dnf::{Dnf, write_dnf_repository};
+pub use nginx::start_nginx;
 pub use python::{PythonInstaller, write_python_index};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;

@@ -1,0 +1,87 @@
+//! Redirects plain HTTP to HTTPS. It serves no content and never involves an origin.
+
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::{
+    body::Body,
+    response::{IntoResponse, Response},
+    serve::Listener,
+};
+use http::{Request, StatusCode, header, uri::Authority};
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::Semaphore,
+};
+
+/// Further clients wait in the backlog, so that this port cannot take the descriptors of HTTPS.
+const MAX_CONNECTION_COUNT: usize = 4096;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HEAD_LENGTH: usize = 32 << 10;
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4(),
+        SocketAddr::V6(_) => TcpSocket::new_v6(),
+    }?;
+    // A draining edge and its successor listen at the same time.
+    socket.set_reuseport(true)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(i32::MAX as u32)
+}
+
+/// `https_port` is the port at which clients reach this edge's HTTPS listener.
+pub(crate) async fn serve_redirects(mut listener: TcpListener, https_port: u16) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let (socket, _) = Listener::accept(&mut listener).await;
+        let service = service_fn(move |request| async move {
+            Ok::<_, Infallible>(create_redirect(&request, https_port))
+        });
+        let connection = http1::Builder::new()
+            .max_buf_size(MAX_HEAD_LENGTH)
+            .half_close(true)
+            .keep_alive(false)
+            .serve_connection(TokioIo::new(socket), service);
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+fn create_redirect<B>(request: &Request<B>, https_port: u16) -> Response<Body> {
+    let uri = request.uri();
+    let authority = uri
+        .authority()
+        .cloned()
+        .or_else(|| Authority::try_from(request.headers().get(header::HOST)?.as_bytes()).ok());
+    let path_and_query = uri.path_and_query().map_or("/", |target| target.as_str());
+    let Some(authority) = authority.filter(|_| path_and_query.starts_with('/')) else {
+        return (
+            StatusCode::BAD_REQUEST,
+            "Expected a host and an absolute path.\n",
+        )
+            .into_response();
+    };
+    // A CA follows redirects, so whoever can add a file to the tree could pass `http-01`.
+    if uri.path().starts_with("/.well-known/acme-challenge/") {
+        return (
+            StatusCode::NOT_FOUND,
+            "This site does not answer http-01.\n",
+        )
+            .into_response();
+    }
+    let location = match (authority.host(), https_port) {
+        (host, 443) => format!("https://{host}{path_and_query}"),
+        (host, port) => format!("https://{host}:{port}{path_and_query}"),
+    };
+    (
+        StatusCode::MOVED_PERMANENTLY,
+        [(header::LOCATION, location)],
+        "Use HTTPS.\n",
+    )
+        .into_response()
+}

@@ -1,0 +1,41 @@
+//! Reads and replaces the site's replicated settings.
+
+use http::StatusCode;
+use splitkey_admin_api::settings::{GetSettings, SetSettings};
+use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
+use splitkey_http::Settings;
+use splitkey_link::rpc::{Rejection, Routes};
+
+use super::reject_as_unavailable;
+
+pub(super) fn add_routes(routes: Routes, catalog: Catalog) -> Routes {
+    let read_catalog = catalog.clone();
+    routes
+        .add_rpc(GetSettings, |_, ()| get_settings(read_catalog))
+        .add_rpc(SetSettings, |_, text| set_settings(catalog, text))
+}
+
+async fn get_settings(catalog: Catalog) -> Result<String, Rejection> {
+    let state = catalog
+        .read_barrier()
+        .await
+        .map_err(reject_as_unavailable)?;
+    Ok(state.get_site_settings().to_string())
+}
+
+async fn set_settings(catalog: Catalog, text: String) -> Result<(), Rejection> {
+    let settings =
+        Settings::parse(&text).map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))?;
+    let roots = settings.get_roots().clone();
+    let command = Command::Extension(ExtensionCommand::SetSiteSettings {
+        text: text.into(),
+        roots,
+    });
+    let outcome = catalog
+        .propose(command)
+        .await
+        .map_err(reject_as_unavailable)?;
+    outcome.map_err(reject_as_unavailable)?;
+    tracing::info!("replaced the site settings");
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! `splitkey settings`.
+
+use std::{io::Write, path::PathBuf, time::Duration};
+
+use anyhow::Context;
+use splitkey_admin_api::settings::{GetSettings, SetSettings};
+use splitkey_http::Settings;
+use splitkey_publisher::Session;
+
+use crate::admin::{Admin, AdminArguments};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    admin: AdminArguments,
+    /// The TOML file that replaces the settings. Without it, the current settings are printed
+    file: Option<PathBuf>,
+}
+
+pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
+    let read_settings = |file: &PathBuf| -> anyhow::Result<String> {
+        let text = std::fs::read_to_string(file)?;
+        Settings::parse(&text)?;
+        Ok(text)
+    };
+    let new_text = (file.as_ref())
+        .map(|file| read_settings(file).with_context(|| file.display().to_string()))
+        .transpose()?;
+    let admin = Admin::load(&admin.config).await?;
+    let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
+    let client = &session.client;
+    if let Some(text) = &new_text {
+        session
+            .run_with_failover(|origin| async move {
+                Ok(client.invoke(SetSettings, origin, text).await?)
+            })
+            .await?;
+        print_outcome!("Replaced the settings. Every later response uses them.");
+    } else {
+        let text = session
+            .run_with_failover(|origin| async move {
+                Ok(client.invoke(GetSettings, origin, &()).await?)
+            })
+            .await?;
+        std::io::stdout().write_all(text.as_bytes())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,45 @@
+# Serving the same site as nginx
+
+## Problem
+
+A cutover broke everything but package downloads: `pip install -i URL/simple` got a listing instead of `index.html`, and there
+were no roots per host name, redirects or configurable headers.
+
+## Where the settings live
+
+| Option | Result |
+|---|---|
+| Each origin's configuration file | One edge uses several origins, so a client would see both versions during a change, or for ever after a typing error |
+| A file in the published tree | Whoever publishes one archive, or its upstream, could redirect the whole site, and a rollback would revert HSTS |
+| **TOML text in the catalog, outside the generations** | Chosen. The read barrier covers it. Each worker parses it once per change |
+
+Locations are a hash map by prefix, so a request costs one lookup per path segment, and none without locations.
+
+## Dates that are not unique
+
+The catalog guarantees that one *catalog path* never has one date for two contents. Two features map one URL to several
+catalog paths.
+
+- **`DIRECTORY/`** is a listing or `index.html`. The first release served the listing with the date of the publish that
+  added the index, which is the index's date too, so `If-Modified-Since` would have kept the listing after an upgrade.
+- **A changed root.** Two snapshots that were published together have equal dates and no history.
+
+Raising the date would lose the upstream modification time, and mirrors would transfer those files again. Instead the date is
+sent but validates nothing, and the resume guard applies. For roots that is limited to paths at which a former root has held
+other content, for which the catalog keeps each host's roots. The `ETag` works throughout; pip, uv and browsers send it.
+
+## TLS clients
+
+The mode was chosen from the suites alone, and choosing `split` caps the version at TLS 1.2. A client with only
+`X25519MLKEM768` then failed. So did `--curves X25519` against an ECDSA certificate, because TLS 1.2 needs the certificate's
+curve among the client's groups. The selection now checks groups and signature algorithms per certificate.
+
+Clients without ECDHE get DHE. RSA key exchange stays off although nginx offers it by default: every edge can send unlimited
+handshakes and time them closely, and a padding oracle would give it signatures with the site's key.
+
+The library hides its read sequence number, so the origin assumed that Finished was one record. It now counts the records
+that the library reads after ChangeCipherSpec.
+
+## Port 80
+
+The edge answers by itself. Relaying plain HTTP to an origin would spend uplink on a response that the edge can forge anyway.
