@@ -1,6 +1,6 @@
 //! Peer fill, prefetch and the edge's self-repair, on real processes.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use anyhow::Result;
 use splitkey_harness::{
@@ -165,5 +165,39 @@ fn prefetch_puts_one_copy_in_each_region_before_any_request() -> Result<()> {
         }
         download_image(&cluster, edge_index)?;
     }
+    Ok(())
+}
+
+#[test]
+fn edges_next_to_the_origin_fill_for_distant_ones_until_they_die() -> Result<()> {
+    let options = ClusterOptions::new(1, 6)
+        .with_regions(3)
+        .with_edge_setting("fill.hedge_delay=10m");
+    let cluster = Cluster::start_with(options)?;
+    let (near_edges, distant_edges) = cluster.edges.split_at(2);
+    let _proxies = cluster.delay_paths_to_origins(distant_edges, Duration::from_millis(150))?;
+    let sum_metric = |edges: &[Node], name| -> f64 {
+        let read_value = |edge: &Node| edge.read_metrics().map_or(0.0, |metrics| metrics.sum(name));
+        edges.iter().map(read_value).sum()
+    };
+    wait_until("every edge knows both gateways", || {
+        sum_metric(&cluster.edges, "splitkey_edge_fill_gateways") == 12.0
+    })?;
+    cluster.publish_seeded_file(IMAGE_PATH, 1, IMAGE_SIZE)?;
+    (0..6)
+        .rev()
+        .try_for_each(|edge_index| download_image(&cluster, edge_index))?;
+    let origin_bytes = r#"splitkey_edge_fill_received_bytes_total{source="origin"}"#;
+    assert_eq!(sum_metric(distant_edges, origin_bytes), 0.0);
+    assert!(count_origin_copies(&cluster)? < 1.01);
+
+    near_edges.iter().try_for_each(Node::kill)?;
+    cluster.publish_seeded_file(IMAGE_PATH, 2, IMAGE_SIZE)?;
+    for edge_index in 2..6 {
+        let body = cluster.get(edge_index, IMAGE_PATH)?.body;
+        assert_eq!(identify_version(IMAGE_PATH, 0, &body)?, 2);
+    }
+    let copy_count = count_origin_copies(&cluster)?;
+    assert!(copy_count < 2.3, "{copy_count}");
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::{
     collections::hash_map::Entry,
     sync::{
         Arc,
-        atomic::{AtomicU8, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -84,6 +84,8 @@ pub(super) struct ChunkRequest {
     pub unit: FillUnit,
     /// Index in the blob.
     pub index: u64,
+    /// A peer asks this edge as a gateway.
+    pub is_marked: bool,
 }
 
 impl ChunkRequest {
@@ -121,6 +123,7 @@ pub struct Load {
     pub(super) verification_permits: Arc<Semaphore>,
     /// Chunks to read from disk. Changed only under the lock of the load table.
     requested_mask: AtomicU8,
+    is_marked: AtomicBool,
     /// Each waiter holds a receiver. Read-ahead holds none.
     progress: watch::Sender<Progress>,
 }
@@ -136,6 +139,11 @@ impl Load {
 
     pub fn segment_id(&self) -> u64 {
         self.file_key.segment_id
+    }
+
+    /// Whether a peer has asked this edge for the unit as a gateway.
+    pub fn is_marked(&self) -> bool {
+        self.is_marked.load(Relaxed)
     }
 
     pub fn has_waiter(&self) -> bool {
@@ -239,12 +247,14 @@ impl Cache {
                     memory: self.0.memory.clone(),
                     verification_permits: self.0.verification_permits.clone(),
                     requested_mask: 0.into(),
+                    is_marked: request.is_marked.into(),
                     progress: watch::Sender::default(),
                 }));
                 self.0.runtime.spawn(self.clone().run_load(load.clone()));
                 load
             }
         };
+        load.is_marked.fetch_or(request.is_marked, Relaxed);
         (load.requested_mask).fetch_or(1 << layout.first_chunk_index, Relaxed);
         Err(join(load, layout.first_chunk_index.into()))
     }

@@ -36,7 +36,9 @@ const MISSING_BLOB_RETRY_COUNT: usize = 7;
 pub(super) enum Requester {
     Client,
     /// Gets no retries, because it has other sources, and is not counted in the hit ratio.
-    Peer,
+    Peer {
+        is_marked: bool,
+    },
 }
 
 /// Reads one blob from any thread, with or without a runtime. An idle reader holds no content.
@@ -165,7 +167,12 @@ impl Reader {
         } else {
             segment.into()
         };
-        ChunkRequest { unit, index }
+        let is_marked = self.requester == Requester::Peer { is_marked: true };
+        ChunkRequest {
+            unit,
+            index,
+            is_marked,
+        }
     }
 
     /// Returns a chunk from the memory tier or the page cache.

@@ -1,6 +1,6 @@
-//! The cache's handlers on the link port: segments for peers, and prefetch for origins.
+//! The cache's handlers on the link port: segments and padding for peers, and prefetch for origins.
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{collections::HashMap, convert::Infallible, ops::Range, sync::Arc};
 
 use axum::{
     Extension,
@@ -15,7 +15,11 @@ use http::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
 use parking_lot::Mutex;
 use splitkey_link::{
     PeerIdentity,
-    fill::{FillUnit, Layout, PrefetchSegments, SEGMENT_ROUTE, SegmentPath, hold_until_sent},
+    fill::distance::{MAX_PADDING_LENGTH, PADDING_ROUTE},
+    fill::{
+        FillUnit, GATEWAY_HEADER, Layout, PrefetchSegments, SEGMENT_ROUTE, SegmentPath,
+        hold_until_sent,
+    },
     rpc::Routes,
 };
 use splitkey_store::{Segment, stream::get_encoded_size};
@@ -39,10 +43,17 @@ impl Cache {
         let state = (self.clone(), PeerPermits::default());
         Routes::default()
             .add_route(SEGMENT_ROUTE, get(serve_segment).with_state(state))
+            .add_route(PADDING_ROUTE, get(serve_padding))
             .add_rpc(PrefetchSegments, async move |_, segments| {
                 Ok(prefetch_segments(cache, segments).await)
             })
     }
+}
+
+async fn serve_padding(Path(length): Path<usize>) -> Body {
+    static ZEROS: [u8; 64 << 10] = [0; _];
+    let piece_count = length.min(MAX_PADDING_LENGTH).div_ceil(ZEROS.len());
+    Body::from_stream(stream::repeat(Ok::<_, Infallible>(&ZEROS[..])).take(piece_count))
 }
 
 async fn serve_segment(
@@ -63,7 +74,7 @@ async fn serve_segment(
         .or_insert_with(create_permits)[size_class]
         .clone();
     let permit = Arc::new(permits.acquire_owned().await);
-    let mut pieces = encode_unit(cache, layout)
+    let mut pieces = encode_unit(cache, layout, headers.contains_key(GATEWAY_HEADER))
         .map_ok(move |piece| hold_until_sent(piece, permit.clone()))
         .boxed();
     let first_piece = pieces
@@ -84,12 +95,15 @@ async fn serve_segment(
 fn encode_unit(
     cache: Cache,
     layout: Layout,
+    is_marked: bool,
 ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send {
     let (blob, Range { start, end }) = (layout.unit.segment().blob, layout.unit.range());
     let first_offset = start + u64::from(layout.first_chunk_index) * CHUNK_SIZE;
     let mut unproved_range = Some(start..end);
     stream::iter([first_offset..end, start..first_offset])
-        .flat_map(move |range| cache.read_chunks(blob, start..end, range, Requester::Peer))
+        .flat_map(move |range| {
+            cache.read_chunks(blob, start..end, range, Requester::Peer { is_marked })
+        })
         .map_ok(move |(range, chunk)| {
             stream::iter(chunk.encode(unproved_range.take(), range).map(Ok))
         })
@@ -100,7 +114,7 @@ async fn prefetch_segments(cache: Cache, segments: Vec<Segment>) -> u64 {
     let count_loaded = |segments: Vec<Segment>, concurrency| {
         stream::iter(segments)
             .map(|segment| {
-                encode_unit(cache.clone(), Layout::in_order(segment))
+                encode_unit(cache.clone(), Layout::in_order(segment), false)
                     .try_for_each(|_| future::ok(()))
             })
             .buffer_unordered(concurrency)

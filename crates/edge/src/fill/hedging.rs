@@ -16,7 +16,7 @@ use splitkey_link::fill::Hedge;
 use super::{
     health::{Fault, Health},
     round_trip::{MAX_TIMEOUT, RoundTripEstimator},
-    route::{Distance, Node, View},
+    route::{Distance, Node, Step, Target, View},
 };
 
 /// Limit of one wait, unless `fill.hedge_delay` is longer. pacman gives up after 10 s.
@@ -36,6 +36,7 @@ const LATE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Attempt {
     pub index: usize,
     pub node: Arc<Node>,
+    pub step: Step,
     pub hedge: Option<Hedge>,
 }
 
@@ -81,6 +82,7 @@ enum AttemptState {
 
 struct AttemptRecord {
     node: Arc<Node>,
+    step: Step,
     asked_at: Instant,
     is_hedge: bool,
     has_delivered_chunk: bool,
@@ -106,7 +108,7 @@ enum Phase {
 
 pub(super) struct Hedging {
     view: Arc<View>,
-    segment_id: u64,
+    target: Target,
     is_bulk: bool,
     min_timeout: Duration,
     attempts: Vec<AttemptRecord>,
@@ -125,14 +127,14 @@ pub(super) struct Hedging {
 impl Hedging {
     pub fn new(
         view: Arc<View>,
-        segment_id: u64,
+        target: Target,
         is_bulk: bool,
         min_timeout: Duration,
         now: Instant,
     ) -> Self {
         Self {
             view,
-            segment_id,
+            target,
             is_bulk,
             min_timeout,
             attempts: Vec::new(),
@@ -174,6 +176,11 @@ impl Hedging {
             }
             Phase::AwaitingLateDelivery { .. } => Action::Finish,
         }
+    }
+
+    /// Records that a peer has joined the fill with a marked request.
+    pub fn mark_target(&mut self) {
+        self.target.is_marked = true;
     }
 
     /// Records that attempt `index` has delivered one more verified chunk.
@@ -236,27 +243,30 @@ impl Hedging {
     }
 
     /// Returns the node to ask next.
-    pub fn choose_node(&self, health: &Health, now: Instant) -> Option<Arc<Node>> {
+    pub fn choose_node(&self, health: &Health, now: Instant) -> Option<(Arc<Node>, Step)> {
         let asked: Vec<_> = (self.attempts.iter())
             .filter(|attempt| attempt.state != AttemptState::Deferred)
             .map(|attempt| attempt.node.clone())
             .collect();
         let is_avoided = |node: &Node| health.is_avoided(&node.endpoint, now);
-        self.view
-            .choose_node(self.segment_id, &asked, is_avoided)
-            .cloned()
+        let (node, step) = self.view.choose_node(self.target, &asked, is_avoided)?;
+        Some((node.clone(), step))
     }
 
     fn poll_fetch(&mut self, health: &mut Health, has_waiter: bool, now: Instant) -> Action {
         let timer_at = self.timer_at.take();
         let next_node = self.choose_node(health, now);
-        // Waiting is pointless for a peer that another fill has found to be at fault.
+        // Waiting is pointless for a peer that another fill has found to be at fault, or that may
+        // be waiting for this edge.
         let awaited = self.list_open_attempts().filter(|attempt| {
-            attempt.node.distance == Distance::Origin
+            attempt.step == Step::Origin
                 || !health.is_avoided(&attempt.node.endpoint, now)
+                    && self
+                        .view
+                        .may_wait_for(self.target, &attempt.node, attempt.step)
         });
         let awaited_distance = awaited.last().map(|attempt| attempt.node.distance);
-        let Some(node) = next_node else {
+        let Some((node, step)) = next_node else {
             return match self.list_open_attempts().next() {
                 Some(_) => Action::Wait(now + MAX_WAIT),
                 None => Action::Fail {
@@ -278,7 +288,7 @@ impl Hedging {
             self.grace_period = round_trip.get_timeout().max(self.min_timeout);
             round_trip.record_lower_bound(now - self.progress_at);
         }
-        self.start_attempt(node, now)
+        self.start_attempt(node, step, now)
     }
 
     /// The level rises with each open hedge, and for a hedge to an origin, so that the edge nearest
@@ -301,7 +311,7 @@ impl Hedging {
         self.progress_at + wait.max(self.min_timeout * (1 << level))
     }
 
-    fn start_attempt(&mut self, node: Arc<Node>, now: Instant) -> Action {
+    fn start_attempt(&mut self, node: Arc<Node>, step: Step, now: Instant) -> Action {
         let get_kind = |attempt: &AttemptRecord| match attempt.node.distance {
             Distance::Origin => Hedge::Origin,
             _ => Hedge::Peer,
@@ -310,6 +320,7 @@ impl Hedging {
         self.progress_at = now;
         self.attempts.push(AttemptRecord {
             node: node.clone(),
+            step,
             asked_at: now,
             is_hedge: hedge.is_some(),
             has_delivered_chunk: false,
@@ -318,6 +329,7 @@ impl Hedging {
         Action::Request(Attempt {
             index: self.attempts.len() - 1,
             node,
+            step,
             hedge,
         })
     }

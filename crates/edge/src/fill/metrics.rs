@@ -2,7 +2,9 @@
 
 use std::sync::LazyLock;
 
-use prometheus::{IntCounter, register_int_counter, register_int_counter_vec};
+use prometheus::{
+    IntCounter, IntGauge, register_int_counter, register_int_counter_vec, register_int_gauge,
+};
 
 pub(super) struct Metrics {
     /// Indexed by [`Distance`](super::route::Distance).
@@ -11,6 +13,7 @@ pub(super) struct Metrics {
     pub avoided_nodes: [IntCounter; 3],
     pub hedged_requests: IntCounter,
     pub failures: IntCounter,
+    pub gateways: IntGauge,
 }
 
 pub(super) static METRICS: LazyLock<Metrics> =
@@ -35,6 +38,10 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         hedged_requests: register_int_counter!(
             "splitkey_edge_fill_hedged_requests_total",
             "Requests sent while another for the same segment was unfinished"
+        )?,
+        gateways: register_int_gauge!(
+            "splitkey_edge_fill_gateways",
+            "Live edges that are next to an origin; 0 if all edges are equally near"
         )?,
         failures: register_int_counter!(
             "splitkey_edge_fill_failures_total",

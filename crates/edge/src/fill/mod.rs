@@ -1,8 +1,10 @@
 //! Fill: fetches a segment from its regional owner, its global owner or an origin, and hedges past
 //! nodes that are slow, dead or lying.
 
+mod connections;
 mod health;
 mod hedging;
+mod locality;
 mod metrics;
 mod round_trip;
 mod route;
@@ -10,33 +12,38 @@ mod route;
 mod simulation;
 
 use std::{
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, Weak},
     time::{Duration, Instant},
 };
 
 use axum::body::Body;
+use bytesize::ByteSize;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream::FuturesUnordered};
-use http::{Request, StatusCode};
+use http::{HeaderValue, Request, StatusCode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint,
-    fill::{Layout, format_segment_uri},
+    fill::{GATEWAY_HEADER, Layout, format_segment_uri},
     fleet::Member,
-    rpc,
+    rpc, spawn_supervised,
 };
 use tokio::sync::{Semaphore, watch};
 
 use self::{
+    connections::Clients,
     health::Health,
     hedging::{Action, Attempt, Failure, Hedging},
+    locality::Locality,
     metrics::METRICS,
-    route::{Distance, View},
+    route::{Step, Target, View},
 };
 use crate::cache::{FetchError, Load, ReceiveError, Source};
 
 /// Limit of one request. Hedging, not this timeout, bounds the latency of a fill.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// Connections that have closed are opened again at this interval.
+const RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// A small segment is at most an eighth of a full one.
 const SMALL_PERMIT_FACTOR: usize = 8;
 
@@ -48,8 +55,11 @@ pub struct FillConfig {
     /// Shortest wait for a node before another is asked too. The wait grows with measured latency.
     #[serde(with = "humantime_serde")]
     pub hedge_delay: Duration,
-    /// Concurrent fills of 2 MiB from each of this region, other regions and the origins.
+    /// Concurrent fills of 2 MiB from each of the regional owners, the gateways and the origins.
     pub concurrency: std::num::NonZeroU16,
+    /// Files up to this size are filled from the nearest origins, so that each site of origins may
+    /// send a copy. Larger ones leave the origins once. Must be the same on every edge.
+    pub nearest_site_limit: ByteSize,
 }
 
 impl Default for FillConfig {
@@ -58,6 +68,7 @@ impl Default for FillConfig {
             topology: Topology::Rendezvous,
             hedge_delay: Duration::from_millis(300),
             concurrency: const { std::num::NonZeroU16::new(48).unwrap() },
+            nearest_site_limit: ByteSize::mib(1),
         }
     }
 }
@@ -65,7 +76,7 @@ impl Default for FillConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Topology {
-    /// Each segment has one owner per region and one global owner.
+    /// Each segment has one owner per region and one among the edges next to origins.
     Rendezvous,
     /// One edge per region fetches everything from the origins. This sends no bytes between
     /// regions and saves a hop on a cold miss. It is off by default because origins then send one
@@ -84,21 +95,17 @@ struct Inner {
     region: String,
     membership: Mutex<Membership>,
     health: Mutex<Health>,
-    /// For small and for bulk segments.
-    classes: [SizeClass; 2],
+    clients: Clients,
+    /// For small and for bulk units, by the [`Step`] of the first request. With one semaphore, two
+    /// edges could each use all permits to wait for the other.
+    permits: [[Semaphore; 3]; 2],
 }
 
 struct Membership {
     members: watch::Receiver<Arc<Vec<Member>>>,
     origins: watch::Receiver<Vec<Endpoint>>,
+    locality: watch::Receiver<Locality>,
     view: Option<Arc<View>>,
-}
-
-struct SizeClass {
-    client: rpc::Client,
-    /// Indexed by the [`Distance`] of the first node asked. With one semaphore, two edges could
-    /// each use all permits to wait for the other.
-    permits: [Semaphore; 3],
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -142,6 +149,7 @@ struct Fill {
 }
 
 impl Upstream {
+    /// Must be called on a tokio runtime.
     pub fn new(
         config: &FillConfig,
         name: impl Into<String>,
@@ -151,32 +159,43 @@ impl Upstream {
         origins: watch::Receiver<Vec<Endpoint>>,
     ) -> Self {
         LazyLock::force(&METRICS);
-        Self(Arc::new(Inner {
+        let clients = Clients::new(credentials);
+        let (locality_sender, locality) = watch::channel(Locality::new());
+        spawn_supervised(locality::measure_origins(
+            clients.small.clone(),
+            origins.clone(),
+            locality_sender,
+        ));
+        let inner = Arc::new(Inner {
             config: config.clone(),
             name: name.into(),
             region: region.into(),
             membership: Mutex::new(Membership {
                 members,
                 origins,
+                locality: locality.clone(),
                 view: None,
             }),
             health: Mutex::default(),
-            classes: [SMALL_PERMIT_FACTOR, 1].map(|factor| SizeClass {
-                client: rpc::Client::new(credentials.clone()),
-                permits: [(); 3]
-                    .map(|()| Semaphore::new(factor * usize::from(config.concurrency.get()))),
+            clients,
+            permits: [SMALL_PERMIT_FACTOR, 1].map(|factor| {
+                [(); 3].map(|()| Semaphore::new(factor * usize::from(config.concurrency.get())))
             }),
-        }))
+        });
+        spawn_supervised(maintain_connections(Arc::downgrade(&inner), locality));
+        Self(inner)
     }
 
     fn get_view(&self) -> Arc<View> {
         let Membership {
             members,
             origins,
+            locality,
             view,
         } = &mut *self.0.membership.lock();
         let (members, origins) = (members.borrow_and_update(), origins.borrow_and_update());
-        view.take_if(|_| members.has_changed() || origins.has_changed());
+        let locality = locality.borrow_and_update();
+        view.take_if(|_| members.has_changed() || origins.has_changed() || locality.has_changed());
         let Inner {
             config,
             name,
@@ -184,20 +203,39 @@ impl Upstream {
             ..
         } = &*self.0;
         view.get_or_insert_with(|| {
-            Arc::new(View::new(config.topology, name, region, &members, &origins))
+            Arc::new(View::new(
+                config.topology,
+                name,
+                region,
+                &members,
+                &origins,
+                &locality,
+            ))
         })
         .clone()
     }
 
     fn create_hedging(&self, load: &Load) -> Hedging {
         let (is_bulk, min_delay) = (load.layout().unit.is_bulk(), self.0.config.hedge_delay);
-        Hedging::new(
-            self.get_view(),
-            load.segment_id(),
-            is_bulk,
-            min_delay,
-            Instant::now(),
-        )
+        let target = Target {
+            segment_id: load.segment_id(),
+            uses_nearest_site: load.segment().blob.size <= self.0.config.nearest_site_limit.0,
+            is_marked: load.is_marked(),
+        };
+        Hedging::new(self.get_view(), target, is_bulk, min_delay, Instant::now())
+    }
+}
+
+/// Ends when the edge's [`Upstream`] has been dropped.
+async fn maintain_connections(inner: Weak<Inner>, mut locality: watch::Receiver<Locality>) {
+    while let Some(upstream) = inner.upgrade().map(Upstream) {
+        let view = upstream.get_view();
+        METRICS.gateways.set(view.count_gateways() as i64);
+        upstream.0.clients.open_connections(&view).await;
+        drop(upstream);
+        if let Ok(Err(_)) = tokio::time::timeout(RECONNECT_INTERVAL, locality.changed()).await {
+            return;
+        }
     }
 }
 
@@ -205,6 +243,9 @@ impl Fill {
     /// Returns at [`Action::Deliver`], [`Action::Fail`] or [`Action::Finish`].
     async fn run_actions(&mut self) -> Action {
         loop {
+            if self.load.is_marked() {
+                self.hedging.lock().mark_target();
+            }
             let action = (self.hedging.lock()).poll_action(
                 &mut self.upstream.0.health.lock(),
                 self.load.has_waiter(),
@@ -258,7 +299,13 @@ impl Fill {
                     .body(Body::empty())
                     .expect("the URI is valid");
                 *request.headers_mut() = layout.to_headers();
-                let client = &upstream.classes[usize::from(layout.unit.is_bulk())].client;
+                if attempt.step == Step::Gateway {
+                    request
+                        .headers_mut()
+                        .insert(GATEWAY_HEADER, HeaderValue::from_static("1"));
+                }
+                let (client, _reservation) =
+                    upstream.clients.choose_client(node, layout.unit.is_bulk());
                 let response = client.send(&node.endpoint, node.role(), request).await?;
                 let layout = Layout::from_headers(load.segment(), response.headers());
                 let received_bytes = &METRICS.received_bytes[node.distance as usize];
@@ -309,8 +356,8 @@ impl Source for Upstream {
     fn get_fill_permits(&self, load: &Load) -> &Semaphore {
         let hedging = self.create_hedging(load);
         let first_node = hedging.choose_node(&self.0.health.lock(), Instant::now());
-        let distance = first_node.map_or(Distance::Origin, |node| node.distance);
-        &self.0.classes[usize::from(load.layout().unit.is_bulk())].permits[distance as usize]
+        let step = first_node.map_or(Step::Origin, |(_, step)| step);
+        &self.0.permits[usize::from(load.layout().unit.is_bulk())][step as usize]
     }
 
     fn is_regional_owner(&self, segment_id: u64) -> bool {

@@ -1,19 +1,31 @@
 //! Choice of the nodes to ask for a segment, by rendezvous hashing. Does no I/O.
 //!
-//! An edge asks only peers whose score for the segment is higher than its own. Scores do not
-//! depend on anyone's view of the membership, so requests cannot form a loop.
+//! A miss goes to the segment's regional owner, then to its owner among the *gateways*, which are
+//! the edges next to origins, and then to the nearest origin.
+//!
+//! Views differ, but requests cannot form a loop. Every request goes to a higher score than the
+//! sender's, except the first one that is marked for a gateway, and a marked request causes only
+//! marked ones.
 
-use std::sync::Arc;
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use splitkey_link::{Endpoint, Role, fleet::Member};
+use splitkey_link::{Endpoint, Role, fill::distance::DISTANCE_MARGIN, fleet::Member};
 use splitkey_store::RendezvousSeed;
 
-use super::Topology;
+use super::{
+    Topology,
+    connections::BulkConnections,
+    locality::{Locality, OriginSite},
+};
 
 /// Peers that one fill asks before it turns to the origins.
 const MAX_PEER_COUNT: usize = 8;
-/// The global owner and the peer that replaces it.
-const GLOBAL_CANDIDATE_COUNT: usize = 2;
+/// The owner among the gateways, and the one that replaces it.
+const GATEWAY_CANDIDATE_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Distance {
@@ -26,6 +38,7 @@ pub(super) enum Distance {
 pub(super) struct Node {
     pub endpoint: Endpoint,
     pub distance: Distance,
+    pub connections: BulkConnections,
     seed: RendezvousSeed,
 }
 
@@ -38,13 +51,42 @@ impl Node {
     }
 }
 
+/// What a fill fetches, and for whom.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Target {
+    pub segment_id: u64,
+    /// Uses the gateways of the nearest origins, instead of those of all origins.
+    pub uses_nearest_site: bool,
+    /// A peer has asked this edge for the segment with a marked request.
+    pub is_marked: bool,
+}
+
+/// The capacity in which a node is asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    RegionalOwner,
+    /// The request is marked.
+    Gateway,
+    Origin,
+}
+
+/// The peers among which one owner of each segment asks the origins.
+#[derive(Clone, Default)]
+struct GatewaySet {
+    peers: Vec<Arc<Node>>,
+    includes_self: bool,
+}
+
 /// The other nodes, as one edge sees them.
 pub(super) struct View {
     topology: Topology,
     own_seed: RendezvousSeed,
     regional_peers: Vec<Arc<Node>>,
-    all_peers: Vec<Arc<Node>>,
-    origins: Vec<Arc<Node>>,
+    /// The gateways of the nearest origins, those of all origins, and every peer. A set that is
+    /// unknown, or of which every member is avoided, gives way to the next.
+    gateway_sets: [GatewaySet; 3],
+    /// Each with its distance beyond the nearest one's, in units of [`DISTANCE_MARGIN`].
+    origins: Vec<(Arc<Node>, u32)>,
 }
 
 impl View {
@@ -54,91 +96,192 @@ impl View {
         region: &str,
         members: &[Member],
         origins: &[Endpoint],
+        locality: &Locality,
     ) -> Self {
-        let create_node = |endpoint: &Endpoint, distance| {
+        let create_node = |endpoint: &Endpoint, distance, connections| {
             Arc::new(Node {
                 endpoint: endpoint.clone(),
                 distance,
+                connections,
                 seed: RendezvousSeed::from_name(&endpoint.name),
             })
         };
-        let mut view = Self {
+        let list_sites = || {
+            origins
+                .iter()
+                .filter_map(|origin| locality.get(&origin.name))
+        };
+        let min_round_trip = list_sites()
+            .map(|site| site.round_trip)
+            .min()
+            .unwrap_or_default();
+        let get_rank = |site: &OriginSite| {
+            (site.round_trip - min_round_trip).div_duration_f32(DISTANCE_MARGIN) as u32
+        };
+        let nearest_count = list_sites().filter(|site| get_rank(site) == 0).count();
+        let origins = origins.iter().map(|endpoint| {
+            let site = locality.get(&endpoint.name);
+            let round_trip = site.map_or(Duration::ZERO, |site| site.round_trip);
+            let connections = BulkConnections::new(round_trip, nearest_count);
+            (
+                create_node(endpoint, Distance::Origin, connections),
+                site.map_or(0, get_rank),
+            )
+        });
+
+        let mut gateway_sites = HashMap::<&str, &OriginSite>::new();
+        let mut nearest_names = HashSet::new();
+        for site in list_sites().filter(|_| topology == Topology::Rendezvous) {
+            let names = site.gateway_names.iter().map(String::as_str);
+            gateway_sites.extend(names.clone().map(|name| (name, site)));
+            nearest_names.extend(names.filter(|_| get_rank(site) == 0));
+        }
+        let get_memberships = |name: &str| {
+            [
+                nearest_names.contains(name),
+                gateway_sites.contains_key(name),
+                true,
+            ]
+        };
+        let mut gateway_sets = get_memberships(name).map(|includes_self| GatewaySet {
+            peers: Vec::new(),
+            includes_self,
+        });
+        let mut regional_peers = Vec::new();
+        for Member {
+            endpoint,
+            region: peer_region,
+        } in members
+        {
+            let distance = match topology {
+                _ if endpoint.name == name => continue,
+                _ if peer_region == region => Distance::Region,
+                Topology::Rendezvous => Distance::Remote,
+                Topology::RegionalParent => continue,
+            };
+            // A gateway is about as far away as its origin.
+            let site = gateway_sites
+                .get(&*endpoint.name)
+                .filter(|_| distance == Distance::Remote);
+            let connections = site.map_or_else(BulkConnections::default, |site| {
+                BulkConnections::new(site.round_trip, site.gateway_names.len())
+            });
+            let node = create_node(endpoint, distance, connections);
+            for (set, is_member) in gateway_sets.iter_mut().zip(get_memberships(&endpoint.name)) {
+                set.peers.extend(is_member.then(|| node.clone()));
+            }
+            regional_peers.extend((distance == Distance::Region).then_some(node));
+        }
+        Self {
             topology,
             own_seed: RendezvousSeed::from_name(name),
-            regional_peers: Vec::new(),
-            all_peers: Vec::new(),
-            origins: origins
-                .iter()
-                .map(|endpoint| create_node(endpoint, Distance::Origin))
-                .collect(),
-        };
-        for member in members.iter().filter(|member| member.endpoint.name != name) {
-            if member.region == region {
-                let node = create_node(&member.endpoint, Distance::Region);
-                view.regional_peers.push(node.clone());
-                view.all_peers.push(node);
-            } else if topology == Topology::Rendezvous {
-                view.all_peers
-                    .push(create_node(&member.endpoint, Distance::Remote));
-            }
+            regional_peers,
+            gateway_sets,
+            origins: origins.collect(),
         }
-        view
     }
 
     pub fn is_regional_owner(&self, segment_id: u64) -> bool {
-        self.find_best_peer(&self.regional_peers, segment_id, |_| true)
-            .is_none()
+        !(self.regional_peers.iter()).any(|peer| self.outranks_self(peer, segment_id))
     }
 
-    /// Returns the node to ask after `asked`: the regional owner, the global candidates, and then
-    /// each origin. Avoided peers own nothing, and avoided origins come last.
+    pub fn count_gateways(&self) -> usize {
+        self.gateway_sets[1].peers.len() + usize::from(self.gateway_sets[1].includes_self)
+    }
+
+    /// Lists the gateways, and the nearest origins if this edge is expected to ask them.
+    pub fn list_regular_sources(&self) -> impl Iterator<Item = &Arc<Node>> {
+        let gateways = &self.gateway_sets[1];
+        let asks_origins = gateways.includes_self || gateways.peers.is_empty();
+        let origins = self
+            .origins
+            .iter()
+            .filter(move |(_, rank)| asks_origins && *rank == 0);
+        gateways.peers.iter().chain(origins.map(|(node, _)| node))
+    }
+
+    /// Returns the node to ask after `asked`: the regional owner, two gateways, and then each origin
+    /// by distance. Avoided peers own nothing, and avoided origins come last.
     pub fn choose_node(
         &self,
-        segment_id: u64,
+        target: Target,
         asked: &[Arc<Node>],
         is_avoided: impl Fn(&Node) -> bool,
-    ) -> Option<&Arc<Node>> {
+    ) -> Option<(&Arc<Node>, Step)> {
         let is_new = |node: &Arc<Node>| !asked.iter().any(|other| Arc::ptr_eq(node, other));
-        if asked.len() < MAX_PEER_COUNT {
-            let regional_owner =
-                self.find_best_peer(&self.regional_peers, segment_id, |node| !is_avoided(node));
-            if regional_owner.is_some_and(is_new) {
-                return regional_owner;
-            }
-            let best_new = self.find_best_peer(&self.all_peers, segment_id, |node| {
-                is_new(node) && !is_avoided(node)
-            });
-            if let Some(candidate) = best_new {
-                let outranks_candidate = |node: &&Arc<Node>| {
-                    node.role() == Role::Edge
-                        && !is_avoided(node)
-                        && self.score_peer(node.seed, segment_id)
-                            > self.score_peer(candidate.seed, segment_id)
-                };
-                if asked.iter().filter(outranks_candidate).count() < GLOBAL_CANDIDATE_COUNT {
-                    return Some(candidate);
-                }
-            }
-        }
-        let origins = self.origins.iter().filter(|node| is_new(node));
-        origins.max_by_key(|node| (!is_avoided(node), node.seed.compute_score(segment_id)))
+        let peer =
+            (asked.len() < MAX_PEER_COUNT).then(|| self.choose_peer(target, is_new, &is_avoided));
+        peer.flatten().or_else(|| {
+            let origins = self.origins.iter().filter(|(node, _)| is_new(node));
+            let (node, _) = origins.min_by_key(|(node, rank)| {
+                (
+                    is_avoided(node),
+                    *rank,
+                    !node.seed.compute_score(target.segment_id),
+                )
+            })?;
+            Some((node, Step::Origin))
+        })
     }
 
-    /// Returns the eligible peer with the highest score, if it is higher than this edge's.
-    fn find_best_peer<'a>(
+    /// Whether a fill for `target` may wait for `node`, which was asked as `step`.
+    pub fn may_wait_for(&self, target: Target, node: &Node, step: Step) -> bool {
+        match step {
+            Step::RegionalOwner => !target.is_marked,
+            Step::Gateway => !target.is_marked || self.outranks_self(node, target.segment_id),
+            Step::Origin => true,
+        }
+    }
+
+    fn choose_peer(
+        &self,
+        target: Target,
+        is_new: impl Fn(&Arc<Node>) -> bool,
+        is_avoided: impl Fn(&Node) -> bool,
+    ) -> Option<(&Arc<Node>, Step)> {
+        let segment_id = target.segment_id;
+        let mut sets = self.gateway_sets[usize::from(!target.uses_nearest_site)..].iter();
+        let set =
+            sets.find(|set| set.includes_self || !set.peers.iter().all(|peer| is_avoided(peer)))?;
+        let is_gateway = set.includes_self || target.is_marked;
+        let own_score = self.score_peer(self.own_seed, segment_id);
+        let rank_peers =
+            |peers, min_score| self.find_best_peers(peers, segment_id, min_score, &is_avoided);
+        let gateways = rank_peers(&set.peers, if is_gateway { own_score } else { 0 });
+        // The owner among the gateways must not ask a regional owner that would ask it in turn.
+        gateways[0]?;
+        let [regional_owner, _] = rank_peers(&self.regional_peers, own_score);
+        match regional_owner.filter(|node| !target.is_marked && is_new(node)) {
+            Some(node) => Some((node, Step::RegionalOwner)),
+            None => Some((
+                gateways.into_iter().flatten().find(|node| is_new(node))?,
+                Step::Gateway,
+            )),
+        }
+    }
+
+    /// Returns those of `peers` with the highest scores above `min_score`, in descending order.
+    fn find_best_peers<'a>(
         &self,
         peers: &'a [Arc<Node>],
         segment_id: u64,
-        is_eligible: impl Fn(&Arc<Node>) -> bool,
-    ) -> Option<&'a Arc<Node>> {
-        let (mut best_peer, mut best_score) = (None, self.score_peer(self.own_seed, segment_id));
+        min_score: u64,
+        is_avoided: impl Fn(&Node) -> bool,
+    ) -> [Option<&'a Arc<Node>>; GATEWAY_CANDIDATE_COUNT] {
+        let mut best = [(min_score, None); GATEWAY_CANDIDATE_COUNT];
         for peer in peers {
             let score = self.score_peer(peer.seed, segment_id);
-            if score > best_score && is_eligible(peer) {
-                (best_peer, best_score) = (Some(peer), score);
+            let index = best.partition_point(|(best_score, _)| *best_score >= score);
+            if index < best.len() && !is_avoided(peer) {
+                best[index..].rotate_right(1);
+                best[index] = (score, Some(peer));
             }
         }
-        best_peer
+        best.map(|(_, peer)| peer)
+    }
+
+    fn outranks_self(&self, node: &Node, segment_id: u64) -> bool {
+        self.score_peer(node.seed, segment_id) > self.score_peer(self.own_seed, segment_id)
     }
 
     fn score_peer(&self, seed: RendezvousSeed, segment_id: u64) -> u64 {
@@ -151,18 +294,21 @@ impl View {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{HashMap, HashSet};
-
     use rand::prelude::*;
 
     use super::*;
 
-    /// Gives each of `edge_count` edges in `region_count` regions the members that `is_known` accepts.
+    type Views = HashMap<String, View>;
+
+    /// Creates the view of each of `edge_count` edges in `region_count` regions. Origin `N` of
+    /// `site_count` is in region `N`, and regions lie 50 ms apart on a line. An edge knows the members
+    /// and gateways that `is_known` accepts.
     fn create_views(
         edge_count: usize,
         region_count: usize,
+        site_count: usize,
         mut is_known: impl FnMut() -> bool,
-    ) -> HashMap<String, View> {
+    ) -> Views {
         let create_endpoint = |name| Endpoint {
             name,
             address: String::new(),
@@ -170,73 +316,110 @@ mod tests {
         let members: Vec<_> = (0..edge_count)
             .map(|index| Member {
                 endpoint: create_endpoint(format!("edge-{index}")),
-                region: format!("region-{}", index % region_count),
+                region: (index % region_count).to_string(),
             })
             .collect();
-        let origins = [create_endpoint("origin".into())];
+        let origins: Vec<_> = (0..site_count.max(1))
+            .map(|site| create_endpoint(format!("origin-{site}")))
+            .collect();
         let create_view = |Member { endpoint, region }: &Member| {
             let known: Vec<_> = members.iter().filter(|_| is_known()).cloned().collect();
-            (
-                endpoint.name.clone(),
-                View::new(
-                    Topology::Rendezvous,
-                    &endpoint.name,
-                    region,
-                    &known,
-                    &origins,
-                ),
-            )
+            let locality = (0..site_count).map(|site| {
+                let gateways = members
+                    .iter()
+                    .filter(|member| member.region == site.to_string() && is_known());
+                let origin_site = OriginSite {
+                    round_trip: Duration::from_millis(50)
+                        * site.abs_diff(region.parse().unwrap()) as u32,
+                    gateway_names: gateways
+                        .map(|member| member.endpoint.name.clone())
+                        .collect(),
+                };
+                (origins[site].name.clone(), origin_site)
+            });
+            let view = View::new(
+                Topology::Rendezvous,
+                &endpoint.name,
+                region,
+                &known,
+                &origins,
+                &locality.collect(),
+            );
+            (endpoint.name.clone(), view)
         };
         members.iter().map(create_view).collect()
     }
 
-    /// Follows first choices from `name` and returns each edge with the distance of its next hop.
+    fn create_target(segment_id: u64) -> Target {
+        Target {
+            segment_id,
+            uses_nearest_site: false,
+            is_marked: false,
+        }
+    }
+
+    /// Follows first choices from `name` and returns each edge with the node that it asks.
     fn trace_route<'a>(
-        views: &'a HashMap<String, View>,
+        views: &'a Views,
         mut name: &'a str,
-        segment_id: u64,
-    ) -> Vec<(&'a str, Distance)> {
+        mut target: Target,
+    ) -> Vec<(&'a str, &'a Node)> {
         let mut hops = Vec::new();
         while let Some(view) = views.get(name) {
-            let node = view.choose_node(segment_id, &[], |_| false).unwrap();
-            hops.push((name, node.distance));
-            name = &node.endpoint.name;
+            let (node, step) = view.choose_node(target, &[], |_| false).unwrap();
+            hops.push((name, &**node));
+            (name, target.is_marked) = (&node.endpoint.name, step == Step::Gateway);
         }
         hops
     }
 
     #[test]
-    fn segment_leaves_the_origin_once_and_enters_each_region_once() {
-        let views = create_views(300, 30, || true);
-        for segment_id in StdRng::seed_from_u64(1).random_iter().take(20) {
-            let routes: Vec<_> = views
-                .keys()
-                .map(|name| trace_route(&views, name, segment_id))
-                .collect();
-            assert!(routes.iter().all(|route| route.len() <= 3));
-            let hops: HashSet<_> = routes.into_iter().flatten().collect();
-            let count_hops = |distance| hops.iter().filter(|hop| hop.1 == distance).count();
-            assert_eq!(
-                (count_hops(Distance::Origin), count_hops(Distance::Remote)),
-                (1, 29)
-            );
-            assert_eq!(
-                views
+    fn segment_enters_each_region_once_and_leaves_the_origins_once_or_once_per_site() {
+        for (site_count, uses_nearest_site, expected_copy_count) in
+            [(0, true, 1), (1, true, 1), (4, false, 1), (4, true, 4)]
+        {
+            let views = create_views(300, 30, site_count, || true);
+            for segment_id in StdRng::seed_from_u64(1).random_iter().take(20) {
+                let target = Target {
+                    uses_nearest_site,
+                    ..create_target(segment_id)
+                };
+                let routes: Vec<_> = views
+                    .keys()
+                    .map(|name| trace_route(&views, name, target))
+                    .collect();
+                assert!(routes.iter().all(|route| route.len() <= 3));
+                let hops: HashMap<_, _> = routes.into_iter().flatten().collect();
+                let list_hops =
+                    |distance| hops.iter().filter(move |hop| hop.1.distance == distance);
+                assert_eq!(list_hops(Distance::Origin).count(), expected_copy_count);
+                assert_eq!(
+                    list_hops(Distance::Remote).count(),
+                    30 - expected_copy_count
+                );
+                for (name, origin) in list_hops(Distance::Origin).filter(|_| site_count > 0) {
+                    let region = name["edge-".len()..].parse::<usize>().unwrap() % 30;
+                    assert_eq!(origin.endpoint.name, format!("origin-{region}"));
+                }
+                let owners = views
                     .values()
-                    .filter(|view| view.is_regional_owner(segment_id))
-                    .count(),
-                30
-            );
+                    .filter(|view| view.is_regional_owner(segment_id));
+                assert_eq!(owners.count(), 30);
+            }
         }
     }
 
     #[test]
     fn new_edge_takes_its_share_of_segments_and_no_others_move() {
-        let [before, after] = [39, 40].map(|edge_count| create_views(edge_count, 4, || true));
+        let [before, after] = [39, 40].map(|edge_count| create_views(edge_count, 4, 0, || true));
         let mut moved_count = 0;
-        for segment_id in StdRng::seed_from_u64(2).random_iter().take(40_000) {
+        for target in StdRng::seed_from_u64(2)
+            .random_iter()
+            .take(40_000)
+            .map(create_target)
+        {
             let [old, new] = [&before, &after]
-                .map(|views| trace_route(views, "edge-0", segment_id).pop().unwrap().0);
+                .map(|views| trace_route(views, "edge-0", target).pop().unwrap().0);
             assert!(new == old || new == "edge-39");
             moved_count += usize::from(new != old);
         }
@@ -244,31 +427,66 @@ mod tests {
     }
 
     #[test]
+    fn other_edges_replace_gateways_that_are_all_avoided() {
+        let views = create_views(40, 4, 1, || true);
+        let is_gateway = |node: &Node| node.connections.is_distant();
+        for target in StdRng::seed_from_u64(4)
+            .random_iter()
+            .take(20)
+            .map(create_target)
+        {
+            let others = (0..40)
+                .filter(|index| index % 4 > 0)
+                .map(|index| &views[&format!("edge-{index}")]);
+            let steps = others.map(|view| {
+                view.choose_node(target, &[], |node| {
+                    node.role() == Role::Edge && is_gateway(node)
+                })
+                .unwrap()
+                .1
+            });
+            assert_eq!(steps.filter(|step| *step == Step::Origin).count(), 1);
+        }
+    }
+
+    #[test]
     fn requests_and_hedges_form_no_loop_under_differing_views() {
         let mut random = StdRng::seed_from_u64(3);
-        for _ in 0..100 {
-            let views = create_views(20, 3, || random.random_bool(0.6));
-            let segment_id = random.random();
+        for round in 0..300 {
+            let views = create_views(20, 3, round % 3, || random.random_bool(0.6));
+            let target = Target {
+                uses_nearest_site: random.random(),
+                ..create_target(random.random())
+            };
             let mut waits_for = HashMap::new();
             for (name, view) in &views {
-                let mut asked = Vec::new();
                 let is_avoided = |node: &Node| {
                     node.endpoint.name.len() == name.len() && node.endpoint.name < *name
                 };
-                while let Some(node) = view.choose_node(segment_id, &asked, is_avoided) {
-                    asked.push(node.clone());
+                // A fill asks some nodes, and goes on after a marked request has joined it.
+                let (mut asked, mut requests) = (Vec::new(), Vec::new());
+                for is_marked in [false, true] {
+                    let target = Target {
+                        is_marked,
+                        ..target
+                    };
+                    while let Some((node, step)) = view.choose_node(target, &asked, is_avoided) {
+                        asked.push(node.clone());
+                        requests.push((node, step));
+                    }
+                    let awaited = requests
+                        .iter()
+                        .filter(|(node, step)| view.may_wait_for(target, node, *step));
+                    let awaited =
+                        awaited.map(|(node, step)| (&node.endpoint.name, *step == Step::Gateway));
+                    waits_for.insert((name, is_marked), awaited.collect::<Vec<_>>());
                 }
-                assert_eq!(asked.last().unwrap().distance, Distance::Origin);
-                waits_for.insert(name, asked);
+                assert!(asked.iter().any(|node| node.distance == Distance::Origin));
             }
             // A graph is acyclic if removing its sinks repeatedly empties it.
             while !waits_for.is_empty() {
                 let remaining: HashSet<_> = waits_for.keys().copied().collect();
-                waits_for.retain(|_, asked| {
-                    asked
-                        .iter()
-                        .any(|node| remaining.contains(&node.endpoint.name))
-                });
+                waits_for.retain(|_, awaited| awaited.iter().any(|fill| remaining.contains(fill)));
                 assert!(
                     waits_for.len() < remaining.len(),
                     "loop among {remaining:?}"

@@ -13,7 +13,7 @@ use super::{
     FillConfig, Topology,
     health::Health,
     hedging::{Action, Failure, Hedging},
-    route::{Distance, View},
+    route::{Distance, Step, Target, View},
 };
 
 const EDGE_COUNT: usize = 24;
@@ -41,6 +41,7 @@ struct Requester {
     edge_index: usize,
     attempt_index: usize,
     distance: Distance,
+    is_marked: bool,
 }
 
 enum Event {
@@ -106,6 +107,7 @@ impl Simulation {
                 region,
                 &members,
                 &origins,
+                &Default::default(),
             )
             .into(),
             health: Health::default(),
@@ -186,9 +188,14 @@ impl Simulation {
             }
             _ => {}
         }
+        let target = Target {
+            segment_id,
+            uses_nearest_site: false,
+            is_marked: false,
+        };
         let min_timeout = FillConfig::default().hedge_delay;
         let fill = edge.fills.entry(segment_id).or_insert_with(|| Fill {
-            hedging: Hedging::new(edge.view.clone(), segment_id, false, min_timeout, now),
+            hedging: Hedging::new(edge.view.clone(), target, false, min_timeout, now),
             started_at: now,
             timer_at: None,
             waiters: Vec::new(),
@@ -198,7 +205,12 @@ impl Simulation {
             Event::Request(Some(requester)) if fill.is_delivered => {
                 return self.send_response(requester, segment_id, Ok(()));
             }
-            Event::Request(requester) => fill.waiters.extend(requester),
+            Event::Request(requester) => {
+                if requester.is_some_and(|requester| requester.is_marked) {
+                    fill.hedging.mark_target();
+                }
+                fill.waiters.extend(requester);
+            }
             Event::Response(index, result) => {
                 if result.is_ok() {
                     fill.hedging.handle_chunk(index, &mut edge.health, now);
@@ -222,6 +234,7 @@ impl Simulation {
                     edge_index,
                     attempt_index: attempt.index,
                     distance: attempt.node.distance,
+                    is_marked: attempt.step == Step::Gateway,
                 };
                 if let Ok(peer_index) = attempt.node.endpoint.name.parse() {
                     let event = Event::Request(Some(requester));

@@ -174,6 +174,12 @@ impl Client {
         })
     }
 
+    /// Whether a connection to `endpoint` is open or being opened.
+    pub fn is_connected(&self, endpoint: &Endpoint, role: Role) -> bool {
+        let connections = self.connections.lock();
+        connections.contains_key(&(endpoint.clone(), role))
+    }
+
     /// The connection is made in a task of its own, so that it survives the caller's timeout.
     fn get_connection(&self, endpoint: &Endpoint, role: Role) -> Connection {
         let mut connections = self.connections.lock();

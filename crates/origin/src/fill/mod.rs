@@ -1,5 +1,6 @@
 //! Fill: sends segments of published, pinned or prefetched blobs to edges, within the uplink budget.
 
+mod gateways;
 mod prefetch;
 mod published;
 
@@ -56,8 +57,9 @@ pub fn router(
     admission: Admission,
     states: watch::Receiver<Arc<CatalogState>>,
 ) -> Routes {
-    let server = Server::new(store.clone(), admission, states);
+    let server = Server::new(store.clone(), admission.clone(), states);
     crate::lease::create_routes(store, server.published.clone())
+        .merge(gateways::create_routes(admission))
         .add_route(SEGMENT_ROUTE, get(serve_segment).with_state(server))
 }
 

@@ -1,5 +1,7 @@
 //! Requests for segments, which origins and edges both answer, and prefetch requests.
 
+pub mod distance;
+
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -20,6 +22,10 @@ pub const SEGMENT_ROUTE: Route = Route {
 };
 /// Unit of content that caches hold and verify, in bytes. A multiple of the record and group sizes.
 pub const CHUNK_SIZE: u64 = 256 << 10;
+
+/// Its presence asks the receiver to act as a gateway: to wait only for origins, and for gateways with
+/// a higher score that it asks in the same way.
+pub const GATEWAY_HEADER: &str = "splitkey-gateway";
 
 const FIRST_CHUNK_HEADER: &str = "splitkey-first-block";
 const EXCERPT_HEADER: &str = "splitkey-excerpt";

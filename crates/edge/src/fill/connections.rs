@@ -1,0 +1,186 @@
+//! The connections that fills use: several to a distant node, opened and grown ahead of use.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::body::Body;
+use futures::{StreamExt, future::join_all};
+use http::Request;
+use splitkey_link::{
+    Credentials, Role,
+    fill::distance::{DISTANCE_MARGIN, DistanceProbe, MAX_PADDING_LENGTH, MeasureDistance},
+    rpc,
+};
+
+use super::route::{Node, View};
+
+const MAX_BULK_CONNECTION_COUNT: usize = 4;
+/// With Linux's default `tcp_wmem`, a connection carries less than 4 MiB per round trip.
+const CONNECTION_WINDOW: u64 = 3 << 20;
+const SEGMENTS_PER_CONNECTION: u32 = 2;
+/// The rate in bytes per second for which the connections to one site are sized.
+const SITE_RATE: f64 = 125e6;
+/// Padding that one pass over all connections may request.
+const PADDING_BUDGET: usize = 48 << 20;
+/// A few small segments at once.
+const SMALL_PADDING_LENGTH: usize = 1 << 20;
+const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The bulk connections to one node.
+#[derive(Debug, Default)]
+pub(super) struct BulkConnections {
+    /// 0 if the node is near or its distance unknown.
+    round_trip: Duration,
+    /// The node's share of the bandwidth-delay product, in bytes.
+    window: u64,
+    request_counts: [AtomicU32; MAX_BULK_CONNECTION_COUNT],
+}
+
+impl BulkConnections {
+    /// `node_count` nodes at this `round_trip` share the site's rate.
+    pub fn new(round_trip: Duration, node_count: usize) -> Self {
+        Self {
+            round_trip,
+            window: (SITE_RATE * round_trip.as_secs_f64()) as u64 / node_count.max(1) as u64,
+            request_counts: Default::default(),
+        }
+    }
+
+    pub fn is_distant(&self) -> bool {
+        self.round_trip > DISTANCE_MARGIN
+    }
+
+    fn count_connections(&self) -> usize {
+        (self.window.div_ceil(CONNECTION_WINDOW) as usize).clamp(1, MAX_BULK_CONNECTION_COUNT)
+    }
+
+    /// Prefers the first connections, which keeps their congestion windows large.
+    fn choose_index(&self) -> usize {
+        let get_count = |index: &usize| {
+            self.request_counts[*index]
+                .load(Relaxed)
+                .max(SEGMENTS_PER_CONNECTION - 1)
+        };
+        (0..self.count_connections())
+            .min_by_key(get_count)
+            .unwrap_or(0)
+    }
+}
+
+/// Each client has one connection per node.
+pub(super) struct Clients {
+    pub small: rpc::Client,
+    bulk: [rpc::Client; MAX_BULK_CONNECTION_COUNT],
+}
+
+/// Counts one request on a bulk connection until it is dropped.
+pub(super) struct Reservation(Arc<Node>, usize);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.connections.request_counts[self.1].fetch_sub(1, Relaxed);
+    }
+}
+
+impl Clients {
+    pub fn new(credentials: &Credentials) -> Self {
+        Self {
+            small: rpc::Client::new(credentials.clone()),
+            bulk: std::array::from_fn(|_| rpc::Client::new(credentials.clone())),
+        }
+    }
+
+    pub fn choose_client(
+        &self,
+        node: &Arc<Node>,
+        is_bulk: bool,
+    ) -> (&rpc::Client, Option<Reservation>) {
+        if !is_bulk {
+            return (&self.small, None);
+        }
+        let index = node.connections.choose_index();
+        node.connections.request_counts[index].fetch_add(1, Relaxed);
+        (&self.bulk[index], Some(Reservation(node.clone(), index)))
+    }
+
+    /// Opens the missing connections to distant gateways, or on a gateway to distant origins. A
+    /// first fill would otherwise wait two round trips for the handshakes and six for slow start.
+    pub async fn open_connections(&self, view: &View) {
+        let mut nodes: Vec<_> = (view.list_regular_sources())
+            .filter(|node| node.connections.is_distant())
+            .collect();
+        nodes.sort_by_key(|node| node.connections.round_trip);
+        let mut budget = PADDING_BUDGET;
+        let mut openings = Vec::new();
+        for node in nodes {
+            let count = node.connections.count_connections();
+            // Slow start reaches a window after sending twice as much.
+            let window = (node.connections.window as usize / count).max(2 << 20);
+            let bulk = self.bulk[..count]
+                .iter()
+                .map(|client| (client, MAX_PADDING_LENGTH.min(window * 3 / 2)));
+            for (client, length) in [(&self.small, SMALL_PADDING_LENGTH)]
+                .into_iter()
+                .chain(bulk)
+            {
+                let length = length.min(budget);
+                budget -= length;
+                if !client.is_connected(&node.endpoint, node.role()) {
+                    openings.push(tokio::time::timeout(
+                        OPEN_TIMEOUT,
+                        open_connection(client, node, length),
+                    ));
+                }
+            }
+        }
+        join_all(openings).await;
+    }
+}
+
+/// An origin sends no padding, which would count toward its share.
+async fn open_connection(client: &rpc::Client, node: &Node, padding_length: usize) {
+    if node.role() == Role::Origin {
+        let _ = client
+            .invoke(MeasureDistance, &node.endpoint, &DistanceProbe::default())
+            .await;
+        return;
+    }
+    let request = Request::get(format!("/edge/padding/{padding_length}")).body(Body::empty());
+    let request = request.expect("the URI is valid");
+    if let Ok(response) = client.send(&node.endpoint, Role::Edge, request).await {
+        let (mut pieces, mut length) = (response.into_body().into_data_stream(), 0);
+        while length < padding_length
+            && let Some(Ok(piece)) = pieces.next().await
+        {
+            length += piece.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_follow_the_bandwidth_delay_product_and_fill_up_in_order() {
+        for (milliseconds, node_count, expected_indexes) in [
+            (0, 1, [0; 7]),
+            (100, 10, [0; 7]),
+            (100, 2, [0, 0, 1, 1, 0, 1, 0]),
+            (300, 1, [0, 0, 1, 1, 2, 2, 3]),
+        ] {
+            let connections = BulkConnections::new(Duration::from_millis(milliseconds), node_count);
+            let indexes = [(); 7].map(|()| {
+                let index = connections.choose_index();
+                connections.request_counts[index].fetch_add(1, Relaxed);
+                index
+            });
+            assert_eq!(indexes, expected_indexes);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Learns how far away each origin is, and which edges are next to it.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use splitkey_link::{
+    Endpoint,
+    fill::distance::{DISTANCE_MARGIN, DistanceProbe, Gateways, MeasureDistance},
+    rpc,
+};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+/// The interval starts here and doubles while nothing changes.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(15);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A round trip is the least of this many samples, which leaves out queueing.
+const SAMPLE_COUNT: usize = 16;
+
+/// What is known of each origin, by its name. One that has never answered is absent.
+pub(super) type Locality = BTreeMap<String, OriginSite>;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct OriginSite {
+    pub round_trip: Duration,
+    /// Empty if no edge is nearer than the others.
+    pub gateway_names: Vec<String>,
+}
+
+/// Probes every origin until `origins` is closed.
+pub(super) async fn measure_origins(
+    client: rpc::Client,
+    mut origins: watch::Receiver<Vec<Endpoint>>,
+    locality: watch::Sender<Locality>,
+) {
+    let mut tasks = HashMap::new();
+    origins.mark_changed();
+    while origins.changed().await.is_ok() {
+        let current = origins.borrow_and_update().clone();
+        tasks.retain(|origin, _| current.contains(origin));
+        for origin in current {
+            tasks.entry(origin).or_insert_with_key(|origin| {
+                let prober = Prober {
+                    client: client.clone(),
+                    origin: origin.clone(),
+                    samples: VecDeque::new(),
+                    gateways: Gateways::default(),
+                    is_settled: false,
+                };
+                AbortOnDropHandle::new(splitkey_link::spawn_supervised(
+                    prober.run(locality.clone()),
+                ))
+            });
+        }
+    }
+}
+
+struct Prober {
+    client: rpc::Client,
+    origin: Endpoint,
+    samples: VecDeque<Duration>,
+    gateways: Gateways,
+    /// Whether the origin had measured every edge when it last confirmed `gateways`.
+    is_settled: bool,
+}
+
+impl Prober {
+    async fn run(mut self, locality: watch::Sender<Locality>) {
+        let mut interval = MIN_PROBE_INTERVAL;
+        loop {
+            tokio::time::sleep(interval).await;
+            let result = tokio::time::timeout(PROBE_TIMEOUT, self.send_probes()).await;
+            interval = match result {
+                Ok(Ok(true)) => MIN_PROBE_INTERVAL,
+                _ => MAX_PROBE_INTERVAL.min(interval * 3 / 2),
+            };
+            locality.send_if_modified(|locality| self.update_locality(locality));
+        }
+    }
+
+    /// Returns whether the origin needs more samples.
+    async fn send_probes(&mut self) -> Result<bool, rpc::Error> {
+        let mut probe = DistanceProbe {
+            nonce: None,
+            known_version: self.gateways.version,
+            is_first: self.samples.is_empty(),
+        };
+        let reply = self
+            .client
+            .invoke(MeasureDistance, &self.origin, &probe)
+            .await?;
+        probe.nonce = Some(reply.nonce);
+        let sent_at = Instant::now();
+        let reply = self
+            .client
+            .invoke(MeasureDistance, &self.origin, &probe)
+            .await?;
+        self.samples.truncate(SAMPLE_COUNT - 1);
+        self.samples.push_front(sent_at.elapsed());
+        // A restarted origin would otherwise move the owners until it has measured every edge again.
+        if reply.is_settled || !self.is_settled {
+            self.is_settled = reply.is_settled;
+            if let Some(gateways) = reply.gateways {
+                self.gateways = gateways;
+            }
+        }
+        Ok(reply.needs_samples)
+    }
+
+    /// Returns whether the change matters to routes.
+    fn update_locality(&self, locality: &mut Locality) -> bool {
+        let Some(&round_trip) = self.samples.iter().min() else {
+            return false;
+        };
+        let is_known = locality.get(&self.origin.name).is_some_and(|site| {
+            site.round_trip.abs_diff(round_trip) < DISTANCE_MARGIN / 4
+                && site.gateway_names == self.gateways.names
+        });
+        if !is_known {
+            let gateway_names = self.gateways.names.clone();
+            locality.insert(
+                self.origin.name.clone(),
+                OriginSite {
+                    round_trip,
+                    gateway_names,
+                },
+            );
+        }
+        !is_known
+    }
+}

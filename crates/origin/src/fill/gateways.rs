@@ -1,0 +1,210 @@
+//! Measures the round trip to each edge, and names the nearest edges as this origin's gateways.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::BuildHasher,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
+use splitkey_link::{
+    fill::distance::{DISTANCE_MARGIN, DistanceProbe, DistanceReply, Gateways, MeasureDistance},
+    rpc::{self, Routes},
+};
+
+use crate::{
+    admission::Admission,
+    metrics::{SentKind, count_sent_bytes},
+};
+
+/// An edge's round trip is the least of this many samples, which leaves out queueing.
+const SAMPLE_COUNT: usize = 16;
+const MIN_DISTANT_SAMPLE_COUNT: usize = 5;
+/// A gateway stays one until it exceeds the limit for new ones by this much.
+const HYSTERESIS: Duration = Duration::from_millis(5);
+/// At least one in this many edges is a gateway, because gateways send each region's copy.
+const MAX_EDGES_PER_GATEWAY: usize = 32;
+/// Edges probe at least three times in this period.
+const EXPIRY_TIME: Duration = Duration::from_secs(60);
+
+pub fn create_routes(admission: Admission) -> Routes {
+    let distances = Arc::new(Mutex::new(Distances::new(Instant::now())));
+    Routes::default().add_rpc(MeasureDistance, async move |edge, probe| {
+        let reply =
+            (distances.lock()).handle_probe(&edge.name, probe, rand::random(), Instant::now());
+        let length = rpc::estimate_wire_length(&reply);
+        if reply.gateways.is_some() {
+            let share = admission.get_edge_share(&edge.name);
+            share.acquire_uplink(length, false, Instant::now()).await;
+        }
+        count_sent_bytes(SentKind::Control, length);
+        Ok(reply)
+    })
+}
+
+struct Edge {
+    nonce: u64,
+    replied_at: Instant,
+    samples: VecDeque<Duration>,
+    is_gateway: bool,
+}
+
+impl Edge {
+    fn get_round_trip(&self) -> Option<Duration> {
+        self.samples.iter().min().copied()
+    }
+}
+
+/// Does no I/O.
+struct Distances {
+    started_at: Instant,
+    edges: BTreeMap<Arc<str>, Edge>,
+}
+
+impl Distances {
+    fn new(now: Instant) -> Self {
+        Self {
+            started_at: now,
+            edges: BTreeMap::new(),
+        }
+    }
+
+    fn handle_probe(
+        &mut self,
+        name: &Arc<str>,
+        probe: DistanceProbe,
+        nonce: u64,
+        now: Instant,
+    ) -> DistanceReply {
+        let edge = self.edges.entry(name.clone()).or_insert_with(|| Edge {
+            nonce,
+            replied_at: now,
+            samples: VecDeque::new(),
+            is_gateway: false,
+        });
+        if probe.nonce == Some(edge.nonce) {
+            edge.samples
+                .truncate(if probe.is_first { 0 } else { SAMPLE_COUNT - 1 });
+            edge.samples.push_front(now - edge.replied_at);
+        }
+        (edge.nonce, edge.replied_at) = (nonce, now);
+        let needs_samples = edge.samples.len() < MIN_DISTANT_SAMPLE_COUNT;
+        let gateways = probe.nonce.map(|_| self.select_gateways(now));
+        DistanceReply {
+            nonce,
+            needs_samples,
+            is_settled: now - self.started_at >= EXPIRY_TIME,
+            gateways: gateways.filter(|gateways| gateways.version != probe.known_version),
+        }
+    }
+
+    /// One short sample proves that an edge is near. Only several long ones show that it is distant.
+    fn select_gateways(&mut self, now: Instant) -> Gateways {
+        self.edges
+            .retain(|_, edge| now - edge.replied_at < EXPIRY_TIME);
+        let mut round_trips: Vec<_> = self
+            .edges
+            .values()
+            .filter_map(Edge::get_round_trip)
+            .collect();
+        if round_trips.is_empty() {
+            return Gateways::default();
+        }
+        let last_index = (round_trips.len() - 1) / MAX_EDGES_PER_GATEWAY;
+        let limit = *round_trips.select_nth_unstable(last_index).1 + DISTANCE_MARGIN;
+        let mut has_distant_edge = false;
+        for edge in self.edges.values_mut() {
+            let limit = if edge.is_gateway {
+                limit
+            } else {
+                limit - HYSTERESIS
+            };
+            edge.is_gateway = edge
+                .get_round_trip()
+                .is_some_and(|round_trip| round_trip <= limit);
+            has_distant_edge |= !edge.is_gateway && edge.samples.len() >= MIN_DISTANT_SAMPLE_COUNT;
+        }
+        if !has_distant_edge {
+            return Gateways::default();
+        }
+        let gateways = self.edges.iter().filter(|(_, edge)| edge.is_gateway);
+        let names: Vec<_> = gateways.map(|(name, _)| name.to_string()).collect();
+        Gateways {
+            version: FxBuildHasher.hash_one(&names).max(1),
+            names,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Fixture {
+        distances: Distances,
+        now: Instant,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let now = Instant::now();
+            Self {
+                distances: Distances::new(now),
+                now,
+            }
+        }
+
+        /// Returns the gateways' names after `count` samples of `milliseconds`.
+        fn measure_edge(&mut self, name: &str, milliseconds: u64, count: usize) -> Vec<String> {
+            for _ in 0..count {
+                let mut probe = DistanceProbe::default();
+                probe.nonce = Some(
+                    self.distances
+                        .handle_probe(&name.into(), probe, 1, self.now)
+                        .nonce,
+                );
+                let now = self.now + Duration::from_millis(milliseconds);
+                self.distances.handle_probe(&name.into(), probe, 2, now);
+            }
+            self.distances.select_gateways(self.now).names
+        }
+    }
+
+    #[test]
+    fn gateways_are_named_once_an_edge_is_known_to_be_distant() {
+        let mut fixture = Fixture::new();
+        assert!(fixture.measure_edge("a", 1, 5).is_empty());
+        assert!(fixture.measure_edge("b", 9, 1).is_empty());
+        assert!(fixture.measure_edge("c", 20, 4).is_empty());
+        assert_eq!(fixture.measure_edge("c", 20, 1), ["a", "b"]);
+        assert_eq!(fixture.measure_edge("a", 500, SAMPLE_COUNT - 1), ["a", "b"]);
+        assert_eq!(fixture.measure_edge("b", 15, SAMPLE_COUNT), ["a", "b"]);
+        assert_eq!(fixture.measure_edge("b", 17, SAMPLE_COUNT), ["a"]);
+        fixture.now += 2 * EXPIRY_TIME;
+        assert!(fixture.measure_edge("b", 17, 1).is_empty());
+    }
+
+    #[test]
+    fn few_near_edges_do_not_become_the_only_gateways_of_a_large_fleet() {
+        let mut fixture = Fixture::new();
+        for index in 0..300 {
+            fixture.measure_edge(&format!("edge-{index}"), 40 * (1 + index / 10), 5);
+        }
+        assert_eq!(fixture.measure_edge("near", 0, 5).len(), 11);
+    }
+
+    #[test]
+    fn guessed_nonce_gives_no_sample() {
+        let mut fixture = Fixture::new();
+        fixture.measure_edge("near", 1, 5);
+        fixture.measure_edge("distant", 100, 5);
+        let probe = DistanceProbe {
+            nonce: Some(7),
+            ..Default::default()
+        };
+        let reply = (fixture.distances).handle_probe(&"distant".into(), probe, 3, fixture.now);
+        assert_eq!(reply.gateways.unwrap().names, ["near"]);
+    }
+}
