@@ -10,7 +10,10 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Serialize, de::DeserializeOwned};
-use splitkey_link::{Endpoint, Role, rpc};
+use splitkey_link::{
+    Endpoint, Role,
+    rpc::{self, Route},
+};
 use splitkey_store::BlobRef;
 use tokio::{sync::mpsc, task::JoinHandle};
 use tokio_util::io::{StreamReader, SyncIoBridge};
@@ -33,10 +36,10 @@ pub fn split_into_packs<T>(items: &[T], get_blob: impl Fn(&T) -> BlobRef) -> Vec
 pub async fn request_body(
     client: &rpc::Client,
     origin: &Endpoint,
-    path: &str,
+    route: Route,
     message: &(impl Serialize + ?Sized),
 ) -> Result<Body, rpc::Error> {
-    let request = http::Request::post(path)
+    let request = http::Request::post(route.path)
         .body(encode_message(message).into())
         .expect("path is a valid URI");
     Ok(client

@@ -2,6 +2,8 @@
 //! may be repeated. Status 503 means that another attempt may succeed.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
+    marker::PhantomData,
     num::NonZeroUsize,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -9,17 +11,37 @@ use std::{
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_catalog::state::{
-    CatalogPath, Change, Content, Entry, GenerationSummary, PublicationId,
+    CatalogPath, Change, Content, Entry, FileAttributes, GenerationSummary, Provenance,
+    PublicationId, Rejection,
+};
+use splitkey_link::{
+    Role,
+    rpc::{Limits, Route, Rpc},
 };
 use splitkey_store::{BlobRef, Segment};
 
+const fn declare_route(path: &'static str) -> Route {
+    Route {
+        path,
+        roles: &[Role::Origin, Role::Publisher, Role::ScopedPublisher],
+        limits: Limits::TRUSTED,
+    }
+}
+
+/// An upload is as long as its blobs.
+const fn declare_upload_route(path: &'static str) -> Route {
+    let mut route = declare_route(path);
+    route.limits.max_request_size = usize::MAX;
+    route
+}
+
 /// Takes a [pack](super::pack), and answers once a majority of the voters has stored it.
-pub const UPLOAD_PATH: &str = "/admin/publishing/upload";
+pub const UPLOAD_ROUTE: Route = declare_upload_route("/admin/publishing/upload");
 /// Takes a [`Stripe`] as its header, then the verified stream of each of its segments. It answers
 /// once the origin has every stripe, and for stripe 0 once a majority of the voters has the blob.
-pub const UPLOAD_STRIPE_PATH: &str = "/admin/publishing/upload-stripe";
+pub const UPLOAD_STRIPE_ROUTE: Route = declare_upload_route("/admin/publishing/upload-stripe");
 /// Takes a list of blobs and returns their pack.
-pub const DOWNLOAD_PATH: &str = "/admin/publishing/download";
+pub const DOWNLOAD_ROUTE: Route = declare_route("/admin/publishing/download");
 /// Paths or blobs in one request, reply or log entry.
 pub const BATCH_LENGTH: usize = 4096;
 const MAX_BATCH_SIZE: usize = 1 << 20;
@@ -61,10 +83,32 @@ impl Stripe {
     }
 }
 
-/// The response body is a `Result<Reply, Rejection>`.
+/// A message that names its own [`Call`].
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const PATH: &str;
-    type Reply: Serialize + DeserializeOwned + Send;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+pub struct Call<R>(PhantomData<R>);
+
+impl<R> Default for Call<R> {
+    fn default() -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<R: Request> Rpc for Call<R> {
+    const ROUTE: Route = declare_route(R::PATH);
+    type Request = R;
+    type Reply = Result<R::Reply, Rejection>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Capabilities {
+    /// Why the catalog still has format 1, if it has.
+    pub upgrade_obstacle: Option<String>,
+    /// The origin's Unix time in seconds.
+    pub time: u64,
 }
 
 macro_rules! define_requests {
@@ -84,8 +128,8 @@ define_requests! {
     "generation": GetGeneration {} -> u64;
     /// Returns the retained generations, oldest first, and the immutable prefixes.
     "history": GetHistory {} -> (Vec<GenerationSummary>, Vec<CatalogPath>);
-    /// Returns the digest of each path that is a directory.
-    "digests": GetDigests { generation: u64, paths: Vec<CatalogPath> } -> Vec<Option<[u8; 32]>>;
+    /// Returns [`hash_directory`] of each path that is a directory.
+    "digests": GetDirectoryHashes { generation: u64, paths: Vec<CatalogPath> } -> Vec<Option<[u8; 32]>>;
     "entries": GetEntries { generation: u64, paths: Vec<CatalogPath> } -> Vec<Option<Entry>>;
     /// Lists below directory `prefix`, parents first, after path `after`. Only a page shorter than
     /// [`BATCH_LENGTH`] is the last. An entry is `None` only for [`Scope::ChangedSince`].
@@ -106,6 +150,20 @@ define_requests! {
     "commit": Commit { id: PublicationId, batch_count: usize, description: String } -> u64;
     /// Settles a publication: returns its generation if it had been committed.
     "abort": Abort { id: PublicationId } -> Option<u64>;
+
+    // Origins of release 0.1.0 answer the following requests with status 404.
+
+    "capabilities": GetCapabilities {} -> Capabilities;
+    /// Omits the generations that were made in catalog format 1.
+    "provenances": GetProvenances { first_generation: u64 } -> BTreeMap<u64, Provenance>;
+    "takedowns": GetTakedowns {} -> BTreeSet<BlobRef>;
+    "attributes": GetAttributes { generation: u64, paths: Vec<CatalogPath> } -> Vec<FileAttributes>;
+    /// Like [`Begin`], with the fields of a [`Provenance`].
+    "begin-scoped": BeginScoped { id: PublicationId, time: u64, prefix: Option<CatalogPath>, is_archive: bool } -> u64;
+    /// Fails, and has the origin free what it can, unless it has room for `size` more bytes.
+    "space": CheckSpace { size: u64 } -> ();
+    /// Ends a publication, but keeps its uploads for a retry.
+    "abandon": Abandon { id: PublicationId } -> ();
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -117,7 +175,7 @@ pub enum Scope {
 }
 
 /// Hashes a directory's direct children, given in name order.
-pub fn compute_digest<'a>(children: impl Iterator<Item = (&'a [u8], Entry)>) -> [u8; 32] {
+pub fn hash_directory<'a>(children: impl Iterator<Item = (&'a [u8], Entry)>) -> [u8; 32] {
     let mut encoded = Vec::new();
     for child in children {
         postcard::to_extend(&child, &mut encoded).expect("entries have a postcard encoding");
@@ -148,18 +206,12 @@ pub(super) fn split_by_size<T>(
 /// Splits `changes` into log entries that apply within milliseconds.
 pub fn split_changes(changes: &[Change]) -> Vec<&[Change]> {
     split_by_size(changes, BATCH_LENGTH, MAX_BATCH_SIZE as u64, |change| {
-        let (Change::Put(path, _) | Change::Remove(path) | Change::SetImmutable(path, _)) = change;
-        let target_length = match change {
-            Change::Put(
-                _,
-                Entry {
-                    content: Content::Symlink(target),
-                    ..
-                },
-            ) => target.len(),
+        let path_length = change.get_path().map_or(0, |path| path.as_bytes().len());
+        let target_length = match change.get_entry().map(|entry| &entry.content) {
+            Some(Content::Symlink(target)) => target.len(),
             _ => 0,
         };
-        (path.as_bytes().len() + target_length) as u64
+        (path_length + target_length) as u64
     })
 }
 

@@ -1,6 +1,7 @@
 //! Hashes a source's files, reading only those that changed since the previous publish.
 
 use std::{
+    collections::HashMap,
     fs::{self, File},
     io::{self, Write},
     ops::Range,
@@ -10,11 +11,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use aws_lc_rs::digest;
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use splitkey_admin_api::publishing::get_unix_time;
-use splitkey_catalog::state::Content;
+use splitkey_catalog::state::{Content, FileAttributes};
 use splitkey_store::{BlobHash, BlobRef};
 
 use super::{
@@ -39,6 +41,9 @@ type CacheKey = [u8; 16];
 pub struct Hasher {
     cache_path: Option<PathBuf>,
     records: Vec<CacheRecord>,
+    /// A file that the cache lacks has probably changed, so its SHA-256 is computed in the same
+    /// read. With `--checksum`, most have not.
+    computes_sha256: bool,
 }
 
 /// Device numbers can change at boot, so the key has the file's path instead.
@@ -90,6 +95,7 @@ impl Hasher {
         Self {
             cache_path,
             records: records.unwrap_or_default(),
+            computes_sha256: !ignores_cache,
         }
     }
 
@@ -145,15 +151,25 @@ impl Hasher {
                 let (version, directory_index, child_index) = links[0];
                 let directory = &directories[directory_index];
                 let file = directory.get_file(&directory.children[child_index]);
-                file.read_unchanged(|file| hash_file(file, version.size, &progress))
+                file.read_unchanged(|file| {
+                    let (hash, sha256) = rayon::join(
+                        || hash_file(file, version.size, &progress),
+                        || {
+                            self.computes_sha256
+                                .then(|| compute_sha256(file, version.size))
+                        },
+                    );
+                    Ok((hash?, sha256.transpose()?))
+                })
             }));
             for (links, hash) in round.iter().zip(hashes) {
-                let Ok(hash) = hash.map_err(|error| outcome = Err(error)) else {
+                let Ok((hash, sha256)) = hash.map_err(|error| outcome = Err(error)) else {
                     continue;
                 };
                 for &(version, directory_index, child_index) in *links {
                     let directory = &mut directories[directory_index];
                     let child = &mut directory.children[child_index];
+                    child.sha256 = sha256.map(Box::new);
                     child.content = Content::File(BlobRef {
                         hash,
                         size: version.size,
@@ -203,6 +219,46 @@ impl Hasher {
         file.persist(path)?;
         Ok(())
     }
+}
+
+fn compute_sha256(file: &File, size: u64) -> io::Result<[u8; 32]> {
+    let mut context = digest::Context::new(&digest::SHA256);
+    let mut buffer = vec![0; size.min(READ_SIZE) as usize];
+    for offset in (0..size).step_by(READ_SIZE as usize) {
+        buffer.truncate((size - offset) as usize);
+        file.read_exact_at(&mut buffer, offset)?;
+        context.update(&buffer);
+    }
+    let hash = context.finish();
+    Ok(std::array::from_fn(|index| hash.as_ref()[index]))
+}
+
+/// Returns the attributes of each of `files`. It reads those whose hash came from the cache, once
+/// for each content.
+pub(super) fn collect_attributes(
+    files: &[(&SourceDirectory, &SourceEntry)],
+) -> Result<Vec<FileAttributes>> {
+    let unread: HashMap<_, _> = (files.iter().filter(|(_, child)| child.sha256.is_none()))
+        .map(|file| (file.1.content.as_blob(), file))
+        .collect();
+    let hashes: HashMap<_, _> = (unread.into_par_iter())
+        .map(|(blob, (directory, child))| {
+            let read = |file: &File| compute_sha256(file, child.version.size);
+            Ok((blob, directory.get_file(child).read_unchanged(read)?))
+        })
+        .collect::<Result<_>>()?;
+    let get_attributes = |child: &SourceEntry| FileAttributes {
+        modified: child.version.modified[0].try_into().ok(),
+        sha256: (child
+            .sha256
+            .as_deref()
+            .or_else(|| hashes.get(&child.content.as_blob())))
+        .copied(),
+    };
+    Ok(files
+        .iter()
+        .map(|(_, child)| get_attributes(child))
+        .collect())
 }
 
 /// Hashes large files on several threads. `blake3`'s own parallel hashing needs a memory map, which

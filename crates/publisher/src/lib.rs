@@ -4,12 +4,18 @@
 #![forbid(unsafe_code)]
 
 mod deletion_limit;
+mod error;
 mod exclude;
 mod hashing;
 mod plan;
+mod planner;
 mod publication;
+mod rollback;
 mod session;
 mod source;
+mod summary;
+mod symlinks;
+mod takedown;
 mod upload;
 
 use std::{
@@ -18,28 +24,17 @@ use std::{
 };
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
+pub use error::{PublishError, Result};
 pub use exclude::Exclusions;
 pub use hashing::Hasher;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-pub use plan::{Deletion, Plan, Planner};
-pub use publication::{CommitOptions, publish_plan};
+pub use plan::{Deletion, Plan};
+pub use planner::Planner;
+pub use publication::{CommitOptions, PublishRequest, ReplacementOptions, publish_plan};
 pub use session::Session;
 pub use source::Scanner;
 use splitkey_catalog::state::CatalogPath;
-
-/// Failures of a publish that a caller may handle.
-#[derive(Debug, thiserror::Error)]
-pub enum PublishError {
-    #[error("nothing was changed: {0:#}")]
-    Conflict(anyhow::Error),
-    #[error(
-        "the outcome is unknown; repeat the command with --if-generation {base_generation}: {error:#}"
-    )]
-    UnknownOutcome {
-        base_generation: u64,
-        error: anyhow::Error,
-    },
-}
+pub use symlinks::{PublishedDirectory, SymlinkMapper};
 
 /// The bar is drawn only when standard error is a terminal.
 pub fn create_progress_bar(activity: &'static str, byte_count: u64) -> ProgressBar {

@@ -5,19 +5,21 @@ use std::{
     num::NonZeroU32,
 };
 
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt};
 use rayon::prelude::*;
-use splitkey_admin_api::publishing::{GetDigests, GetLostBlobs, Scope, compute_digest};
+use splitkey_admin_api::publishing::{GetDirectoryHashes, GetLostBlobs, Scope, hash_directory};
 use splitkey_catalog::state::{CatalogPath, Change, Content, Entry};
 use splitkey_store::BlobRef;
 
 use super::{
-    Exclusions, Session,
+    Exclusions, Planner, PublishError, Result,
     deletion_limit::{FileTotals, check_deletion},
-    session::{QUERY_CONCURRENCY, describe_absent_path},
+    hashing::collect_attributes,
+    planner::PathEntry,
     source::{SourceDirectory, SourceFile},
 };
+
+/// ftpsync's names, which end with a host name.
+const LOCK_FILE_PREFIXES: [&[u8]; 2] = [b"Archive-Update-in-Progress", b"Archive-Update-Required"];
 
 /// What happens to published paths that the source omits.
 #[derive(Clone, Copy, PartialEq)]
@@ -35,17 +37,17 @@ pub struct Plan {
     pub(super) sources: Vec<(BlobRef, SourceFile)>,
 }
 
-#[derive(Clone, Copy)]
-pub struct Planner<'a> {
-    pub(super) session: &'a Session,
-    /// The generation that the plan will be applied to.
-    pub(super) generation: u64,
+impl FromIterator<Change> for Plan {
+    fn from_iter<I: IntoIterator<Item = Change>>(changes: I) -> Self {
+        Self {
+            changes: changes.into_iter().collect(),
+            sources: Vec::new(),
+        }
+    }
 }
 
-type PathEntry = (CatalogPath, Entry);
-
 impl Planner<'_> {
-    /// Compares whole directories by digest first, so the traffic follows the number of
+    /// Compares whole directories by hash first, so the traffic follows the number of
     /// directories and the size of the changed ones.
     pub async fn plan_publish(
         self,
@@ -57,24 +59,24 @@ impl Planner<'_> {
         let Self {
             session,
             generation,
+            ..
         } = self;
         let paths = Vec::from_iter(
             directories
                 .iter()
                 .map(|directory| directory.catalog_path.clone()),
         );
-        let digests = session
-            .call_in_batches(&paths, |paths| GetDigests { generation, paths })
+        let hashes = session
+            .call_in_batches(&paths, |paths| GetDirectoryHashes { generation, paths })
             .await?;
-        let changed = Vec::from_par_iter(directories.par_iter().zip(digests).filter_map(
-            |(directory, digest)| {
+        let changed = Vec::from_par_iter(directories.par_iter().zip(hashes).filter_map(
+            |(directory, hash)| {
                 let children = directory
                     .children
                     .iter()
                     .map(|child| (&child.name[..], child.content.clone().into()));
-                digest
-                    .is_none_or(|digest| digest != compute_digest(children))
-                    .then_some((directory, digest.is_some()))
+                hash.is_none_or(|hash| hash != hash_directory(children))
+                    .then_some((directory, hash.is_some()))
             },
         ));
         let existing = Vec::from_iter(
@@ -96,13 +98,14 @@ impl Planner<'_> {
             let entries = session
                 .get_entries(generation, std::slice::from_ref(prefix))
                 .await?;
-            ensure!(
-                entries == [None],
-                "--prefix {prefix} is a file or a symlink in the catalog"
-            );
+            if entries != [None] {
+                let message = format!("--prefix {prefix} is a file or a symlink in the catalog");
+                return Err(PublishError::InvalidRequest(message));
+            }
             plan.changes
                 .push(Change::Put(prefix.clone(), Content::Directory.into()));
         }
+        let (takedowns, mut written_files) = (self.get_takedowns().await?, Vec::new());
         let mut added = FileTotals::default();
         for (directory, _) in changed {
             for child in &directory.children {
@@ -116,21 +119,39 @@ impl Planner<'_> {
                         if old.content == Content::Directory
                             && entry.content != Content::Directory =>
                     {
-                        ensure!(
-                            deletion != Deletion::Never,
-                            "{path} is a directory in the catalog; replacing it needs --delete"
-                        );
+                        if deletion == Deletion::Never {
+                            return Err(PublishError::InvalidRequest(format!(
+                                "{path} is a directory in the catalog; replacing it needs --delete"
+                            )));
+                        }
                         replaced_directories.push((path.clone(), old));
                     }
                     Some(_) => {}
                     None => added.add_content(&entry.content),
                 }
-                if let Content::File(blob) = entry.content
-                    && planned_blobs.insert(blob)
-                {
-                    plan.sources.push((blob, directory.get_file(child)));
+                if let Content::File(blob) = entry.content {
+                    if takedowns.contains(&blob) {
+                        eprintln!("warning: {path} is not served: its content is taken down");
+                    } else if planned_blobs.insert(blob) {
+                        plan.sources.push((blob, directory.get_file(child)));
+                    }
+                    written_files.push((plan.changes.len(), directory, child));
                 }
                 plan.changes.push(Change::Put(path, entry));
+            }
+        }
+
+        if self.has_second_format() {
+            let files = Vec::from_iter(
+                written_files
+                    .iter()
+                    .map(|&(_, directory, child)| (directory, child)),
+            );
+            let attributes = collect_attributes(&files).map_err(PublishError::Local)?;
+            for (&(index, ..), attributes) in written_files.iter().zip(attributes) {
+                if let Change::Put(path, entry) = &plan.changes[index] {
+                    plan.changes[index] = Change::PutFile(path.clone(), entry.clone(), attributes);
+                }
             }
         }
 
@@ -139,7 +160,7 @@ impl Planner<'_> {
             .call(GetLostBlobs {})
             .await?
             .into_iter()
-            .filter(|blob| !planned_blobs.contains(blob))
+            .filter(|blob| !planned_blobs.contains(blob) && !takedowns.contains(blob))
             .collect();
         for directory in directories {
             for child in &directory.children {
@@ -171,7 +192,8 @@ impl Planner<'_> {
                 .flat_map(|directory| &directory.private_children)
                 .collect();
             removed.extend(omitted.extract_if(.., |(path, _)| {
-                private_paths.contains(path)
+                is_lock_file(path)
+                    || private_paths.contains(path)
                     || (!private_paths.is_empty()
                         && path
                             .iter_ancestors()
@@ -197,51 +219,12 @@ impl Planner<'_> {
     }
 
     pub async fn plan_removal(self, paths: &[CatalogPath]) -> Result<Plan> {
-        let mut removed = Vec::new();
-        for (path, entry) in paths
-            .iter()
-            .zip(self.session.get_entries(self.generation, paths).await?)
-        {
-            ensure!(
-                !path.is_root(),
-                "the root directory cannot be removed; name the paths in it"
-            );
-            let entry = entry.with_context(|| describe_absent_path(path, self.generation))?;
-            removed.push((path.clone(), entry));
+        if paths.iter().any(CatalogPath::is_root) {
+            let message = "the root directory cannot be removed; name the paths in it";
+            return Err(PublishError::InvalidRequest(message.into()));
         }
-        let changes = convert_to_removals(self.add_descendants(removed).await?).collect();
-        Ok(Plan {
-            changes,
-            sources: Vec::new(),
-        })
-    }
-
-    pub async fn plan_rollback(self, target_generation: u64) -> Result<Plan> {
-        let scope = Scope::ChangedSince(self.generation);
-        let differences = self
-            .session
-            .list_entries(target_generation, CatalogPath::default(), scope)
-            .await?;
-        let paths = Vec::from_iter(differences.iter().map(|(path, _)| path.clone()));
-        let current_entries = self.session.get_entries(self.generation, &paths).await?;
-        let (mut removed, mut restored) = (Vec::new(), Vec::new());
-        for ((path, target), current) in differences.into_iter().zip(current_entries) {
-            if let Some(current) = current
-                && target.as_ref().is_none_or(|target| {
-                    current.content == Content::Directory && target.content != Content::Directory
-                })
-            {
-                removed.push((path.clone(), current));
-            }
-            restored.extend(target.map(|entry| Change::Put(path, entry)));
-        }
-        let changes = convert_to_removals(self.add_descendants(removed).await?)
-            .chain(restored)
-            .collect();
-        Ok(Plan {
-            changes,
-            sources: Vec::new(),
-        })
+        let removed = self.find_entries(self.generation, paths).await?;
+        Ok(convert_to_removals(self.add_descendants(removed).await?).collect())
     }
 
     /// Reads the published children of `directories`: all of them, or those that the source has.
@@ -274,37 +257,20 @@ impl Planner<'_> {
             .filter_map(|(path, entry)| Some((path, entry?)))
             .collect())
     }
+}
 
-    async fn list_directories(
-        self,
-        paths: Vec<CatalogPath>,
-        scope: Scope,
-    ) -> Result<Vec<PathEntry>> {
-        let listings = futures::stream::iter(paths)
-            .map(|path| self.session.list_entries(self.generation, path, scope));
-        let entries = listings.buffered(QUERY_CONCURRENCY).try_concat().await?;
-        Ok(entries
-            .into_iter()
-            .filter_map(|(path, entry)| Some((path, entry?)))
-            .collect())
-    }
-
-    /// Returns `entries` and everything below them, parents first.
-    async fn add_descendants(self, mut entries: Vec<PathEntry>) -> Result<Vec<PathEntry>> {
-        let directories = entries
+/// Downstream mirrors wait while such a file exists, so it gets no `--delete-after` period.
+fn is_lock_file(path: &CatalogPath) -> bool {
+    path.split_last().is_some_and(|(_, name)| {
+        LOCK_FILE_PREFIXES
             .iter()
-            .filter(|(_, entry)| entry.content == Content::Directory);
-        let paths = directories.map(|(path, _)| path.clone()).collect();
-        entries.extend(self.list_directories(paths, Scope::Descendants).await?);
-        entries.sort_by(|left, right| left.0.cmp(&right.0));
-        entries.dedup();
-        Ok(entries)
-    }
+            .any(|prefix| name.starts_with(prefix))
+    })
 }
 
 /// Removes path by path, children first: a large directory removed by one change would make
 /// responses wait while that log entry is applied.
-fn convert_to_removals(entries: Vec<PathEntry>) -> impl Iterator<Item = Change> {
+pub(super) fn convert_to_removals(entries: Vec<PathEntry>) -> impl Iterator<Item = Change> {
     entries
         .into_iter()
         .rev()

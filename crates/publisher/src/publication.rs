@@ -2,207 +2,222 @@
 
 use std::{
     collections::HashSet,
-    io::{BufWriter, Write},
+    io::Write,
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use backon::{BackoffBuilder, ExponentialBuilder};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
     publishing::{
-        Abort, Begin, Commit, FindMissing, GetGeneration, Prefetch, Replicate, Stage,
-        get_unix_time, split_changes,
+        Abandon, Abort, Begin, BeginScoped, CheckSpace, Commit, FindMissing, GetGeneration,
+        Prefetch, Replicate, Stage, get_unix_time, split_changes,
     },
 };
-use splitkey_catalog::state::{Change, PublicationId, Rejection};
+use splitkey_catalog::state::{CatalogPath, Change, PublicationId, Rejection};
 use splitkey_store::BlobRef;
 
 use super::{
-    Plan, Planner, Session, create_progress_bar, source::SourceFile, upload::upload_blobs,
+    Plan, Planner, PublishError, Result, Session, build_path_parser, create_progress_bar,
+    source::SourceFile,
+    summary::{print_changes, summarize_changes},
+    upload::upload_blobs,
 };
-use crate::PublishError;
 
 const UPLOAD_CONCURRENCY: usize = 8;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// Attempts that may lose to another publisher, however long each one takes.
-const MIN_ATTEMPT_COUNT: u32 = 5;
+const MIN_ATTEMPT_COUNT: usize = 5;
+const CONFLICT_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(15))
+    .with_max_delay(Duration::from_millis(150))
+    .with_jitter()
+    .without_max_times();
+/// The leader releases what a publisher could not release within this time.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct CommitOptions {
     /// Print the changes without making them
     #[arg(long)]
     dry_run: bool,
-    /// Exit with code 3 unless this is the current generation; makes a retry safe
+    /// Exit with code 3 if a later generation overlaps this command's paths; makes a retry safe
     #[arg(long, value_name = "GENERATION")]
     if_generation: Option<u64>,
+}
+
+#[derive(Default, clap::Args)]
+pub struct ReplacementOptions {
+    /// Replace changed files at or below this immutable path; caches may keep the old content
+    #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
+    pub replace_immutable: Vec<CatalogPath>,
+}
+
+/// What a command asks for, apart from its changes.
+#[derive(Default)]
+pub struct PublishRequest {
+    pub description: String,
+    /// Contains every path that the plan reads or changes. `None` is for takedowns.
+    pub prefix: Option<CatalogPath>,
+    /// `prefix` is the root of a published directory.
+    pub is_archive: bool,
+    pub replacement: ReplacementOptions,
     /// Longest wait for the edges to fetch new blobs before the commit.
-    #[arg(skip)]
     pub prefetch_timeout: Option<Duration>,
 }
 
 /// Commits the plan that `build_plan` makes for the current generation and prints a summary. When
-/// another publisher commits first, the plan is built again, from the source as it is then.
+/// an overlapping publish commits first, the plan is built again, from the source as it is then.
 pub async fn publish_plan(
     session: &Session,
     options: &CommitOptions,
-    description: &str,
+    request: PublishRequest,
     mut build_plan: impl AsyncFnMut(Planner) -> Result<Plan>,
 ) -> Result<()> {
     let mut publication = Publication {
         session,
-        description,
-        prefetch_timeout: options.prefetch_timeout,
+        options,
+        request,
         opened_ids: Vec::new(),
         uploaded_count: 0,
         uploaded_size: 0,
     };
-    let (start, mut attempt_count) = (Instant::now(), 0);
-    let (generation, plan) = loop {
-        attempt_count += 1;
-        let attempt = async {
-            let generation = session.call(GetGeneration {}).await?;
-            if let Some(expected) = options
-                .if_generation
-                .filter(|expected| *expected != generation)
+    let start = Instant::now();
+    let mut delays = CONFLICT_BACKOFF.build().zip(1..);
+    let result = loop {
+        match (
+            publication.run_attempt(&mut build_plan).await,
+            delays.next(),
+        ) {
+            (Err(PublishError::Conflict { .. }), Some((delay, attempt_count)))
+                if options.if_generation.is_none()
+                    && (attempt_count < MIN_ATTEMPT_COUNT
+                        || start.elapsed() <= session.timeout) =>
             {
-                return Err(Rejection::Conflict {
-                    expected,
-                    current: generation,
-                }
-                .into());
+                tokio::time::sleep(delay).await;
             }
-            let result = async {
-                let plan = build_plan(Planner {
-                    session,
-                    generation,
-                })
-                .await?;
-                let committed = if options.dry_run {
-                    None
-                } else {
-                    Some(publication.run_attempt(generation, &plan).await?)
-                };
-                anyhow::Ok((committed, plan))
-            };
-            result.await.map_err(|error| match error.downcast_ref() {
-                // Other publishes have pushed the compared generation out of the history.
-                Some(&Rejection::GenerationNotRetained(expired)) if expired == generation => {
-                    Rejection::Conflict {
-                        expected: generation,
-                        current: generation + 1,
-                    }
-                    .into()
-                }
-                _ => error,
-            })
-        };
-        match attempt.await {
-            Err::<_, anyhow::Error>(error)
-                if matches!(error.downcast_ref(), Some(Rejection::Conflict { .. })) =>
-            {
-                if options.if_generation.is_some()
-                    || (attempt_count >= MIN_ATTEMPT_COUNT && start.elapsed() > session.timeout)
-                {
-                    return Err(PublishError::Conflict(error).into());
-                }
-                tokio::time::sleep(
-                    Duration::from_millis(50).mul_f64(rand::random()) * attempt_count.min(10),
-                )
-                .await;
-            }
-            result => break result?,
+            (result, _) => break result,
         }
     };
-    let Some(generation) = generation else {
-        return print_changes(&plan.changes);
-    };
-    // A closed standard output must not change the exit code.
-    let _ = writeln!(
-        std::io::stdout(),
-        "generation {generation} confirmed: {}; uploaded {} blobs ({})",
-        summarize_changes(&plan.changes),
-        publication.uploaded_count,
-        ByteSize(publication.uploaded_size),
-    );
-    publication.opened_ids.pop();
-    // Reservations that are not released here time out.
-    futures::future::join_all(
-        publication
-            .opened_ids
-            .into_iter()
-            .map(|id| session.call(Abort { id })),
-    )
-    .await;
-    Ok(())
-}
-
-fn get_action_name(change: &Change) -> &'static str {
-    match change {
-        Change::Put(_, entry) if entry.expires_at.is_some() => "expire",
-        Change::Put(..) => "write",
-        Change::Remove(_) => "remove",
-        Change::SetImmutable(_, true) => "immutable",
-        Change::SetImmutable(_, false) => "mutable",
-    }
-}
-
-fn summarize_changes(changes: &[Change]) -> String {
-    let [written, removed, expiring] = ["write", "remove", "expire"].map(|name| {
-        changes
-            .iter()
-            .filter(|change| get_action_name(change) == name)
-            .count()
-    });
-    format!("{written} paths written, {removed} removed, {expiring} set to expire")
-}
-
-fn print_changes(changes: &[Change]) -> Result<()> {
-    let mut output = BufWriter::new(std::io::stdout().lock());
-    for change @ (Change::Put(path, _) | Change::Remove(path) | Change::SetImmutable(path, _)) in
-        changes
-    {
-        writeln!(output, "{:9} {path}", get_action_name(change))?;
-    }
-    writeln!(output, "dry run: {}", summarize_changes(changes))?;
-    Ok(output.flush()?)
+    let _ = tokio::time::timeout(RELEASE_TIMEOUT, publication.release_attempts(&result)).await;
+    result
 }
 
 struct Publication<'a> {
     session: &'a Session,
-    description: &'a str,
-    /// Taken by the first attempt that gets that far, so that edges cannot delay the retries too.
-    prefetch_timeout: Option<Duration>,
-    /// Attempts that lost a conflict stay open, so that their uploads remain reserved.
-    opened_ids: Vec<PublicationId>,
+    options: &'a CommitOptions,
+    request: PublishRequest,
+    /// Attempts that lost a conflict stay open, so that their uploads remain reserved. Each is
+    /// paired with whether it is scoped.
+    opened_ids: Vec<(PublicationId, bool)>,
     uploaded_count: usize,
     uploaded_size: u64,
 }
 
 impl Publication<'_> {
-    async fn run_attempt(&mut self, base_generation: u64, plan: &Plan) -> Result<u64> {
+    async fn run_attempt(
+        &mut self,
+        build_plan: &mut impl AsyncFnMut(Planner) -> Result<Plan>,
+    ) -> Result<()> {
         let session = self.session;
+        let (generation, capabilities) =
+            tokio::try_join!(session.call(GetGeneration {}), session.get_capabilities())?;
+        let planner = Planner {
+            session,
+            generation,
+            capabilities: &capabilities,
+        };
+        if let Some(expected) = self.options.if_generation {
+            planner
+                .check_unchanged_since(expected, self.request.prefix.as_ref())
+                .await?;
+        }
+        let attempt = async {
+            let mut plan = build_plan(planner).await?;
+            let replaceable_prefixes = &self.request.replacement.replace_immutable;
+            if !replaceable_prefixes.is_empty() {
+                planner.require_second_format()?;
+                let changes = replaceable_prefixes
+                    .iter()
+                    .cloned()
+                    .map(Change::AllowReplacement);
+                plan.changes.splice(0..0, changes);
+            }
+            if self.options.dry_run {
+                return print_changes(&plan.changes).map_err(PublishError::from_local);
+            }
+            let new_generation = self.commit_plan(planner, &plan).await?;
+            self.opened_ids.pop();
+            // A closed standard output must not change the exit code.
+            let _ = writeln!(
+                std::io::stdout(),
+                "generation {new_generation} confirmed: {}; uploaded {} blobs ({})",
+                summarize_changes(&plan.changes),
+                self.uploaded_count,
+                ByteSize(self.uploaded_size),
+            );
+            Ok(())
+        };
+        attempt.await.map_err(|error| match error {
+            // Other publishes have pushed the compared generation out of the history.
+            PublishError::Rejected(Rejection::GenerationNotRetained(expired))
+                if (generation..=generation + 1).contains(&expired) =>
+            {
+                PublishError::Conflict {
+                    expected: generation,
+                    current: expired + 1,
+                }
+            }
+            other => other,
+        })
+    }
+
+    /// After a failure, the uploads stay reserved for a retry while the origins have room for them.
+    async fn release_attempts(&self, result: &Result<()>) {
+        let is_final = matches!(
+            result,
+            Ok(()) | Err(PublishError::Immutable(_) | PublishError::Rejected(_))
+        );
+        for &(id, is_scoped) in &self.opened_ids {
+            if is_final {
+                let _ = self.session.call(Abort { id }).await;
+            } else if is_scoped {
+                let _ = self.session.call(Abandon { id }).await;
+            }
+        }
+    }
+
+    async fn commit_plan(&mut self, planner: Planner<'_>, plan: &Plan) -> Result<u64> {
+        let (session, is_scoped) = (self.session, planner.has_second_format());
         let id = PublicationId {
-            base_generation,
+            base_generation: planner.generation,
             nonce: rand::random(),
         };
-        session
-            .call(Begin {
-                id,
-                time: get_unix_time(),
-            })
-            .await?;
-        self.opened_ids.push(id);
+        let (prefix, is_archive) = (self.request.prefix.clone(), self.request.is_archive);
+        let begin = async || {
+            let (time, prefix) = (get_unix_time(), prefix.clone());
+            match is_scoped {
+                true => {
+                    session
+                        .call(BeginScoped {
+                            id,
+                            time,
+                            prefix,
+                            is_archive,
+                        })
+                        .await
+                }
+                false => session.call(Begin { id, time }).await,
+            }
+        };
+        begin().await?;
+        self.opened_ids.push((id, is_scoped));
         let renewals = async {
             loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
-                let _ = session
-                    .call(Begin {
-                        id,
-                        time: get_unix_time(),
-                    })
-                    .await;
+                let _ = begin().await;
             }
         };
         let steps = async {
@@ -218,7 +233,7 @@ impl Publication<'_> {
             }
             if !plan.sources.is_empty() {
                 let upload_start = Instant::now();
-                self.upload_missing(&plan.sources).await?;
+                self.upload_missing(&plan.sources, is_scoped).await?;
                 // An origin refuses the requests for a blob that it is still fetching.
                 session
                     .call(Replicate {
@@ -227,7 +242,8 @@ impl Publication<'_> {
                     })
                     .await?;
             }
-            if let Some(timeout) = self.prefetch_timeout.take() {
+            // Taken by the first attempt that gets this far, so that edges cannot delay the retries too.
+            if let Some(timeout) = self.request.prefetch_timeout.take() {
                 let report = session.call(Prefetch { id, timeout }).await?;
                 eprintln!(
                     "prefetched {} of {} segments, counted once per region",
@@ -242,7 +258,11 @@ impl Publication<'_> {
         }
     }
 
-    async fn upload_missing(&mut self, sources: &[(BlobRef, SourceFile)]) -> Result<()> {
+    async fn upload_missing(
+        &mut self,
+        sources: &[(BlobRef, SourceFile)],
+        checks_space: bool,
+    ) -> Result<()> {
         let session = self.session;
         let blobs = Vec::from_iter(sources.iter().map(|(blob, _)| *blob));
         let missing: HashSet<_> = session
@@ -252,6 +272,9 @@ impl Publication<'_> {
             .collect();
         let sources = Vec::from_iter(sources.iter().filter(|(blob, _)| missing.contains(blob)));
         let size = missing.iter().map(|blob| blob.size).sum();
+        if checks_space && size > pack::CHUNK_SIZE as u64 {
+            session.call(CheckSpace { size }).await?;
+        }
         let progress = &create_progress_bar("uploading", size);
         futures::stream::iter(pack::split_into_packs(&sources, |(blob, _)| *blob))
             .map(Ok)
@@ -267,33 +290,30 @@ impl Publication<'_> {
     }
 
     async fn commit(&self, id: PublicationId, batch_count: usize) -> Result<u64> {
-        let error = match self
+        let description = self.request.description.clone();
+        let cause = match self
             .session
             .call(Commit {
                 id,
                 batch_count,
-                description: self.description.into(),
+                description,
             })
             .await
         {
-            Err(error)
-                if matches!(
-                    error.downcast_ref(),
-                    None | Some(Rejection::GenerationNotRetained(_))
-                ) =>
-            {
-                error
-            }
+            Err(
+                error @ (PublishError::Rpc(_)
+                | PublishError::Unavailable { .. }
+                | PublishError::Rejected(Rejection::GenerationNotRetained(_))),
+            ) => Box::new(error),
             verdict => return verdict,
         };
         // The commit may be in the log. Whichever of it and the abort is first decides.
         match self.session.call(Abort { id }).await {
-            Ok(generation) => generation.ok_or(error.context("nothing was changed")),
+            Ok(generation) => generation.ok_or(PublishError::Aborted(cause)),
             Err(_) => Err(PublishError::UnknownOutcome {
                 base_generation: id.base_generation,
-                error,
-            }
-            .into()),
+                cause,
+            }),
         }
     }
 }

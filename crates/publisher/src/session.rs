@@ -5,18 +5,24 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
-use futures::{StreamExt, TryStreamExt, future::select_ok};
-use http::StatusCode;
+use backon::{BackoffBuilder, ExponentialBuilder};
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use splitkey_admin_api::publishing::{
-    BATCH_LENGTH, CONNECTIONS_PER_PEER, GetEntries, GetGeneration, List, Request, Scope,
+    BATCH_LENGTH, CONNECTIONS_PER_PEER, Call, Capabilities, GetCapabilities, GetEntries,
+    GetGeneration, List, Request, Scope, get_unix_time,
 };
-use splitkey_catalog::state::{CatalogPath, Entry, Outcome, Rejection};
-use splitkey_link::{Credentials, Endpoint, Role, rpc};
-use tokio::time::sleep;
+use splitkey_catalog::state::{CatalogPath, Entry};
+use splitkey_link::{Credentials, Endpoint, rpc};
+use tokio::time::{sleep, timeout};
+
+use super::{PublishError, Result};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const FAILOVER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const FAILOVER_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(10))
+    .with_max_delay(Duration::from_millis(500))
+    .without_max_times();
 pub(super) const QUERY_CONCURRENCY: usize = 16;
 
 pub struct Session {
@@ -30,15 +36,10 @@ pub struct Session {
     origin_index: AtomicUsize,
 }
 
-pub(super) fn describe_absent_path(path: &CatalogPath, generation: u64) -> String {
-    format!("{path} is not in generation {generation} (symlinks are not followed)")
-}
-
-fn is_retryable(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|error| match error {
-        rpc::Error::Status { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
-        _ => true,
-    })
+pub(super) fn describe_absent_path(path: &CatalogPath, generation: u64) -> PublishError {
+    PublishError::InvalidRequest(format!(
+        "{path} is not in generation {generation} (symlinks are not followed)"
+    ))
 }
 
 impl Session {
@@ -57,14 +58,27 @@ impl Session {
             origins,
             origin_index: AtomicUsize::new(0),
         };
-        let probes = session.origins.iter().enumerate().map(|(index, origin)| {
-            let probe = session.call_origin(origin, &GetGeneration {});
-            Box::pin(async move { probe.await.map(|_| index) })
-        });
-        if let Ok((index, _)) = select_ok(probes).await {
+        if let Some(index) = session.find_responsive_origin(|_| true).await {
             session.origin_index.store(index, Ordering::Relaxed);
         }
         session
+    }
+
+    async fn probe_origin(&self, origin: &Endpoint) -> Result<u64> {
+        let call = Call::<GetGeneration>::default();
+        Ok((self.probe_client.invoke(call, origin, &GetGeneration {})).await??)
+    }
+
+    /// Returns the index of the candidate that answers first, if any answers.
+    async fn find_responsive_origin(&self, is_candidate: impl Fn(usize) -> bool) -> Option<usize> {
+        let candidates = (0..self.origins.len()).filter(|index| is_candidate(*index));
+        let probes = FuturesUnordered::from_iter(candidates.map(async |index| {
+            self.probe_origin(&self.origins[index])
+                .await
+                .ok()
+                .map(|_| index)
+        }));
+        probes.filter_map(std::future::ready).next().await
     }
 
     /// Returns each of several clients in turn, so that uploads use several connections.
@@ -77,31 +91,17 @@ impl Session {
     /// A fixed timeout cannot tell a frozen origin from a long upload. The tolerance grows with the
     /// time already spent, which a failover discards.
     async fn wait_until_unresponsive(&self, origin: &Endpoint) {
-        let probe = |origin| {
-            Box::pin(self.probe_client.call::<Outcome>(
-                origin,
-                Role::Origin,
-                GetGeneration::PATH,
-                &GetGeneration {},
-            ))
-        };
         let start = Instant::now();
         while self.origins.len() > 1 {
             sleep(PROBE_INTERVAL).await;
             let other_reply = async {
-                let _ = select_ok(
-                    self.origins
-                        .iter()
-                        .filter(|other| *other != origin)
-                        .map(probe),
-                )
-                .await
-                .ok()?;
+                self.find_responsive_origin(|index| self.origins[index] != *origin)
+                    .await?;
                 sleep(PROBE_INTERVAL + start.elapsed() / 2).await;
                 Some(())
             };
             tokio::select! {
-                _ = probe(origin) => {}
+                _ = self.probe_origin(origin) => {}
                 Some(()) = other_reply => return,
             }
         }
@@ -109,7 +109,7 @@ impl Session {
     }
 
     /// Runs `attempt` on one origin after another until it succeeds, fails with an error that is
-    /// not a transient [`rpc::Error`], or has failed for the session's timeout.
+    /// not transient, or has failed for the session's timeout.
     pub async fn run_with_failover<'a, T, F>(
         &'a self,
         attempt: impl Fn(&'a Endpoint) -> F,
@@ -117,7 +117,7 @@ impl Session {
     where
         F: Future<Output = Result<T>>,
     {
-        let (mut first_failure, mut delay) = (None, Duration::from_millis(10));
+        let (mut first_failure, mut delays) = (None, FAILOVER_BACKOFF.build());
         let mut failures = vec![String::new(); self.origins.len()];
         loop {
             let index = self.origin_index.load(Ordering::Relaxed);
@@ -128,46 +128,58 @@ impl Session {
                 }
             };
             match result {
-                Err(error) if is_retryable(&error) => {
+                Err(error) if error.is_transient() => {
                     failures[index] = format!("\n  {}: {error:#}", self.origins[index].name);
                 }
                 result => return result,
             }
             if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.timeout {
-                bail!(
-                    "no origin completed the request within {:?}:{}",
-                    self.timeout,
-                    failures.concat()
-                );
+                return Err(PublishError::Unavailable {
+                    timeout: self.timeout,
+                    failures: failures.concat(),
+                });
             }
-            let next_index = (index + 1) % self.origins.len();
+            // The next origin in order may be the one whose pause caused this failure.
+            let has_untried_origin = failures.iter().any(String::is_empty);
+            let is_candidate = |other: usize| {
+                other != index && (!has_untried_origin || failures[other].is_empty())
+            };
+            let responsive = timeout(
+                FAILOVER_PROBE_TIMEOUT,
+                self.find_responsive_origin(is_candidate),
+            );
+            let next_index =
+                (responsive.await.ok().flatten()).unwrap_or((index + 1) % self.origins.len());
             let _ = self.origin_index.compare_exchange(
                 index,
                 next_index,
                 Ordering::Relaxed,
                 Ordering::Relaxed,
             );
-            sleep(delay).await;
-            delay = MAX_RETRY_DELAY.min(delay * 2);
+            sleep(delays.next().unwrap_or_default()).await;
         }
     }
 
-    async fn call_origin<R: Request>(&self, origin: &Endpoint, request: &R) -> Result<R::Reply> {
-        let reply: Result<_, Rejection> = self
-            .client
-            .call(origin, Role::Origin, R::PATH, request)
-            .await?;
-        Ok(reply?)
+    pub async fn call<R: Request>(&self, request: R) -> Result<R::Reply> {
+        let request = &request;
+        self.run_with_failover(|origin| async move {
+            Ok((self.client.invoke(Call::<R>::default(), origin, request)).await??)
+        })
+        .await
     }
 
-    /// A [`Rejection`] can be recovered from the error by downcasting.
-    pub async fn call<R: Request>(&self, request: R) -> Result<R::Reply> {
-        self.run_with_failover(|origin| self.call_origin(origin, &request))
-            .await
+    pub async fn get_capabilities(&self) -> Result<Capabilities> {
+        match self.call(GetCapabilities {}).await {
+            Err(error) if error.is_unknown_route() => Ok(Capabilities {
+                upgrade_obstacle: Some("an origin runs release 0.1.0".into()),
+                time: get_unix_time(),
+            }),
+            result => result,
+        }
     }
 
     /// Sends `items` in batches and concatenates the replies.
-    pub(super) async fn call_in_batches<T: Clone, U, R: Request<Reply = Vec<U>>>(
+    pub async fn call_in_batches<T: Clone, U, R: Request<Reply = Vec<U>>>(
         &self,
         items: &[T],
         build_request: impl Fn(Vec<T>) -> R,
@@ -209,7 +221,7 @@ impl Session {
             .flatten();
         Ok((
             generation,
-            entry.with_context(|| describe_absent_path(path, generation))?,
+            entry.ok_or_else(|| describe_absent_path(path, generation))?,
         ))
     }
 

@@ -8,7 +8,7 @@ use std::{
         ffi::{OsStrExt, OsStringExt},
         fs::{FileExt, MetadataExt},
     },
-    path::{Component, Path, PathBuf},
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -18,7 +18,7 @@ use splitkey_admin_api::pack::CHUNK_SIZE;
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_store::{BlobHash, BlobRef};
 
-use super::Exclusions;
+use super::{Exclusions, SymlinkMapper};
 
 /// Where `rsync --delay-updates` keeps files until its transfer ends.
 const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
@@ -106,6 +106,8 @@ pub(super) struct SourceEntry {
     pub name: Box<[u8]>,
     /// A file's hash is zero until the [`Hasher`](super::Hasher) has run.
     pub content: Content,
+    /// Set if the [`Hasher`](super::Hasher) has read the file.
+    pub sha256: Option<Box<[u8; 32]>>,
     pub version: FileVersion,
 }
 
@@ -144,6 +146,7 @@ pub struct Scanner<'a> {
     pub root: &'a Path,
     pub prefix: &'a CatalogPath,
     pub exclusions: &'a Exclusions,
+    pub symlink_mapper: SymlinkMapper,
     /// Also publish what other users may not read.
     pub includes_private: bool,
 }
@@ -248,11 +251,11 @@ impl Scanner<'_> {
                 entry.path()
             );
             return Ok(None);
-        } else if let Some(target) = self.read_symlink(&entry.path())? {
+        } else if let Some(target) = self.symlink_mapper.read_target(&entry.path(), parent)? {
             Content::Symlink(target.into_os_string().into_vec().into())
         } else {
             eprintln!(
-                "warning: skipped {:?}: the symlink leaves the published directory",
+                "warning: skipped {:?}: the symlink leaves the published directory; see --symlink-to",
                 entry.path()
             );
             return Ok(None);
@@ -260,42 +263,8 @@ impl Scanner<'_> {
         Ok(Some(ScannedEntry::Published(SourceEntry {
             name,
             content,
+            sha256: None,
             version: (&metadata).into(),
         })))
-    }
-
-    /// Returns the symlink's target as a relative path, or `None` if it is outside the root.
-    fn read_symlink(&self, path: &Path) -> Result<Option<PathBuf>> {
-        let depth = path.strip_prefix(self.root)?.components().count() - 1;
-        let mut target = fs::read_link(path)?;
-        // An absolute target may reach the root through symlinks, as the command's argument may.
-        let root_alias = (target.ancestors())
-            .filter(|ancestor| {
-                ancestor.is_absolute()
-                    && ancestor.canonicalize().is_ok_and(|path| path == self.root)
-            })
-            .last();
-        if let Some(root_alias) = root_alias {
-            let below_root = target.strip_prefix(root_alias)?;
-            let to_root = if depth == 0 {
-                ".".into()
-            } else {
-                "../".repeat(depth)
-            };
-            target = Path::new(&to_root).join(below_root);
-        }
-        let final_depth = target
-            .components()
-            .try_fold(depth, |depth, component| match component {
-                Component::Normal(_) => Some(depth + 1),
-                Component::CurDir => Some(depth),
-                Component::ParentDir => depth.checked_sub(1),
-                Component::RootDir | Component::Prefix(_) => None,
-            });
-        let leaves_indirectly = || {
-            path.canonicalize()
-                .is_ok_and(|resolved| !resolved.starts_with(self.root))
-        };
-        Ok((final_depth.is_some() && !leaves_indirectly()).then_some(target))
     }
 }

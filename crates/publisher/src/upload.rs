@@ -9,18 +9,19 @@ use std::{
     },
 };
 
-use anyhow::Result;
-use http::StatusCode;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use splitkey_admin_api::{
     pack,
-    publishing::{Stripe, UPLOAD_PATH, UPLOAD_STRIPE_PATH, is_segmented},
+    publishing::{Stripe, UPLOAD_ROUTE, UPLOAD_STRIPE_ROUTE, is_segmented},
 };
-use splitkey_link::{Endpoint, Role, rpc};
+use splitkey_link::{
+    Endpoint, Role,
+    rpc::{self, Route},
+};
 use splitkey_store::{BlobRef, BlobTree, Segment};
 
-use super::{Session, source::SourceFile};
+use super::{PublishError, Result, Session, source::SourceFile};
 
 /// Returns once the blobs of one pack are durable on a majority of the voters.
 pub(super) async fn upload_blobs(
@@ -37,7 +38,7 @@ pub(super) async fn upload_blobs(
             progress.inc(size);
         }
     };
-    let revert_progress = |_: &anyhow::Error| progress.dec(sent_size.swap(0, Ordering::Relaxed));
+    let revert_progress = |_: &PublishError| progress.dec(sent_size.swap(0, Ordering::Relaxed));
     if let [(blob, file)] = sources
         && blob.size > pack::MAX_PACK_SIZE
         && is_segmented(blob)
@@ -45,7 +46,7 @@ pub(super) async fn upload_blobs(
         let result = upload_stripes(session, origin, *blob, file, report_progress.clone()).await;
         match result.inspect_err(revert_progress) {
             // An origin of release 0.1.0 takes only packs.
-            Err(error) if is_not_found(&error) => {}
+            Err(error) if error.is_unknown_route() => {}
             result => return result,
         }
     }
@@ -53,13 +54,9 @@ pub(super) async fn upload_blobs(
     let body = pack::encode_pack(&blobs, move |index, output| {
         files[index].copy_content(output, &report_progress)
     });
-    send_body(session.get_upload_client(), origin, UPLOAD_PATH, body)
+    send_body(session.get_upload_client(), origin, UPLOAD_ROUTE, body)
         .await
         .inspect_err(revert_progress)
-}
-
-fn is_not_found(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(rpc::Error::Status { status, .. }) if *status == StatusCode::NOT_FOUND)
 }
 
 /// Sends each segment with its proof, so that the origin can verify and forward it at once.
@@ -71,7 +68,8 @@ async fn upload_stripes(
     report_progress: impl Fn(u64) + Clone + Send + 'static,
 ) -> Result<()> {
     let owned_source = source.clone();
-    let tree = tokio::task::spawn_blocking(move || compute_tree(blob, &owned_source)).await??;
+    let tree = tokio::task::spawn_blocking(move || compute_tree(blob, &owned_source));
+    let tree = join_local_task(tree).await?;
     let tree = Arc::new(tree);
     let uploads = Stripe::list(blob).map(|stripe| {
         let (source, tree, report_progress) =
@@ -91,14 +89,14 @@ async fn upload_stripes(
         send_body(
             session.get_upload_client(),
             origin,
-            UPLOAD_STRIPE_PATH,
+            UPLOAD_STRIPE_ROUTE,
             body,
         )
     });
     futures::future::try_join_all(uploads).await.map(drop)
 }
 
-fn compute_tree(blob: BlobRef, source: &SourceFile) -> Result<BlobTree> {
+fn compute_tree(blob: BlobRef, source: &SourceFile) -> anyhow::Result<BlobTree> {
     let leaves: Vec<_> = source.read_unchanged(|file| {
         Vec::from_iter(Segment::list(blob))
             .into_par_iter()
@@ -116,16 +114,23 @@ fn read_segment(file: &std::fs::File, segment: Segment, content: &mut Vec<u8>) -
     file.read_exact_at(content, segment.range().start)
 }
 
+async fn join_local_task<T>(task: tokio::task::JoinHandle<anyhow::Result<T>>) -> Result<T> {
+    let result = task.await.map_err(PublishError::from_local)?;
+    result.map_err(PublishError::Local)
+}
+
 async fn send_body(
     client: &rpc::Client,
     origin: &Endpoint,
-    path: &str,
+    route: Route,
     (body, reader): pack::EncodedBody,
 ) -> Result<()> {
-    let request = http::Request::post(path).body(body)?;
+    let request = http::Request::post(route.path)
+        .body(body)
+        .map_err(PublishError::from_local)?;
     // An unread response would keep the stream open, and with it the reader.
     let response = client.send(origin, Role::Origin, request).await.map(drop);
     // A local failure is the cause of the origin's, and another attempt would not help.
-    reader.await??;
+    join_local_task(reader).await?;
     Ok(response?)
 }

@@ -5,12 +5,10 @@ use std::time::Duration;
 use futures::{StreamExt, stream::FuturesUnordered};
 use splitkey_admin_api::publishing::get_unix_time;
 use splitkey_catalog::ClusterView;
-use splitkey_link::Role;
 use tokio::time::timeout;
 
-use super::Replicator;
+use super::{Replicator, peer_api::GetTime};
 
-pub(super) const TIME_PATH: &str = "/origin/publishing/time";
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds that are this close need no further replies.
 const AGREEMENT_SECONDS: u64 = 2;
@@ -52,7 +50,7 @@ pub(super) async fn read_time_bounds(replicator: &Replicator) -> Option<TimeBoun
             get_unix_time()
         } else {
             let client = &replicator.0.control_client;
-            let request = client.call(endpoint, Role::Origin, TIME_PATH, &());
+            let request = client.invoke(GetTime, endpoint, &());
             timeout(REPLY_TIMEOUT, request).await.ok()?.ok()?
         };
         Some((endpoint.name.as_str(), time))

@@ -8,12 +8,14 @@ use std::{
 use splitkey_admin_api::publishing::{Commit, split_changes};
 use splitkey_catalog::{
     CatalogState, Command,
-    state::{Change, PublicationId},
+    state::{CatalogPath, Change, Provenance, PublicationId},
 };
 
 use super::{PublishingConfig, Replicator, admin, clock::read_time_bounds};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A publisher renews its publication every 10 s.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(2);
 
 #[derive(Default)]
 struct Expirer {
@@ -49,6 +51,19 @@ fn find_oldest_retained(state: &CatalogState, config: &PublishingConfig, now: u6
         .max(oldest_allowed)
 }
 
+/// Keeps only the paths in the first path's archive, so that their removal conflicts with no other.
+fn retain_first_archive(state: &CatalogState, paths: &mut Vec<CatalogPath>) {
+    let provenances =
+        (state.iter_generations()).filter_map(|summary| state.get_provenance(summary.generation));
+    let archive = (provenances.filter(|provenance| provenance.is_archive))
+        .filter_map(|provenance| provenance.prefix.as_ref())
+        .filter(|prefix| paths.first().is_some_and(|path| prefix.contains(path)))
+        .max_by_key(|prefix| prefix.as_bytes().len());
+    if let Some(archive) = archive {
+        paths.retain(|path| archive.contains(path));
+    }
+}
+
 impl Expirer {
     async fn expire_due_items(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
         let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
@@ -68,6 +83,11 @@ impl Expirer {
         for (&(id, _), first_seen) in &self.renewals {
             if first_seen.elapsed() > config.publication_timeout {
                 catalog.propose(Command::Abort { id }).await??;
+            } else if first_seen.elapsed() > ABANDONMENT_TIMEOUT
+                && state.get_publication_provenance(id).is_some()
+                && !state.is_abandoned(id)
+            {
+                catalog.propose(Command::Abandon { id }).await??;
             }
         }
         // Without the clocks of a majority, only `max_generations` takes effect.
@@ -87,20 +107,29 @@ impl Expirer {
         if self.next_path_expiry.0 == base_generation && now < self.next_path_expiry.1 {
             return Ok(());
         }
-        let expired = replicator
-            .run_blocking(move |_| state.get_current_tree().find_expired_paths(now))
+        let tree = state.get_current_tree().clone();
+        let mut expired = replicator
+            .run_blocking(move |_| tree.find_expired_paths(now))
             .await;
         if expired.paths.is_empty() {
             self.next_path_expiry = (base_generation, expired.next_expiry);
             return Ok(());
         }
+        retain_first_archive(&state, &mut expired.paths);
+        let provenance = Provenance {
+            author: replicator.0.name.clone(),
+            prefix: Some(CatalogPath::find_common_prefix(&expired.paths)),
+            is_archive: false,
+        };
         let changes = Vec::from_iter(expired.paths.into_iter().map(Change::Remove));
         let batches = split_changes(&changes);
         let id = PublicationId {
             base_generation,
             nonce: rand::random(),
         };
-        catalog.propose(Command::Begin { id, time: now }).await??;
+        catalog
+            .propose(replicator.create_begin_command(id, now, provenance))
+            .await??;
         for (batch_index, &batch) in batches.iter().enumerate() {
             catalog
                 .propose(Command::Stage {
@@ -111,22 +140,22 @@ impl Expirer {
                 .await??;
         }
         let description = "remove paths whose --delete-after period has ended".into();
-        admin::commit(
-            replicator.clone(),
+        admin::commit_publication(
+            replicator,
             Commit {
                 id,
                 batch_count: batches.len(),
                 description,
             },
         )
-        .await
-        .map(drop)
+        .await?;
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use splitkey_catalog::state::{CatalogPath, Content};
+    use splitkey_catalog::state::Content;
 
     use super::*;
 

@@ -6,13 +6,15 @@ mod admin;
 mod clock;
 mod exchange;
 mod expiry;
+mod free_space;
 mod inventory;
+mod peer_api;
 mod repair;
 mod replicator;
 
 use std::time::Duration;
 
-pub use admin::router;
+pub use admin::create_routes as router;
 use bytesize::ByteSize;
 pub use replicator::Replicator;
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,8 @@ pub struct PublishingConfig {
     pub audit_interval: Duration,
     /// Bytes per second that scrubbing reads to find corrupt blobs. Zero disables scrubbing.
     pub scrub_rate: ByteSize,
+    /// Disk space that blobs leave free for the catalog, up to a tenth of the file system.
+    pub min_free_space: ByteSize,
 }
 
 impl Default for PublishingConfig {
@@ -48,6 +52,7 @@ impl Default for PublishingConfig {
             publication_timeout: Duration::from_hours(24),
             audit_interval: Duration::from_mins(10),
             scrub_rate: ByteSize::mib(16),
+            min_free_space: ByteSize::gib(2),
         }
     }
 }

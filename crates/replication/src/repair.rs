@@ -1,19 +1,23 @@
 //! Background tasks that keep every retained blob, and nothing else, on every origin.
 
-use std::{collections::HashMap, sync::LazyLock, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant},
+};
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::{StreamExt, stream::FuturesUnordered};
 use prometheus::{IntGauge, register_int_gauge};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
-use splitkey_catalog::CatalogState;
-use splitkey_link::{Endpoint, Role};
+use splitkey_catalog::{CatalogState, Command};
+use splitkey_link::Endpoint;
 use splitkey_store::{BlobRef, ReadError};
 use tokio::time::{sleep, timeout};
 
-use super::Replicator;
+use super::{Replicator, peer_api::ReportMissing};
 
-pub(super) const REPORT_PATH: &str = "/origin/publishing/report";
 const MAX_REPORTED_BLOBS: usize = 100_000;
 /// A catch-up reports its progress after this many blobs.
 const REPAIR_BATCH_LENGTH: usize = 32_768;
@@ -21,6 +25,12 @@ const MAX_URGENT_REPAIRS: usize = 64;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const REPAIR_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(MIN_RETRY_DELAY)
+    .with_max_delay(MAX_RETRY_DELAY)
+    .without_max_times();
+/// An early audit waits this many times as long as the previous audit took.
+const AUDIT_PAUSE_FACTOR: u32 = 4;
 /// A scrub pass holds the names of one part of the blobs at a time.
 const SCRUB_PART_COUNT: u8 = 64;
 /// Least that a blob counts toward the scrub rate, since each one costs a seek.
@@ -40,7 +50,7 @@ type Report = Option<FxHashSet<BlobRef>>;
 async fn list_missing(replicator: &Replicator) -> std::io::Result<Vec<BlobRef>> {
     let state = replicator.0.catalog.subscribe().borrow().clone();
     replicator
-        .run_blocking(move |shared| shared.inventory.list_missing(&state))
+        .run_blocking(move |inner| inner.inventory.list_missing(&state))
         .await
 }
 
@@ -69,7 +79,7 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     let mut views = replicator.0.catalog.subscribe_cluster();
 
     splitkey_link::spawn_supervised(repair_reported_blobs(replicator.clone()));
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let mut retry_delays = REPAIR_BACKOFF.build();
     loop {
         let generation = states.borrow().generation();
         let missing = list_missing(&replicator).await.unwrap_or_else(|error| {
@@ -85,16 +95,16 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
             remaining.extend(&unrepaired);
             let batch = batch.to_vec();
             replicator
-                .run_blocking(move |shared| shared.inventory.record_repair(&batch, &unrepaired))
+                .run_blocking(move |inner| inner.inventory.record_repair(&batch, &unrepaired))
                 .await;
         }
         drop(missing);
         replicator.0.lost_blobs.lock().clone_from(&remaining);
         if remaining.is_empty() || remaining.len() < missing_count {
-            retry_delay = MIN_RETRY_DELAY;
-        } else if retry_delay < MAX_RETRY_DELAY {
-            retry_delay *= 2;
-        } else {
+            retry_delays = REPAIR_BACKOFF.build();
+        }
+        let retry_delay = retry_delays.next().unwrap_or(MAX_RETRY_DELAY);
+        if retry_delay >= MAX_RETRY_DELAY {
             tracing::error!(missing_count, example = %remaining[0].hash, "cannot repair blobs");
         }
         sleep(MIN_RETRY_DELAY).await;
@@ -107,22 +117,55 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     }
 }
 
+/// Releases the uploads that were kept for a retry, so that any origin's audit can delete them.
+async fn abort_abandoned_publications(replicator: &Replicator) {
+    let catalog = &replicator.0.catalog;
+    let state = catalog.subscribe().borrow().clone();
+    let ids = Vec::from_iter(state.iter_publications().map(|(id, _)| id));
+    for id in ids.into_iter().filter(|id| state.is_abandoned(*id)) {
+        if let Err(error) = catalog.propose(Command::Abort { id }).await {
+            return tracing::warn!("cannot release the uploads of a failed publish: {error}");
+        }
+    }
+}
+
+/// Also audits at once when disk space is short, and after a takedown.
 pub(super) async fn audit_periodically(replicator: Replicator) {
+    let mut states = replicator.0.catalog.subscribe();
+    let (mut takedowns, mut audit_duration) = (Default::default(), Duration::ZERO);
     loop {
-        sleep(replicator.0.config.audit_interval.max(MIN_RETRY_DELAY)).await;
-        let audit = replicator.run_blocking(|shared| {
+        let wait_for_early_audit = async {
+            sleep(MIN_RETRY_DELAY.max(AUDIT_PAUSE_FACTOR * audit_duration)).await;
+            let takedown = async {
+                let has_new_takedown =
+                    |state: &Arc<CatalogState>| !state.get_takedowns().is_subset(&takedowns);
+                states.wait_for(has_new_takedown).await.is_ok()
+            };
+            tokio::select! {
+                true = takedown => {}
+                () = replicator.0.free_space.shortage_signal.notified() => {
+                    abort_abandoned_publications(&replicator).await;
+                }
+            }
+        };
+        let interval = replicator.0.config.audit_interval.max(MIN_RETRY_DELAY);
+        let _ = timeout(interval, wait_for_early_audit).await;
+        takedowns = states.borrow().get_takedowns().clone();
+        let started_at = Instant::now();
+        let audit = replicator.run_blocking(|inner| {
             let read_state = || {
                 Ok(CatalogState::clone(&*futures::executor::block_on(
-                    shared.catalog.read_barrier(),
+                    inner.catalog.read_barrier(),
                 )?))
             };
-            shared.inventory.run_audit(read_state)
+            inner.inventory.run_audit(read_state)
         });
         match audit.await {
             Ok(0) => {}
             Ok(deleted_count) => tracing::info!(deleted_count, "deleted unreferenced blobs"),
             Err(error) => tracing::warn!("cannot audit the blob store: {error:#}"),
         }
+        audit_duration = started_at.elapsed();
         replicator.0.repair_signal.notify_one();
     }
 }
@@ -136,9 +179,9 @@ pub(super) async fn scrub_periodically(replicator: Replicator) {
         // In a fixed order, frequent restarts would keep the last parts from ever being read.
         parts.shuffle(&mut rand::rng());
         for &part in &parts {
-            let list_part = replicator.run_blocking(move |shared| {
+            let list_part = replicator.run_blocking(move |inner| {
                 let (state, mut blobs) = (
-                    shared.catalog.subscribe().borrow().clone(),
+                    inner.catalog.subscribe().borrow().clone(),
                     FxHashSet::default(),
                 );
                 state.visit_retained_blobs(&CatalogState::default(), |blob| {
@@ -148,9 +191,9 @@ pub(super) async fn scrub_periodically(replicator: Replicator) {
             });
             for blob in list_part.await {
                 // An absent file may be collected garbage. Audits find those that are not.
-                let verify = replicator.run_blocking(move |shared| {
-                    if shared.store.get_path(blob).exists() {
-                        shared.store.verify_blob(blob)
+                let verify = replicator.run_blocking(move |inner| {
+                    if inner.store.get_path(blob).exists() {
+                        inner.store.verify_blob(blob)
                     } else {
                         Ok(())
                     }
@@ -175,7 +218,7 @@ pub(super) async fn report_missing(replicator: &Replicator, generation: u64) -> 
         .await
         .ok()?;
     // Examining millions of missing blobs again would take far longer than `REPORT_TIMEOUT`.
-    let count_missing = replicator.run_blocking(|shared| shared.inventory.count_missing());
+    let count_missing = replicator.run_blocking(|inner| inner.inventory.count_missing());
     if count_missing.await > MAX_REPORTED_BLOBS {
         return None;
     }
@@ -205,11 +248,10 @@ pub(super) async fn check_voters(replicator: Replicator, voters: Vec<Endpoint>) 
         let report = if member.name == replicator.0.name {
             report_missing(replicator, generation).await
         } else {
-            let request =
-                replicator
-                    .0
-                    .control_client
-                    .call(&member, Role::Origin, REPORT_PATH, &generation);
+            let request = replicator
+                .0
+                .control_client
+                .invoke(ReportMissing, &member, &generation);
             timeout(REPORT_TIMEOUT, request).await.ok()?.ok()?
         };
         Some((member.name, report))

@@ -9,19 +9,19 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use axum::{Router, body::Body, extract::State, routing::post};
+use axum::{body::Body, extract::State, routing::post};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use prometheus::{IntCounter, register_int_counter};
 use rustc_hash::{FxHashMap, FxHashSet};
 use splitkey_admin_api::{
     pack,
-    publishing::{FindMissing, Request, get_unix_time, is_segmented},
+    publishing::{Call, FindMissing, get_unix_time, is_segmented},
 };
-use splitkey_catalog::{Catalog, ClusterView, state::Rejection};
+use splitkey_catalog::{Catalog, ClusterView};
 use splitkey_link::{
-    Credentials, Endpoint, Role,
-    rpc::{self, Postcard},
+    Credentials, Endpoint,
+    rpc::{self, Postcard, Routes},
 };
 use splitkey_store::{BlobRef, BlobStore};
 use tokio::{
@@ -30,10 +30,17 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{PublishingConfig, clock, exchange::Exchange, expiry, inventory::Inventory, repair};
+use super::{
+    PublishingConfig,
+    admin::RequestError,
+    exchange::Exchange,
+    expiry,
+    free_space::FreeSpace,
+    inventory::Inventory,
+    peer_api::{GetTime, PACK_ROUTE, ReportMissing, StoreBlobs},
+    repair,
+};
 
-const STORE_PATH: &str = "/origin/publishing/store";
-const PACK_PATH: &str = "/origin/publishing/pack";
 /// Packs that an origin pulls at once for publishes and background repair.
 const MAX_BULK_TRANSFERS: usize = 8;
 /// A transfer that could not write lasts this much longer, so that requests do not repeat it at once.
@@ -49,15 +56,16 @@ pub(super) static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
 });
 
 #[derive(Clone)]
-pub struct Replicator(pub(super) Arc<Shared>);
+pub struct Replicator(pub(super) Arc<ReplicatorState>);
 
-pub(super) struct Shared {
+pub(super) struct ReplicatorState {
     pub name: String,
     pub config: PublishingConfig,
     pub store: BlobStore,
     pub catalog: Catalog,
     pub inventory: Inventory,
     pub exchange: Arc<Exchange>,
+    pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
     /// Signals that `inventory` has new missing blobs.
@@ -82,8 +90,10 @@ impl Replicator {
         catalog: Catalog,
     ) -> Self {
         LazyLock::force(&SENT_BYTES);
-        let replicator = Self(Arc::new(Shared {
-            exchange: Exchange::new(&name, credentials, store.clone()),
+        let free_space = Arc::new(FreeSpace::new(store.clone(), config.min_free_space));
+        let replicator = Self(Arc::new(ReplicatorState {
+            exchange: Exchange::new(&name, credentials, store.clone(), free_space.clone()),
+            free_space,
             name,
             config,
             inventory: Inventory::new(store.clone()),
@@ -116,7 +126,7 @@ impl Replicator {
         // The first transfer may be another caller's, begun before any peer held the blob.
         for _ in 0..2 {
             if self
-                .run_blocking(move |shared| shared.store.contains(blob))
+                .run_blocking(move |inner| inner.store.contains(blob))
                 .await
             {
                 return Ok(());
@@ -124,7 +134,7 @@ impl Replicator {
             self.fetch_once(vec![blob], true).await;
         }
         let is_stored = self
-            .run_blocking(move |shared| shared.store.contains(blob))
+            .run_blocking(move |inner| inner.store.contains(blob))
             .await;
         ensure!(is_stored, "no reachable origin holds blob {}", blob.hash);
         Ok(())
@@ -132,13 +142,13 @@ impl Replicator {
 
     pub(super) async fn run_blocking<T: Send + 'static>(
         &self,
-        function: impl FnOnce(&Shared) -> T + Send + 'static,
+        function: impl FnOnce(&ReplicatorState) -> T + Send + 'static,
     ) -> T {
-        let shared = self.0.clone();
+        let inner = self.0.clone();
         match self
             .0
             .runtime
-            .spawn_blocking(move || function(&shared))
+            .spawn_blocking(move || function(&inner))
             .await
         {
             Ok(value) => value,
@@ -159,7 +169,7 @@ impl Replicator {
     }
 
     pub(super) async fn find_missing(&self, blobs: Vec<BlobRef>) -> Vec<BlobRef> {
-        self.run_blocking(|shared| shared.inventory.find_missing(blobs))
+        self.run_blocking(|inner| inner.inventory.find_missing(blobs))
             .await
     }
 
@@ -189,7 +199,7 @@ impl Replicator {
         &self,
         view: &ClusterView,
         blobs: Arc<[BlobRef]>,
-    ) -> anyhow::Result<()> {
+    ) -> Result<(), RequestError> {
         if blobs.is_empty() {
             return Ok(());
         }
@@ -208,7 +218,7 @@ impl Replicator {
         self.start_storing_on(list_members(false), segmented.into());
         let (mut holders, mut failures) = (Vec::new(), Vec::new());
         while let Some(reply) = requests.next().await {
-            match reply? {
+            match reply.map_err(RequestError::from_transient)? {
                 (name, Ok(())) => holders.push(name),
                 (name, Err(error)) => failures.push(format!("{name}: {error:#}")),
             }
@@ -218,10 +228,10 @@ impl Replicator {
                 return Ok(());
             }
         }
-        bail!(
+        Err(RequestError::Unavailable(format!(
             "cannot store the blobs on a majority of the voters ({})",
             failures.join("; ")
-        )
+        )))
     }
 
     /// Has `members` pull `blobs` in the background.
@@ -266,12 +276,10 @@ impl Replicator {
         peer: &Endpoint,
         request: &FindMissing,
     ) -> Option<Vec<BlobRef>> {
-        let reply = self.0.control_client.call::<Result<_, Rejection>>(
-            peer,
-            Role::Origin,
-            FindMissing::PATH,
-            request,
-        );
+        let reply = self
+            .0
+            .control_client
+            .invoke(Call::<FindMissing>::default(), peer, request);
         reply.await.ok()?.ok()
     }
 
@@ -281,12 +289,12 @@ impl Replicator {
         } else {
             self.0
                 .store_client
-                .call(&member, Role::Origin, STORE_PATH, &blobs)
+                .invoke(StoreBlobs, &member, &blobs.to_vec())
                 .await?
         };
         match missing.first() {
             Some(blob) => bail!(
-                "cannot fetch or write {} blobs, such as {}",
+                "cannot fetch {} blobs, such as {}, or has no disk space for them",
                 missing.len(),
                 blob.hash
             ),
@@ -375,7 +383,7 @@ impl Replicator {
             }
             let transfer = async {
                 let body =
-                    pack::request_body(&self.0.pack_client, &peer, PACK_PATH, &available).await?;
+                    pack::request_body(&self.0.pack_client, &peer, PACK_ROUTE, &available).await?;
                 anyhow::Ok(self.receive_pack(body).await?)
             };
             if let Err(error) = transfer.await {
@@ -395,16 +403,17 @@ impl Replicator {
 
     /// Stores a pack durably and returns its blobs. After a failure, the complete ones are kept.
     pub(super) async fn receive_pack(&self, body: Body) -> io::Result<Arc<[BlobRef]>> {
-        self.run_blocking(|shared| {
+        self.run_blocking(|inner| {
             let mut staged = Vec::new();
             let result = pack::decode_pack(body, |blob, content| {
-                let mut writer = shared.store.create_writer(blob)?;
+                inner.free_space.check_size(blob.size)?;
+                let mut writer = inner.store.create_writer(blob)?;
                 pack::read_chunks(content, blob.size, |chunk| writer.write_all(chunk))?;
                 staged.push(writer.finish()?);
                 Ok(())
             });
             let blobs = staged.iter().map(|staged| staged.blob()).collect();
-            shared.store.commit(staged).and(result).map(|()| blobs)
+            inner.store.commit(staged).and(result).map(|()| blobs)
         })
         .await
     }
@@ -433,20 +442,19 @@ impl Replicator {
     }
 
     /// Routes for the other origins.
-    pub(super) fn build_peer_router() -> Router<Self> {
-        let store = |State(replicator): State<Self>, Postcard(blobs)| async move {
-            Postcard(replicator.store_locally(blobs).await)
-        };
+    pub(super) fn create_peer_routes(&self) -> Routes {
+        let (storer, reporter) = (self.clone(), self.clone());
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_pack(blobs, Some(&SENT_BYTES))
         };
-        let report = |State(replicator), Postcard(generation)| async move {
-            Postcard(repair::report_missing(&replicator, generation).await)
-        };
-        Router::new()
-            .route(STORE_PATH, post(store))
-            .route(PACK_PATH, post(send))
-            .route(clock::TIME_PATH, post(async || Postcard(get_unix_time())))
-            .route(repair::REPORT_PATH, post(report))
+        (self.0.exchange.create_routes())
+            .add_rpc(StoreBlobs, async move |_, blobs| {
+                Ok(storer.store_locally(blobs).await)
+            })
+            .add_rpc(ReportMissing, async move |_, generation| {
+                Ok(repair::report_missing(&reporter, generation).await)
+            })
+            .add_rpc(GetTime, async |_, ()| Ok(get_unix_time()))
+            .add_route(PACK_ROUTE, post(send).with_state(self.clone()))
     }
 }

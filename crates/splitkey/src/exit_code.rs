@@ -25,9 +25,9 @@ pub fn attach_exit_code(exit_code: u8, error: impl Into<anyhow::Error>) -> anyho
 
 pub fn get_exit_code(error: &anyhow::Error) -> u8 {
     match error.downcast_ref() {
-        Some(PublishError::Conflict(_)) => PUBLISH_CONFLICT,
+        Some(PublishError::Conflict { .. }) => PUBLISH_CONFLICT,
         Some(PublishError::UnknownOutcome { .. }) => UNKNOWN_PUBLISH_OUTCOME,
-        None => error
+        _ => error
             .downcast_ref::<CodedError>()
             .map_or(GENERAL_FAILURE, |coded| coded.exit_code),
     }

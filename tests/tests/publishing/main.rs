@@ -1,5 +1,6 @@
 //! Publishing, repair and garbage collection on clusters of real processes.
 
+mod archives;
 mod collection;
 mod commands;
 mod durability;

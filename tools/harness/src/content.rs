@@ -78,6 +78,23 @@ pub fn write_file(root: &Path, path: &str, version: u32, size: u64) -> io::Resul
         })
 }
 
+/// Creates `count` paths under `root` quickly, a thousand to a directory. Each holds its
+/// directory's name, which is a number from 0.
+pub fn write_hard_links(root: &Path, count: usize) -> io::Result<()> {
+    const DIRECTORY_LENGTH: usize = 1000;
+    for index in 0..count {
+        let name = (index / DIRECTORY_LENGTH).to_string();
+        let directory = root.join(&name);
+        match index % DIRECTORY_LENGTH {
+            0 => fs::create_dir(&directory).and_then(|()| fs::write(directory.join("0"), name))?,
+            link_index => {
+                fs::hard_link(directory.join("0"), directory.join(link_index.to_string()))?
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Received bytes that belong to no single version of the requested path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("wrong content at offset {offset}")]

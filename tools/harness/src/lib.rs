@@ -21,7 +21,7 @@ pub use cluster::Cluster;
 pub use command::{
     CommandOutput, FAKETIME_LIBRARY, RunCommand, create_faketime_command, remove_faketime_files,
 };
-pub use content::{Content, identify_version, write_file};
+pub use content::{Content, identify_version, write_file, write_hard_links};
 pub use dev_cluster::{
     ClusterOptions, Metrics, Node, PortRange, Process, ProcessGroup, Signal, TIMEOUT,
     fetch_plain_http, find_binary, wait_until,

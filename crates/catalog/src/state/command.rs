@@ -15,6 +15,15 @@ pub enum Content {
     Directory,
 }
 
+impl Content {
+    pub fn as_blob(&self) -> Option<&BlobRef> {
+        match self {
+            Self::File(blob) => Some(blob),
+            Self::Symlink(_) | Self::Directory => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub content: Content,
@@ -31,6 +40,15 @@ impl From<Content> for Entry {
     }
 }
 
+/// What a publisher knows about a file. A path that keeps its content keeps these too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileAttributes {
+    /// Unix time in seconds. It becomes `Last-Modified` if it is safe as a validator.
+    pub modified: Option<u64>,
+    pub sha256: Option<[u8; 32]>,
+}
+
+/// The variants after `SetImmutable` need a publication that `BeginScoped` has opened.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Creates missing parents. A directory put over a directory keeps its children.
@@ -38,9 +56,74 @@ pub enum Change {
     /// Removes the path and everything below it.
     Remove(CatalogPath),
     SetImmutable(CatalogPath, bool),
+    /// Like `Put`.
+    PutFile(CatalogPath, Entry, FileAttributes),
+    /// Lets the publication's later changes replace content at or below this path, although it is
+    /// immutable.
+    AllowReplacement(CatalogPath),
+    /// Hides this content at every path, now and in later generations, or ends that.
+    SetTakenDown(BlobRef, bool),
 }
 
-/// Names one attempt to publish. It can only ever become generation `base_generation + 1`.
+impl Change {
+    pub fn get_path(&self) -> Option<&CatalogPath> {
+        match self {
+            Self::Put(path, _)
+            | Self::PutFile(path, ..)
+            | Self::Remove(path)
+            | Self::SetImmutable(path, _)
+            | Self::AllowReplacement(path) => Some(path),
+            Self::SetTakenDown(..) => None,
+        }
+    }
+
+    pub fn get_entry(&self) -> Option<&Entry> {
+        match self {
+            Self::Put(_, entry) | Self::PutFile(_, entry, _) => Some(entry),
+            _ => None,
+        }
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        match self {
+            Self::Put(..) | Self::Remove(_) | Self::SetImmutable(..) => FormatVersion::FIRST,
+            _ => FormatVersion::SECOND,
+        }
+    }
+
+    pub(super) fn check_scope(&self, provenance: Option<&Provenance>) -> Result<(), Rejection> {
+        let is_in_scope = match (provenance.map(|scope| &scope.prefix), self.get_path()) {
+            (None, _) => self.get_format_version() == FormatVersion::FIRST,
+            (Some(Some(prefix)), Some(path)) => prefix.contains(path),
+            (Some(prefix), path) => prefix.is_none() && path.is_none(),
+        };
+        let describe_failure = || format!("{self:?} is outside the scope of its publication");
+        is_in_scope
+            .then_some(())
+            .ok_or_else(|| Rejection::Refused(describe_failure()))
+    }
+}
+
+/// Who makes a generation, and which part of the site it may change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The name in the credential.
+    pub author: String,
+    /// Contains every path that the publication has compared or changes. `None` is for takedowns,
+    /// which name no path.
+    pub prefix: Option<CatalogPath>,
+    /// `prefix` is the root of a published directory, not just a parent of some changed paths.
+    pub is_archive: bool,
+}
+
+impl Provenance {
+    pub fn overlaps(&self, prefix: Option<&CatalogPath>) -> bool {
+        (self.prefix.as_ref().zip(prefix)).is_some_and(|(own, other)| own.overlaps(other))
+    }
+}
+
+/// Names one attempt to publish. It conflicts with every overlapping generation after
+/// `base_generation`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PublicationId {
     pub base_generation: u64,
@@ -51,7 +134,7 @@ pub struct PublicationId {
 /// guarantee depends on it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Opens a publication, or renews an open one.
+    /// Opens a publication that overlaps every other, or renews an open one.
     Begin {
         id: PublicationId,
         time: u64,
@@ -62,7 +145,7 @@ pub enum Command {
         batch_index: usize,
         changes: Arc<[Change]>,
     },
-    /// Makes the private tree current, in constant time.
+    /// Makes the private tree current.
     Commit {
         id: PublicationId,
         batch_count: usize,
@@ -89,6 +172,16 @@ pub enum Command {
         time: u64,
     },
     Extension(ExtensionCommand),
+    /// Like `Begin`, for the part of the site that `provenance` names.
+    BeginScoped {
+        id: PublicationId,
+        time: u64,
+        provenance: Provenance,
+    },
+    /// Frees the memory of a publication whose publisher is silent. Its blobs stay reserved.
+    Abandon {
+        id: PublicationId,
+    },
 }
 
 impl Command {
@@ -96,13 +189,18 @@ impl Command {
     pub fn get_format_version(&self) -> FormatVersion {
         match self {
             Self::Begin { .. }
-            | Self::Stage { .. }
             | Self::Commit { .. }
             | Self::Abort { .. }
             | Self::ExpireGenerations { .. }
             | Self::Revoke { .. } => FormatVersion::FIRST,
+            Self::Stage { changes, .. } => {
+                (changes.iter().map(Change::get_format_version).max()).unwrap_or_default()
+            }
             Self::RaiseFormat(version) => *version,
-            Self::RecordHistoryLoss { .. } | Self::Extension(_) => FormatVersion::SECOND,
+            Self::RecordHistoryLoss { .. }
+            | Self::BeginScoped { .. }
+            | Self::Abandon { .. }
+            | Self::Extension(_) => FormatVersion::SECOND,
         }
     }
 }
@@ -119,7 +217,7 @@ impl fmt::Display for Command {
 /// The publication's generation after `Commit`; the current generation after other commands.
 pub type Outcome = Result<u64, Rejection>;
 
-/// A rejected command changes nothing.
+/// A rejected command changes nothing, except that a rejected change aborts a scoped publication.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("the catalog is at generation {current}, not at generation {expected}")]
@@ -138,7 +236,6 @@ pub enum Rejection {
     ParentNotDirectory(CatalogPath),
     #[error("the root directory cannot be replaced or removed")]
     RootChanged,
-    /// From an [`ExtensionCommand`].
     #[error("{0}")]
     Refused(String),
 }

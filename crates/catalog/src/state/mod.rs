@@ -1,13 +1,17 @@
 //! The deterministic state machine that origins replicate.
 
 mod command;
+mod draft;
 mod extensions;
 mod format;
+mod history;
 mod path;
+mod publication;
 mod resolve;
 mod site;
 mod snapshot;
 mod sorted_map;
+mod symlink_dates;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -17,11 +21,14 @@ use std::{
     sync::Arc,
 };
 
-pub use command::{Change, Command, Content, Entry, Outcome, PublicationId, Rejection};
+pub use command::{
+    Change, Command, Content, Entry, FileAttributes, Outcome, Provenance, PublicationId, Rejection,
+};
 use extensions::Extensions;
 pub use extensions::*;
 pub use format::FormatVersion;
 pub use path::{CatalogPath, Escaped, InvalidPath};
+use publication::Publication;
 pub use resolve::{Listing, ListingEntry, Resolution, ResolvedFile};
 use serde::{Deserialize, Serialize};
 use site::Site;
@@ -29,8 +36,6 @@ use sorted_map::SortedMap;
 use splitkey_store::BlobRef;
 pub use tree::{ExpiredPaths, Totals, Tree};
 
-/// Beyond this many open publications, the one renewed longest ago is aborted.
-const MAX_PUBLICATION_COUNT: usize = 1024;
 /// Clocks are capped at the year 9000, which keeps every date valid in HTTP.
 const MAX_CLOCK_TIME: u64 = 221_845_392_000;
 /// Seconds by which a burst of publishes may take dates ahead of the clock before publishes are
@@ -51,20 +56,11 @@ pub struct GenerationSummary {
 struct Generation {
     summary: GenerationSummary,
     nonce: u128,
+    /// `None` in catalog format 1.
+    #[serde(skip)]
+    provenance: Option<Provenance>,
     #[serde(skip)]
     tree: Tree,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Publication {
-    /// The date of every path that the publication changes.
-    date: u64,
-    renewed_at: u64,
-    /// Kept so that a snapshot can rebuild `draft`.
-    batches: Vec<Arc<[Change]>>,
-    reserved_blobs: Vec<Arc<[BlobRef]>>,
-    #[serde(skip)]
-    draft: Site,
 }
 
 /// The part of the state that a snapshot stores as one record.
@@ -79,7 +75,7 @@ struct Coordination {
 #[derive(Clone, Default)]
 pub struct CatalogState {
     generation: u64,
-    site: Site,
+    site: Arc<Site>,
     generations: Arc<SortedMap<u64, Arc<Generation>>>,
     coordination: Arc<Coordination>,
     format_version: FormatVersion,
@@ -111,9 +107,14 @@ impl CatalogState {
     /// err only toward `true`.
     pub fn has_held_other_content(&self, path: impl AsRef<[u8]>) -> bool {
         match self.resolve(&path) {
-            Resolution::File(file) => self.site.has_held_other_content(path.as_ref(), &file.blob),
+            Resolution::File(file) => self.has_held_other_content_than(path, &file.blob),
             _ => true,
         }
+    }
+
+    /// Like [`Self::has_held_other_content`], for any `blob`, and also if `path` is absent now.
+    pub fn has_held_other_content_than(&self, path: impl AsRef<[u8]>, blob: &BlobRef) -> bool {
+        self.site.has_held_content(path.as_ref(), Some(blob)).0
     }
 
     pub fn is_revoked(&self, edge: &str) -> bool {
@@ -151,6 +152,11 @@ impl CatalogState {
             .map(|(_, retained)| &retained.summary)
     }
 
+    /// Returns `None` unless `generation` is retained and was made in catalog format 2.
+    pub fn get_provenance(&self, generation: u64) -> Option<&Provenance> {
+        self.generations.get(&generation)?.provenance.as_ref()
+    }
+
     /// Iterates over the open publications, each with the time of its last renewal.
     pub fn iter_publications(&self) -> impl Iterator<Item = (PublicationId, u64)> {
         self.coordination
@@ -169,39 +175,39 @@ impl CatalogState {
         self.coordination.durability_epoch
     }
 
-    /// Visits, at least once, each blob that the retained generations after `earlier` have added.
-    /// With the default state as `earlier`, that is every retained blob.
-    pub fn visit_retained_blobs(&self, earlier: &Self, mut visit: impl FnMut(BlobRef)) {
-        let mut previous = &earlier.site.tree;
-        for (_, retained) in self.generations.iter_after(&earlier.generation) {
-            retained.tree.visit_added_blobs(previous, &mut visit);
-            previous = &retained.tree;
-        }
+    pub fn get_takedowns(&self) -> &BTreeSet<BlobRef> {
+        &self.site.takedowns
     }
 
-    /// Returns the final outcome of publication `id`, or `None` while it can still be committed.
-    /// `GenerationNotRetained` means that the outcome is no longer known.
-    pub fn get_outcome(&self, id: PublicationId) -> Option<Outcome> {
-        if id.base_generation == self.generation {
-            return None;
+    /// Visits, at least once, each retained blob that was not retained in `earlier`. With the
+    /// default state as `earlier`, that is every retained blob. Blobs that are taken down are not
+    /// retained.
+    pub fn visit_retained_blobs(&self, earlier: &Self, mut visit: impl FnMut(BlobRef)) {
+        let takedowns = self.get_takedowns();
+        if !earlier.get_takedowns().is_subset(takedowns) {
+            return self.visit_retained_blobs(&Self::default(), visit);
         }
-        let generation = id.base_generation.saturating_add(1);
-        Some(match self.generations.get(&generation) {
-            Some(retained) if retained.nonce == id.nonce => Ok(generation),
-            None if generation <= self.generation => {
-                Err(Rejection::GenerationNotRetained(generation))
-            }
-            _ => Err(Rejection::Conflict {
-                expected: id.base_generation,
-                current: self.generation,
-            }),
-        })
+        let mut previous = &earlier.site.tree;
+        for (_, retained) in self.generations.iter_after(&earlier.generation) {
+            retained.tree.visit_added_blobs(previous, |blob| {
+                if !takedowns.contains(&blob) {
+                    visit(blob);
+                }
+            });
+            previous = &retained.tree;
+        }
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
         self.format_version = self.format_version.max(command.get_format_version());
         match command {
-            Command::Begin { id, time } => return self.begin_publication(id, time),
+            Command::Begin { id, time } => return self.begin_publication(id, time, None),
+            Command::BeginScoped {
+                id,
+                time,
+                provenance,
+            } => return self.begin_publication(id, time, Some(provenance)),
+            Command::Abandon { id } => return self.abandon_publication(id),
             Command::Stage {
                 id,
                 batch_index,
@@ -250,125 +256,10 @@ impl CatalogState {
     fn record_history_loss(&mut self, time: u64) {
         let latest_lost_date =
             (time.min(MAX_CLOCK_TIME) + MAX_DATE_LEAD).max(self.get_latest_date());
-        self.site.min_date = latest_lost_date + 1;
+        Arc::make_mut(&mut self.site).min_date = latest_lost_date + 1;
         // The drafts have dates below `min_date`.
         for (id, _) in Vec::from_iter(self.iter_publications()) {
             self.abort_publication(id);
-        }
-    }
-
-    fn copy_publication(&self, id: PublicationId) -> Result<Publication, Rejection> {
-        let publication = self.coordination.publications.get(&id);
-        Ok(Publication::clone(
-            publication.ok_or(Rejection::UnknownPublication)?,
-        ))
-    }
-
-    fn store_publication(&mut self, id: PublicationId, publication: Publication) -> Outcome {
-        Arc::make_mut(&mut self.coordination)
-            .publications
-            .insert(id, Arc::new(publication));
-        Ok(self.generation)
-    }
-
-    fn begin_publication(&mut self, id: PublicationId, time: u64) -> Outcome {
-        if let Ok(publication) = self.copy_publication(id) {
-            return self.store_publication(
-                id,
-                Publication {
-                    renewed_at: time,
-                    ..publication
-                },
-            );
-        }
-        if let Some(outcome) = self.get_outcome(id) {
-            return outcome;
-        }
-        if self.coordination.publications.len() >= MAX_PUBLICATION_COUNT
-            && let Some((oldest, _)) = self
-                .iter_publications()
-                .min_by_key(|(_, renewed_at)| *renewed_at)
-        {
-            self.abort_publication(oldest);
-        }
-        let publication = Publication {
-            date: time.min(MAX_CLOCK_TIME).max(self.get_latest_date() + 1),
-            renewed_at: time,
-            draft: self.site.clone(),
-            ..Publication::default()
-        };
-        self.store_publication(id, publication)
-    }
-
-    fn stage_batch(
-        &mut self,
-        id: PublicationId,
-        batch_index: usize,
-        changes: Arc<[Change]>,
-    ) -> Outcome {
-        let mut publication = self.copy_publication(id)?;
-        if publication.batches.get(batch_index) == Some(&changes) {
-            return Ok(self.generation);
-        }
-        let staged_count = publication.batches.len();
-        if batch_index != staged_count {
-            return Err(Rejection::BatchMismatch { staged_count });
-        }
-        let mut blobs = Vec::new();
-        for change in changes.iter() {
-            blobs.extend(publication.draft.apply_change(change, publication.date)?);
-        }
-        publication.batches.push(changes);
-        publication.reserved_blobs.push(blobs.into());
-        self.store_publication(id, publication)
-    }
-
-    fn commit_publication(
-        &mut self,
-        id: PublicationId,
-        batch_count: usize,
-        time: u64,
-        description: String,
-    ) -> Result<(), Rejection> {
-        let Publication { batches, draft, .. } = self.copy_publication(id)?;
-        if batch_count != batches.len() {
-            return Err(Rejection::BatchMismatch {
-                staged_count: batches.len(),
-            });
-        }
-        self.site = draft;
-        self.generation += 1;
-        let summary = GenerationSummary {
-            generation: self.generation,
-            published_at: time.min(MAX_CLOCK_TIME),
-            description,
-            change_count: batches.iter().map(|batch| batch.len() as u64).sum(),
-            totals: self.get_totals(),
-        };
-        let retained = Generation {
-            summary,
-            nonce: id.nonce,
-            tree: self.site.tree.clone(),
-        };
-        Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(retained));
-        let publications = &mut Arc::make_mut(&mut self.coordination).publications;
-        publications.remove(&id);
-        // The others can no longer commit. Their blobs stay reserved for their publishers' retries.
-        for (other_id, other) in publications {
-            if other_id.base_generation == id.base_generation {
-                let other = Arc::make_mut(other);
-                (other.batches, other.draft) = Default::default();
-            }
-        }
-        Ok(())
-    }
-
-    fn abort_publication(&mut self, id: PublicationId) {
-        let coordination = Arc::make_mut(&mut self.coordination);
-        // A delayed `Begin` could reopen the publication after its blobs were collected.
-        if coordination.publications.remove(&id).is_some() && id.base_generation == self.generation
-        {
-            coordination.durability_epoch += 1;
         }
     }
 }

@@ -86,6 +86,25 @@ impl CatalogPath {
         std::iter::successors(get_parent(self), get_parent)
     }
 
+    /// Tells whether `path` is this path or lies below it.
+    pub fn contains(&self, path: &Self) -> bool {
+        self.strip_from(path.as_bytes()).is_some()
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.contains(other) || other.contains(self)
+    }
+
+    /// Returns the longest path that contains all of `paths`, or the root if there are none.
+    pub fn find_common_prefix<'a>(paths: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut paths = paths.into_iter();
+        let first = paths.next().cloned().unwrap_or_default();
+        paths.fold(first, |prefix, path| {
+            let mut candidates = std::iter::once(prefix.clone()).chain(prefix.iter_ancestors());
+            (candidates.find(|candidate| candidate.contains(path))).unwrap_or_default()
+        })
+    }
+
     /// Returns the rest of `path` if `path` is this path or lies below it.
     pub fn strip_from<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
         match path.strip_prefix(&self.0[..])? {

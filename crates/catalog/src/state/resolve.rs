@@ -1,8 +1,11 @@
-//! Resolution of request paths.
+//! Resolution of request paths, and their dates.
 //!
-//! A request path's date is the latest `created` date of the nodes that its resolution visits.
-//! Whenever a generation changes the result, the first node at which the two resolutions diverge
-//! is new in that generation, so the date strictly increases without any record per request path.
+//! A request path's *change date* is the latest `created` date of the nodes that its resolution
+//! visits. Whenever a generation changes the result, the first node at which the two resolutions
+//! diverge is new in that generation, so the change date exceeds every date served before. It is
+//! therefore always safe as `Last-Modified`. Two records replace it with a better date:
+//! [`Node::date`] for a file's own path, and [`symlink_dates`](super::symlink_dates) for a path
+//! through a symlink that has a history.
 
 use std::sync::Arc;
 
@@ -10,9 +13,9 @@ use smallvec::SmallVec;
 use splitkey_store::BlobRef;
 
 use super::{
-    path::split_path,
+    path::{push_component, split_path},
     site::Site,
-    tree::{Directory, Kind},
+    tree::{Directory, Kind, Node},
 };
 
 /// Symlinks followed in one resolution, as on Linux.
@@ -28,7 +31,8 @@ pub enum Resolution {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResolvedFile {
     pub blob: BlobRef,
-    /// Unix time in seconds. It runs ahead of the clock after several publishes in one second.
+    /// Unix time in seconds: the source's modification time where that is safe. It exceeds the
+    /// date of all other content that the request path has had.
     pub last_modified: u64,
     /// Unix time of the publish that last changed how the request path resolves. It exceeds every
     /// date that any path had before that publish.
@@ -43,8 +47,9 @@ pub struct ResolvedFile {
 pub struct Listing {
     /// Unix time in seconds. It strictly increases whenever the request path's listing changes.
     pub last_modified: u64,
-    /// From the root to the listed directory.
-    directories: Arc<[Arc<Directory>]>,
+    site: Arc<Site>,
+    path: Box<[u8]>,
+    directory: Arc<Directory>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,87 +60,152 @@ pub struct ListingEntry<'a> {
     pub last_modified: u64,
 }
 
-#[derive(Default)]
-struct Walk<'a> {
-    /// From the root to the current directory.
-    directories: SmallVec<[&'a Arc<Directory>; 16]>,
-    file: Option<BlobRef>,
-    date: u64,
-    symlink_count: usize,
+/// The part of a walk from its first symlink that is not transparent.
+#[derive(Clone)]
+pub(super) struct Detour {
+    pub symlink_path: SmallVec<[u8; 64]>,
+    /// The components that followed the symlink, without those of the targets that replace them.
+    pub suffix: Vec<u8>,
+    /// Components at a greater nesting depth belong to such targets.
+    suffix_depth: usize,
+    /// The change date of `symlink_path` joined with `suffix`.
+    pub changed_at: u64,
 }
 
-impl Walk<'_> {
+#[derive(Clone)]
+pub(super) struct Walk<'a> {
+    site: &'a Site,
+    /// From below the root to the current directory.
+    directories: SmallVec<[(&'a [u8], &'a Arc<Directory>); 8]>,
+    pub file: Option<(&'a BlobRef, &'a Node)>,
+    pub changed_at: u64,
+    pub symlink_count: usize,
+    pub detour: Option<Detour>,
+}
+
+impl<'a> Walk<'a> {
+    pub fn start(site: &'a Site) -> Self {
+        Self {
+            site,
+            directories: SmallVec::new(),
+            file: None,
+            changed_at: site.min_date,
+            symlink_count: 0,
+            detour: None,
+        }
+    }
+
+    /// Returns the last directory that the walk entered.
+    pub fn get_directory(&self) -> &'a Arc<Directory> {
+        let last = self.directories.last();
+        last.map_or(&self.site.tree.0, |(_, directory)| directory)
+    }
+
     /// Returns `None` if `path` is absent, loops or leaves the tree.
-    fn follow_path(&mut self, path: &[u8]) -> Option<()> {
+    pub fn follow_path(mut self, path: &[u8]) -> Option<Self> {
+        self.follow_components(path, 0).map(|()| self)
+    }
+
+    /// `depth` counts the symlinks whose targets `path` is nested in.
+    fn follow_components(&mut self, path: &[u8], depth: usize) -> Option<()> {
         for name in split_path(path) {
             if self.file.is_some() {
                 return None;
             }
+            if let Some(detour) = &mut self.detour
+                && depth <= detour.suffix_depth
+            {
+                push_component(&mut detour.suffix, name);
+                detour.suffix_depth = depth;
+            }
             if name == b".." {
-                self.directories.pop();
-                self.directories.last()?;
+                self.directories.pop()?;
                 continue;
             }
-            let node = self.directories.last()?.children.get(name)?;
-            self.date = self.date.max(node.created);
+            let (name, node) = self.get_directory().children.get_item(name)?;
+            self.changed_at = self.changed_at.max(node.created);
+            if let Some(detour) = &mut self.detour {
+                detour.changed_at = detour.changed_at.max(node.created);
+            }
             match &node.kind {
-                Kind::File(blob, _) => self.file = Some(*blob),
-                Kind::Directory(directory, _) => self.directories.push(directory),
+                Kind::File(blob, _) => self.file = Some((blob, node)),
+                Kind::Directory(directory, _) => self.directories.push((name, directory)),
                 Kind::Symlink(target, _) => {
                     self.symlink_count += 1;
                     if self.symlink_count > MAX_SYMLINK_COUNT || target.starts_with(b"/") {
                         return None;
                     }
-                    self.follow_path(target)?;
+                    if self.detour.is_none() && !node.is_transparent() {
+                        self.begin_detour(name, node, depth);
+                    }
+                    self.follow_components(target, depth + 1)?;
                 }
             }
         }
         (self.file.is_none() || !path.ends_with(b"/")).then_some(())
     }
+
+    fn begin_detour(&mut self, name: &[u8], symlink: &Node, depth: usize) {
+        let mut symlink_path = SmallVec::new();
+        for (parent_name, _) in &self.directories {
+            symlink_path.extend_from_slice(parent_name);
+            symlink_path.push(b'/');
+        }
+        symlink_path.extend_from_slice(name);
+        self.detour = Some(Detour {
+            symlink_path,
+            suffix: Vec::new(),
+            suffix_depth: depth,
+            changed_at: symlink.created,
+        });
+    }
+
+    /// Returns `Last-Modified` of `file`, at which the walk has ended.
+    pub fn get_file_date(&self, file: &Node) -> u64 {
+        let date = match &self.detour {
+            None => file.get_file_date(),
+            Some(detour) => self.site.get_detour_date(detour),
+        };
+        date.max(self.site.min_date)
+    }
 }
 
 impl Site {
-    pub fn resolve(&self, path: &[u8]) -> Option<Resolution> {
-        let root = &self.tree.0;
-        let mut walk = Walk {
-            date: self.min_date,
-            ..Walk::default()
-        };
-        walk.directories.push(root);
-        walk.follow_path(path)?;
-        if let Some(blob) = walk.file {
+    /// `path` must have no `..` component.
+    pub fn resolve(self: &Arc<Self>, path: &[u8]) -> Option<Resolution> {
+        let walk = Walk::start(self).follow_path(path)?;
+        if let Some((blob, node)) = walk.file {
             let immutable = walk.symlink_count == 0
                 && self.is_immutable(path.strip_prefix(b"/").unwrap_or(path));
-            return Some(Resolution::File(ResolvedFile {
-                blob,
-                last_modified: walk.date,
-                changed_at: walk.date,
-                sha256: None,
+            let file = ResolvedFile {
+                blob: *blob,
+                last_modified: walk.get_file_date(node),
+                changed_at: walk.changed_at,
+                sha256: node.get_sha256(),
                 immutable,
-            }));
+            };
+            return (!self.takedowns.contains(blob)).then_some(Resolution::File(file));
         }
-        let directory = *walk.directories.last()?;
+        let directory = walk.get_directory();
         // A symlink is listed as its target, which may be anywhere in the tree.
         let scope = if directory.symlink_count > 0 {
-            root
+            &self.tree.0
         } else {
             directory
         };
         Some(Resolution::Directory(Listing {
-            last_modified: walk.date.max(scope.modified),
-            directories: walk.directories.into_iter().cloned().collect(),
+            last_modified: (walk.changed_at.max(scope.modified)).max(self.takedowns_changed_at),
+            site: self.clone(),
+            path: path.into(),
+            directory: directory.clone(),
         }))
     }
 }
 
 impl Listing {
-    fn get_directory(&self) -> &Directory {
-        &self.directories[self.directories.len() - 1]
-    }
-
-    /// An upper bound: dangling symlinks are counted but not listed.
+    /// An upper bound: dangling symlinks and files that are taken down are counted but not listed.
     pub fn get_entry_count(&self) -> usize {
-        self.get_directory().children.len()
+        self.directory.children.len()
     }
 
     /// Iterates in byte order over the entries whose name sorts after `after`.
@@ -143,31 +213,36 @@ impl Listing {
         &'a self,
         after: Option<&[u8]>,
     ) -> impl Iterator<Item = ListingEntry<'a>> + use<'a> {
-        let children = self
-            .get_directory()
-            .children
-            .iter_after(after.unwrap_or_default());
-        children.filter_map(|(name, node)| {
-            let (size, last_modified) = match &node.kind {
-                Kind::File(blob, _) => (Some(blob.size), node.created),
+        let site = &*self.site;
+        let parent = Walk::start(site).follow_path(&self.path).map(|mut walk| {
+            // A symlink from catalog format 1 has no records, and lists its target's own dates.
+            (walk.detour)
+                .take_if(|detour| site.symlink_dates.get(&detour.symlink_path[..]).is_none());
+            walk.changed_at = 0;
+            walk
+        });
+        let children = (self.directory.children).iter_after(after.unwrap_or_default());
+        children.filter_map(move |(name, node)| {
+            let parent = parent.as_ref()?;
+            let (blob, date) = match &node.kind {
+                Kind::File(blob, _) if parent.detour.is_none() => {
+                    (Some(blob), node.get_file_date())
+                }
                 Kind::Directory(directory, _) => (None, directory.modified),
-                Kind::Symlink(..) => {
-                    let mut walk = Walk {
-                        directories: self.directories.iter().collect(),
-                        ..Walk::default()
-                    };
-                    walk.follow_path(name)?;
+                Kind::File(..) | Kind::Symlink(..) => {
+                    let walk = parent.clone().follow_path(name)?;
                     match walk.file {
-                        Some(blob) => (Some(blob.size), walk.date),
-                        None => (None, walk.date.max(walk.directories.last()?.modified)),
+                        Some((blob, file)) => (Some(blob), walk.get_file_date(file)),
+                        None => (None, walk.changed_at.max(walk.get_directory().modified)),
                     }
                 }
             };
-            Some(ListingEntry {
+            let entry = ListingEntry {
                 name,
-                size,
-                last_modified,
-            })
+                size: blob.map(|blob| blob.size),
+                last_modified: date.max(site.min_date),
+            };
+            (blob.is_none_or(|blob| !site.takedowns.contains(blob))).then_some(entry)
         })
     }
 }

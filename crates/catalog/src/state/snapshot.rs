@@ -11,10 +11,14 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Coordination, Entry, Extensions, FormatVersion, Generation, Tree,
-    site::SymlinkTargets,
+    CatalogPath, CatalogState, Coordination, Entry, Extensions, FormatVersion, Generation,
+    Provenance, PublicationId, Tree,
+    history::{FormerContent, SymlinkTargets},
+    publication::PublicationDetails,
+    symlink_dates::SymlinkDate,
     tree::{Kind, Node},
 };
 
@@ -39,7 +43,24 @@ enum Record<'a> {
         immutable_prefixes: Arc<BTreeSet<CatalogPath>>,
         coordination: Arc<Coordination>,
     },
-    MinDate(u64),
+    /// Applies to the next `Node`.
+    NodeDetails {
+        date: u64,
+        sha256: Option<[u8; 32]>,
+    },
+    /// Applies to the next `Generation`.
+    Provenance(Provenance),
+    DatedFormerContent([u8; 8], [u8; 8], u64),
+    /// Starts the dates of one symlink, which `SymlinkDate` records follow.
+    SymlinkDates(CatalogPath),
+    SymlinkDate([u8; 8], SymlinkDate),
+    /// Applies to a publication in `End`.
+    PublicationDetails(PublicationId, PublicationDetails),
+    Site {
+        min_date: u64,
+        takedowns: Arc<BTreeSet<BlobRef>>,
+        takedowns_changed_at: u64,
+    },
     Extensions(Box<Extensions>),
 }
 
@@ -48,6 +69,16 @@ struct StoredNode {
     entry: Entry,
     created: u64,
     modified_after_creation: u64,
+}
+
+/// What earlier records have said about later ones.
+#[derive(Default)]
+struct LoadContext {
+    path: Vec<u8>,
+    node_details: (u64, Option<[u8; 32]>),
+    provenance: Option<Provenance>,
+    symlink_path: CatalogPath,
+    publication_details: Vec<(PublicationId, PublicationDetails)>,
 }
 
 struct RecordWriter<W> {
@@ -78,6 +109,9 @@ impl<W: Write> RecordWriter<W> {
                     .take_while(|(left, right)| left == right)
                     .count();
                 path.clone_into(&mut previous_path);
+                let details = node.map(|node| (node.date, node.get_sha256()));
+                let details = (details.filter(|details| *details != (0, None)))
+                    .map(|(date, sha256)| Record::NodeDetails { date, sha256 });
                 let node = node.map(|node| StoredNode {
                     entry: node.to_entry(),
                     created: node.created,
@@ -88,7 +122,8 @@ impl<W: Write> RecordWriter<W> {
                     suffix: &path[shared_length..],
                     node,
                 };
-                self.write_record(&record)
+                (details.iter().chain([&record]))
+                    .try_for_each(|record| self.write_record(record))
                     .map_or_else(ControlFlow::Break, ControlFlow::Continue)
             });
         result.break_value().map_or(Ok(()), Err)
@@ -119,22 +154,41 @@ impl CatalogState {
         for (_, retained) in self.generations.iter() {
             writer.write_differences(previous, &retained.tree)?;
             previous = &retained.tree;
+            if let Some(provenance) = &retained.provenance {
+                writer.write_record(&Record::Provenance(provenance.clone()))?;
+            }
             writer.write_record(&Record::Generation {
                 generation: Generation::clone(retained),
                 modified: retained.tree.0.modified,
             })?;
         }
-        for (path_hash, fingerprint) in self.site.former_contents.iter() {
-            writer.write_record(&Record::FormerContent(
-                path_hash.to_le_bytes(),
-                fingerprint.to_le_bytes(),
-            ))?;
+        for (path_hash, former) in self.site.former_contents.iter() {
+            let [path_hash, fingerprint] = [*path_hash, former.fingerprint].map(u64::to_le_bytes);
+            writer.write_record(&match former.date {
+                0 => Record::FormerContent(path_hash, fingerprint),
+                date => Record::DatedFormerContent(path_hash, fingerprint, date),
+            })?;
+        }
+        for (path, dates) in self.site.symlink_dates.iter() {
+            writer.write_record(&Record::SymlinkDates(path.clone()))?;
+            for (path_hash, date) in dates.iter() {
+                writer.write_record(&Record::SymlinkDate(path_hash.to_le_bytes(), *date))?;
+            }
+        }
+        for (id, publication) in &self.coordination.publications {
+            if let Some(details) = &publication.details {
+                writer.write_record(&Record::PublicationDetails(*id, details.clone()))?;
+            }
         }
         for (path, targets) in self.site.symlink_targets.iter() {
             writer.write_record(&Record::SymlinkTargets(path.clone(), targets.clone()))?;
         }
         if self.format_version >= FormatVersion::SECOND {
-            writer.write_record(&Record::MinDate(self.site.min_date))?;
+            writer.write_record(&Record::Site {
+                min_date: self.site.min_date,
+                takedowns: self.site.takedowns.clone(),
+                takedowns_changed_at: self.site.takedowns_changed_at,
+            })?;
             writer.write_record(&Record::Extensions(self.extensions.clone().into()))?;
         }
         writer.write_record(&Record::End {
@@ -153,7 +207,8 @@ impl CatalogState {
                 FormatVersion::LATEST
             )));
         }
-        let (mut state, mut path, mut block) = (Self::default(), Vec::new(), Vec::new());
+        let (mut state, mut block) = (Self::default(), Vec::new());
+        let mut context = LoadContext::default();
         state.format_version = version;
         loop {
             let block_size = read_integer(&mut input)?;
@@ -166,7 +221,7 @@ impl CatalogState {
                     postcard::take_from_bytes(remaining).map_err(describe_invalid_data)?;
                 let is_last = matches!(record, Record::End { .. });
                 state
-                    .load_record(record, &mut path)
+                    .load_record(record, &mut context)
                     .ok_or_else(|| describe_invalid_data("inconsistent record"))?;
                 if is_last {
                     return Ok(state);
@@ -175,8 +230,8 @@ impl CatalogState {
         }
     }
 
-    fn load_record(&mut self, record: Record, path: &mut Vec<u8>) -> Option<()> {
-        let site = &mut self.site;
+    fn load_record(&mut self, record: Record, context: &mut LoadContext) -> Option<()> {
+        let (site, path) = (Arc::make_mut(&mut self.site), &mut context.path);
         match record {
             Record::Node {
                 shared_length,
@@ -187,6 +242,8 @@ impl CatalogState {
                 path.extend_from_slice(suffix);
                 let node = node.map(|stored| {
                     let mut node = Node::new(stored.entry, stored.created);
+                    let (date, sha256) = std::mem::take(&mut context.node_details);
+                    (node.date, node.sha256) = (date, sha256.unwrap_or_default());
                     if let Kind::Directory(directory, _) = &mut node.kind {
                         if let Some(existing) =
                             site.tree.0.get_node(path).and_then(Node::as_directory)
@@ -206,20 +263,47 @@ impl CatalogState {
                 modified,
             } => {
                 Arc::make_mut(&mut site.tree.0).modified = modified;
+                generation.provenance = context.provenance.take();
                 generation.tree = site.tree.clone();
                 self.generation = generation.summary.generation;
                 Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(generation));
             }
             Record::FormerContent(path_hash, fingerprint) => {
-                Arc::make_mut(&mut site.former_contents).insert(
-                    u64::from_le_bytes(path_hash),
-                    u64::from_le_bytes(fingerprint),
-                );
+                self.load_record(
+                    Record::DatedFormerContent(path_hash, fingerprint, 0),
+                    context,
+                )?;
+            }
+            Record::DatedFormerContent(path_hash, fingerprint, date) => {
+                let [path_hash, fingerprint] = [path_hash, fingerprint].map(u64::from_le_bytes);
+                Arc::make_mut(&mut site.former_contents)
+                    .insert(path_hash, FormerContent { fingerprint, date });
             }
             Record::SymlinkTargets(path, targets) => {
                 Arc::make_mut(&mut site.symlink_targets).insert(path, targets);
             }
-            Record::MinDate(date) => site.min_date = date,
+            Record::NodeDetails { date, sha256 } => context.node_details = (date, sha256),
+            Record::Provenance(provenance) => context.provenance = Some(provenance),
+            Record::SymlinkDates(path) => {
+                Arc::make_mut(&mut site.symlink_dates).insert(path.clone(), Arc::default());
+                context.symlink_path = path;
+            }
+            Record::SymlinkDate(path_hash, date) => {
+                let dates =
+                    Arc::make_mut(&mut site.symlink_dates).get_mut(&context.symlink_path)?;
+                Arc::make_mut(dates).insert(u64::from_le_bytes(path_hash), date);
+            }
+            Record::PublicationDetails(id, details) => {
+                context.publication_details.push((id, details))
+            }
+            Record::Site {
+                min_date,
+                takedowns,
+                takedowns_changed_at,
+            } => {
+                (site.min_date, site.takedowns) = (min_date, takedowns);
+                site.takedowns_changed_at = takedowns_changed_at;
+            }
             Record::Extensions(extensions) => self.extensions = *extensions,
             Record::End {
                 immutable_prefixes,
@@ -227,18 +311,11 @@ impl CatalogState {
             } => {
                 site.immutable_prefixes = immutable_prefixes;
                 self.coordination = coordination;
-                for (id, publication) in &mut Arc::make_mut(&mut self.coordination).publications {
-                    if id.base_generation == self.generation {
-                        let publication = Arc::make_mut(publication);
-                        publication.draft = site.clone();
-                        for change in publication.batches.iter().flat_map(|batch| batch.iter()) {
-                            publication
-                                .draft
-                                .apply_change(change, publication.date)
-                                .ok()?;
-                        }
-                    }
+                let publications = &mut Arc::make_mut(&mut self.coordination).publications;
+                for (id, details) in context.publication_details.drain(..) {
+                    Arc::make_mut(publications.get_mut(&id)?).details = Some(details);
                 }
+                self.rebuild_drafts().ok()?;
             }
         }
         Some(())

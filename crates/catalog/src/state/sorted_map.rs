@@ -62,10 +62,50 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
     where
         K: Borrow<Q>,
     {
+        self.get_item(key).map(|(_, value)| value)
+    }
+
+    pub fn get_item<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&(K, V)>
+    where
+        K: Borrow<Q>,
+    {
         let (chunk_index, position) = self.locate(key);
-        position
-            .ok()
-            .map(|index| &self.chunks[chunk_index][index].1)
+        position.ok().map(|index| &self.chunks[chunk_index][index])
+    }
+
+    /// Calls `update` on each value that `is_selected`, and copies only the chunks that have one.
+    pub fn update_values(&mut self, is_selected: impl Fn(&V) -> bool, update: impl Fn(&mut V)) {
+        for chunk in &mut self.chunks {
+            if chunk.iter().any(|(_, value)| is_selected(value)) {
+                let values = Arc::make_mut(chunk).iter_mut().map(|(_, value)| value);
+                values.filter(|value| is_selected(value)).for_each(&update);
+            }
+        }
+    }
+
+    /// Combines two maps that were derived from `base` by insertions at disjoint keys. The cost
+    /// follows the one with fewer insertions.
+    pub fn merge(base: &Self, left: Arc<Self>, right: Arc<Self>) -> Arc<Self>
+    where
+        V: PartialEq,
+    {
+        let mut insertions = [&left, &right].map(|map| {
+            let differences = base.zip_unshared(map).filter(|(_, old, new)| old != new);
+            (
+                differences.filter_map(|(key, _, new)| Some((key, new?))),
+                Vec::new(),
+            )
+        });
+        let mut side = 0;
+        while let Some(item) = insertions[side].0.next() {
+            insertions[side].1.push(item);
+            side = 1 - side;
+        }
+        let mut merged = [&right, &left][side].clone();
+        for &(key, value) in &insertions[side].1 {
+            Arc::make_mut(&mut merged).insert(key.clone(), value.clone());
+        }
+        merged
     }
 
     pub fn get_mut<Q: Ord + ?Sized>(&mut self, key: &Q) -> Option<&mut V>

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Content, Entry,
+    CatalogPath, Content, Entry, FileAttributes,
     path::{push_component, split_path},
     sorted_map::SortedMap,
 };
@@ -54,6 +54,11 @@ pub(super) struct Node {
     pub kind: Kind,
     /// Date since which the name has held this blob, this target or a directory.
     pub created: u64,
+    /// For a file, its `Last-Modified`, or zero to use `created`. For a symlink, see
+    /// [`Self::is_transparent`].
+    pub date: u64,
+    /// All zero if it is unknown.
+    pub sha256: [u8; 32],
 }
 
 impl Node {
@@ -69,7 +74,43 @@ impl Node {
                 Kind::Directory(Arc::new(directory), entry.expires_at)
             }
         };
-        Self { kind, created }
+        Self {
+            kind,
+            created,
+            date: 0,
+            sha256: [0; 32],
+        }
+    }
+
+    pub fn get_file_date(&self) -> u64 {
+        if self.date == 0 {
+            self.created
+        } else {
+            self.date
+        }
+    }
+
+    pub fn get_sha256(&self) -> Option<[u8; 32]> {
+        (self.sha256 != [0; 32]).then_some(self.sha256)
+    }
+
+    /// A transparent symlink is the only thing that its path has ever been. Paths through it have
+    /// returned only what their targets have, so they can take their targets' dates.
+    pub fn is_transparent(&self) -> bool {
+        self.date != 0
+    }
+
+    pub fn set_transparent(&mut self) {
+        self.date = 1;
+    }
+
+    fn replace_date(&mut self, old_date: u64, new_date: u64) {
+        if self.created == old_date {
+            self.created = new_date;
+        }
+        if let Kind::Directory(directory, _) = &mut self.kind {
+            Arc::make_mut(directory).replace_date(old_date, new_date);
+        }
     }
 
     pub fn to_entry(&self) -> Entry {
@@ -109,7 +150,7 @@ impl Node {
             .map_or(self.created, |directory| directory.modified)
     }
 
-    fn is_symlink(&self) -> bool {
+    pub fn is_symlink(&self) -> bool {
         matches!(self.kind, Kind::Symlink(..))
     }
 
@@ -182,7 +223,14 @@ impl Directory {
             return ControlFlow::Continue(());
         }
         let (parent_length, empty) = (path.len(), Self::default());
-        let describe = |node: &Node| (node.to_entry(), node.created, node.get_modified());
+        let describe = |node: &Node| {
+            (
+                node.to_entry(),
+                node.created,
+                node.date,
+                node.get_modified(),
+            )
+        };
         for (name, old_node, new_node) in old.children.zip_unshared(&self.children) {
             let child_after = match after {
                 [first, ..] if name[..] < **first => continue,
@@ -202,6 +250,15 @@ impl Directory {
             path.truncate(parent_length);
         }
         ControlFlow::Continue(())
+    }
+
+    /// Replaces `old_date`, the latest date in this directory, at every depth.
+    fn replace_date(&mut self, old_date: u64, new_date: u64) {
+        self.modified = new_date;
+        self.children.update_values(
+            |node| node.get_modified() == old_date,
+            |node| node.replace_date(old_date, new_date),
+        );
     }
 
     /// Returns whether every child is due.
@@ -250,6 +307,48 @@ impl Tree {
             return Some(Content::Directory.into());
         }
         self.0.get_node(path.as_bytes()).map(Node::to_entry)
+    }
+
+    /// Returns the default for anything but a file.
+    pub fn get_attributes(&self, path: &CatalogPath) -> FileAttributes {
+        let node = self.0.get_node(path.as_bytes());
+        let file = node.filter(|node| matches!(node.kind, Kind::File(..)));
+        FileAttributes {
+            modified: file.map(Node::get_file_date),
+            sha256: file.and_then(Node::get_sha256),
+        }
+    }
+
+    /// Takes the node at `prefix` from `draft`, whose changes have `draft_date` and get `date`.
+    pub(super) fn replace_subtree(
+        &mut self,
+        prefix: &CatalogPath,
+        draft: Self,
+        draft_date: u64,
+        date: u64,
+    ) {
+        if prefix.is_root() {
+            *self = draft;
+            if self.0.modified == draft_date && date != draft_date {
+                Arc::make_mut(&mut self.0).replace_date(draft_date, date);
+            }
+            return;
+        }
+        let mut node = draft.0.get_node(prefix.as_bytes()).cloned();
+        let is_visible_change = match &mut node {
+            None if self.0.get_node(prefix.as_bytes()).is_none() => return,
+            None => true,
+            Some(node) if node.get_modified() != draft_date => false,
+            Some(node) => {
+                if date != draft_date {
+                    node.replace_date(draft_date, date);
+                }
+                true
+            }
+        };
+        let parent_date = if is_visible_change { date } else { 0 };
+        // Staging has checked the parents, and a change to one of them would have conflicted.
+        Arc::make_mut(&mut self.0).set_node(prefix.as_bytes(), node, parent_date);
     }
 
     fn get_directory(&self, path: &CatalogPath) -> Option<&Arc<Directory>> {

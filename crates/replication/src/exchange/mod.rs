@@ -9,17 +9,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, body::Body, extract::State, routing::post};
+use axum::{body::Body, extract::State, routing::post};
 use bytes::Bytes;
-use http::StatusCode;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use schedule::{Availability, Schedule};
+pub(super) use schedule::Availability;
+use schedule::Schedule;
 use splitkey_admin_api::pack;
 use splitkey_admin_api::publishing::CONNECTIONS_PER_PEER;
 use splitkey_link::{
-    Credentials, Endpoint, Role,
-    rpc::{self, Postcard},
+    Credentials, Endpoint,
+    rpc::{self, Postcard, Routes},
 };
 use splitkey_store::{BlobRef, BlobStore, PartialBlob, ReadError, SEGMENT_SIZE, Segment};
 use tokio::{
@@ -28,14 +28,18 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::replicator::SENT_BYTES;
+use super::{
+    admin::RequestError,
+    free_space::FreeSpace,
+    peer_api::{GetAvailability, SEGMENT_ROUTE},
+    replicator::SENT_BYTES,
+};
 
-const AVAILABILITY_PATH: &str = "/origin/publishing/availability";
-const SEGMENT_PATH: &str = "/origin/publishing/segment";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Exchange {
     store: BlobStore,
+    free_space: Arc<FreeSpace>,
     control_client: rpc::Client,
     segment_clients: [rpc::Client; CONNECTIONS_PER_PEER],
     /// Requests sent to each peer, which take its connections in turn.
@@ -89,9 +93,15 @@ impl Upload {
 }
 
 impl Exchange {
-    pub fn new(name: &str, credentials: &Credentials, store: BlobStore) -> Arc<Self> {
+    pub fn new(
+        name: &str,
+        credentials: &Credentials,
+        store: BlobStore,
+        free_space: Arc<FreeSpace>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             store,
+            free_space,
             control_client: rpc::Client::new(credentials.clone()),
             segment_clients: std::array::from_fn(|_| rpc::Client::new(credentials.clone())),
             request_counts: Mutex::default(),
@@ -121,6 +131,7 @@ impl Exchange {
     ) -> io::Result<()> {
         let (exchange, owned_blobs) = (self.clone(), blobs.to_vec());
         let incoming: Vec<_> = spawn_blocking(move || {
+            exchange.free_space.check_size(SEGMENT_SIZE)?;
             let open = |blob| exchange.open_incoming(blob);
             owned_blobs.into_iter().map(open).collect::<io::Result<_>>()
         })
@@ -196,8 +207,8 @@ impl Exchange {
         loop {
             if !incomplete.is_empty() {
                 let client = &self.control_client;
-                let request = client.call(peer, Role::Origin, AVAILABILITY_PATH, &incomplete);
-                let Ok(Ok::<Vec<_>, _>(reply)) = timeout(pack::STALL_TIMEOUT, request).await else {
+                let request = client.invoke(GetAvailability, peer, &incomplete);
+                let Ok(Ok(reply)) = timeout(pack::STALL_TIMEOUT, request).await else {
                     return self.update_schedule(|schedule| {
                         for &blob in blobs {
                             schedule.record_failure(&peer.name, blob);
@@ -262,7 +273,7 @@ impl Exchange {
             .or_default();
         let client = &self.segment_clients[request_count % CONNECTIONS_PER_PEER];
         let transfer = async {
-            let body = pack::request_body(client, peer, SEGMENT_PATH, &segment).await?;
+            let body = pack::request_body(client, peer, SEGMENT_ROUTE, &segment).await?;
             anyhow::Ok(axum::body::to_bytes(body, 2 * SEGMENT_SIZE as usize).await?)
         };
         let encoded = timeout(pack::STALL_TIMEOUT, transfer).await??;
@@ -272,6 +283,7 @@ impl Exchange {
 
     fn write_segment(&self, segment: Segment, encoded: &[u8]) -> io::Result<()> {
         if let Some(incoming) = self.find_incoming(segment.blob) {
+            self.free_space.check_size(segment.size())?;
             incoming.partial.write_segment(segment.index, encoded)?;
             self.update_schedule(|schedule| schedule.record_segment(segment));
         }
@@ -300,34 +312,34 @@ impl Exchange {
     }
 
     /// Routes for the other origins.
-    pub fn build_router<S: Clone + Send + Sync + 'static>(self: &Arc<Self>) -> Router<S> {
-        let report = |State(exchange): State<Arc<Self>>, Postcard::<Vec<_>>(blobs)| async move {
+    pub fn create_routes(self: &Arc<Self>) -> Routes {
+        let exchange = self.clone();
+        let report = async move |_, blobs: Vec<_>| {
             let get_availability = move |blob| exchange.get_availability(blob);
-            spawn_blocking(|| Postcard(Vec::from_iter(blobs.into_iter().map(get_availability))))
-                .await
-                .map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+            let reply = spawn_blocking(|| blobs.into_iter().map(get_availability).collect());
+            Ok(reply.await.map_err(RequestError::from_transient)?)
         };
         let send = |State(exchange): State<Arc<Self>>, Postcard(segment)| async move {
             let read = async {
                 anyhow::Ok(spawn_blocking(move || exchange.read_segment(segment)).await??)
             };
-            let chunks = read.await.map_err(super::admin::describe_unavailable)?;
+            let chunks = read.await.map_err(RequestError::from_transient)?;
             let chunks = chunks.into_iter().map(|chunk| {
                 SENT_BYTES.inc_by(chunk.len() as u64);
                 io::Result::Ok(chunk)
             });
-            Ok::<_, super::admin::HttpError>(Body::from_stream(futures::stream::iter(chunks)))
+            Ok::<_, rpc::Rejection>(Body::from_stream(futures::stream::iter(chunks)))
         };
-        Router::new()
-            .route(AVAILABILITY_PATH, post(report))
-            .route(SEGMENT_PATH, post(send))
-            .with_state(self.clone())
+        Routes::default()
+            .add_rpc(GetAvailability, report)
+            .add_route(SEGMENT_ROUTE, post(send).with_state(self.clone()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use splitkey_link::{Authority, NodeListener};
+    use http::StatusCode;
+    use splitkey_link::{Authority, NodeListener, Role};
     use splitkey_store::BlobHash;
 
     use super::*;
@@ -345,20 +357,20 @@ mod tests {
         // `holder` lacks the first blob, and fails when it is asked again for that one. The
         // segments in the share of `idle` have not been requested by then.
         let peers = ["holder", "idle"].map(|name| {
-            let report = async move |Postcard(blobs): Postcard<Vec<BlobRef>>| {
+            let report = async move |_, blobs: Vec<BlobRef>| {
                 let mut reply = vec![Availability::Absent; blobs.len()];
                 match (name, blobs.len()) {
                     ("holder", BLOB_COUNT) => reply[1..].fill(Availability::Complete),
-                    ("holder", _) => return Err(StatusCode::SERVICE_UNAVAILABLE),
+                    ("holder", _) => return Err((StatusCode::SERVICE_UNAVAILABLE, String::new())),
                     _ => {}
                 }
-                Ok(Postcard(reply))
+                Ok(reply)
             };
             let listener =
                 NodeListener::bind(([127, 0, 0, 1], 0).into(), issue_credentials(name)).unwrap();
             let address = listener.local_addr().unwrap().to_string();
-            let router = Router::new().route(AVAILABILITY_PATH, post(report));
-            tokio::spawn(listener.serve(router, |_| false, |_, _, _| ()));
+            let routes = Routes::default().add_rpc(GetAvailability, report);
+            tokio::spawn(listener.serve(routes, |_| false, |_, _, _| ()));
             Endpoint {
                 name: name.into(),
                 address,
@@ -366,7 +378,8 @@ mod tests {
         });
         let directory = tempfile::tempdir().unwrap();
         let store = BlobStore::open(directory.path()).unwrap();
-        let exchange = Exchange::new("own", &issue_credentials("own"), store.clone());
+        let free_space = Arc::new(FreeSpace::new(store.clone(), Default::default()));
+        let exchange = Exchange::new("own", &issue_credentials("own"), store.clone(), free_space);
         let blobs: [_; BLOB_COUNT] = std::array::from_fn(|index| BlobRef {
             hash: BlobHash([index as u8; 32]),
             size: SEGMENT_SIZE,

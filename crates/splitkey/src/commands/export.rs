@@ -8,17 +8,18 @@ use std::{
     os::unix::{ffi::OsStrExt, fs::symlink},
     path::PathBuf,
     sync::Arc,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
-    publishing::{DOWNLOAD_PATH, Scope},
+    publishing::{DOWNLOAD_ROUTE, GetAttributes, GetTakedowns, Scope},
 };
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_link::rpc;
-use splitkey_publisher::{build_path_parser, create_progress_bar};
+use splitkey_publisher::{PublishError, build_path_parser, create_progress_bar};
 use splitkey_store::BlobRef;
 
 use crate::admin::ConnectionOptions;
@@ -59,13 +60,19 @@ pub async fn run(
         "{directory:?} is not empty"
     );
 
+    let has_second_format = session.get_capabilities().await?.upgrade_obstacle.is_none();
+    let takedowns = match has_second_format {
+        true => session.call(GetTakedowns {}).await?,
+        false => Default::default(),
+    };
+    let (mut site_paths, mut disk_paths) = (Vec::new(), Vec::new());
     let mut paths_by_blob: BTreeMap<BlobRef, Vec<PathBuf>> = BTreeMap::new();
-    for (path, entry) in session
+    for (site_path, entry) in session
         .list_entries(generation, prefix.clone(), Scope::Descendants)
         .await?
     {
         let path = directory.join(OsStr::from_bytes(
-            prefix.strip_from(path.as_bytes()).unwrap_or_default(),
+            prefix.strip_from(site_path.as_bytes()).unwrap_or_default(),
         ));
         let describe_failure = || format!("cannot create {path:?}");
         match entry.context("the listing has a removed path")?.content {
@@ -73,7 +80,14 @@ pub async fn run(
             Content::Symlink(target) => {
                 symlink(OsStr::from_bytes(&target), &path).with_context(describe_failure)?
             }
-            Content::File(blob) => paths_by_blob.entry(blob).or_default().push(path),
+            Content::File(blob) if takedowns.contains(&blob) => {
+                eprintln!("warning: skipped {site_path}: its content is taken down");
+            }
+            Content::File(blob) => {
+                paths_by_blob.entry(blob).or_default().push(path.clone());
+                site_paths.push(site_path);
+                disk_paths.push(path);
+            }
         }
     }
 
@@ -82,7 +96,7 @@ pub async fn run(
     let progress = create_progress_bar("downloading", blobs.iter().map(|blob| blob.size).sum());
     let paths_by_blob = Arc::new(paths_by_blob);
     let download_pack = async |origin, blobs: &[BlobRef]| {
-        let body = pack::request_body(&session.client, origin, DOWNLOAD_PATH, blobs).await?;
+        let body = pack::request_body(&session.client, origin, DOWNLOAD_ROUTE, blobs).await?;
         let paths_by_blob = paths_by_blob.clone();
         let write_pack = move || {
             pack::decode_pack(body, |blob, content| {
@@ -90,9 +104,10 @@ pub async fn run(
             })
         };
         tokio::task::spawn_blocking(write_pack)
-            .await?
+            .await
+            .map_err(PublishError::from_local)?
             .map_err(|error| match error.raw_os_error() {
-                Some(_) => anyhow::Error::from(error),
+                Some(_) => PublishError::from_local(error),
                 None => rpc::Error::Transport(error.to_string()).into(),
             })?;
         progress.inc(blobs.iter().map(|blob| blob.size).sum());
@@ -106,6 +121,16 @@ pub async fn run(
         })
         .await
         .with_context(|| format!("the export in {directory:?} is incomplete"))?;
+    if has_second_format {
+        let request = |paths| GetAttributes { generation, paths };
+        let attributes = session.call_in_batches(&site_paths, request).await?;
+        for (path, attributes) in disk_paths.iter().zip(attributes) {
+            let modified = Duration::from_secs(attributes.modified.unwrap_or_default());
+            (File::open(path)
+                .and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH + modified)))
+            .with_context(|| format!("cannot set the modification time of {path:?}"))?;
+        }
+    }
     Ok(writeln!(
         io::stdout(),
         "exported {file_count} files of generation {generation} to {directory:?}"

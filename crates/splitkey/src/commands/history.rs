@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use bytesize::ByteSize;
-use splitkey_admin_api::publishing::GetHistory;
+use splitkey_admin_api::publishing::{GetHistory, GetProvenances};
 use splitkey_publisher::format_unix_time;
 
 use crate::admin::ConnectionOptions;
@@ -18,31 +18,47 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (generations, immutable_prefixes) = arguments
-        .connection
-        .connect()
-        .await?
-        .call(GetHistory {})
-        .await?;
+    let session = arguments.connection.connect().await?;
+    let (generations, immutable_prefixes) = session.call(GetHistory {}).await?;
+    let provenances = match session.get_capabilities().await?.upgrade_obstacle {
+        None => {
+            session
+                .call(GetProvenances {
+                    first_generation: 0,
+                })
+                .await?
+        }
+        Some(_) => Default::default(),
+    };
+    let get_author = |generation| Some(provenances.get(&generation)?.author.as_str());
     let immutable_prefixes = Vec::from_iter(immutable_prefixes.iter().map(ToString::to_string));
     let mut output = std::io::stdout().lock();
     if arguments.json {
+        let generations = Vec::from_iter(generations.iter().map(|summary| {
+            let provenance = provenances.get(&summary.generation);
+            let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
+            let mut object = serde_json::json!(summary);
+            object["author"] = get_author(summary.generation).into();
+            object["prefix"] = prefix.map(ToString::to_string).into();
+            object
+        }));
         let history = serde_json::json!({"generations": generations, "immutable_prefixes": immutable_prefixes});
         return Ok(writeln!(output, "{history:#}")?);
     }
     writeln!(
         output,
-        "GENERATION  PUBLISHED              CHANGES      FILES        SIZE  DESCRIPTION"
+        "GENERATION  PUBLISHED              CHANGES      FILES        SIZE  AUTHOR            DESCRIPTION"
     )?;
     for summary in generations {
         writeln!(
             output,
-            "{:>10}  {}  {:>8}  {:>9}  {:>10}  {}",
+            "{:>10}  {}  {:>8}  {:>9}  {:>10}  {:16}  {}",
             summary.generation,
             format_unix_time(summary.published_at),
             summary.change_count,
             summary.totals.file_count,
             ByteSize(summary.totals.byte_count).to_string(),
+            get_author(summary.generation).unwrap_or("-"),
             summary.description,
         )?;
     }

@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Parser;
-use splitkey_admin_api::publishing::get_unix_time;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    CommitOptions, Deletion, Exclusions, Hasher, Scanner, build_path_parser, publish_plan,
+    CommitOptions, Deletion, Exclusions, Hasher, Planner, PublishError, PublishRequest,
+    PublishedDirectory, ReplacementOptions, Scanner, SymlinkMapper, build_path_parser,
+    publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// Neither publish nor delete the paths that match this rsync pattern
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
+    /// Keep symlinks into DIRECTORY, which another command publishes at PREFIX
+    #[arg(long, value_name = "DIRECTORY=PREFIX")]
+    symlink_to: Vec<PublishedDirectory>,
     /// Have the edges fetch the new files before they become visible
     #[arg(long)]
     prefetch: bool,
@@ -56,6 +60,8 @@ pub struct Arguments {
     #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
     mutable: Vec<CatalogPath>,
     #[command(flatten)]
+    replacement: ReplacementOptions,
+    #[command(flatten)]
     commit: CommitOptions,
 }
 
@@ -71,10 +77,28 @@ pub async fn publish_directory(admin_config: &Path, directory: &Path) -> Result<
     .await
 }
 
+impl Arguments {
+    fn get_deletion(&self, now: u64) -> Deletion {
+        match self.delete_after {
+            None if !self.delete => Deletion::Never,
+            None | Some(Duration::ZERO) => Deletion::Immediate,
+            Some(delay) => {
+                let time = now.saturating_add(delay.as_secs()).saturating_add(1);
+                let time = u32::try_from(time).ok().and_then(NonZeroU32::new);
+                Deletion::Scheduled(time.unwrap_or(NonZeroU32::MAX))
+            }
+        }
+    }
+}
+
 pub async fn run(mut arguments: Arguments) -> Result<()> {
-    arguments.commit.prefetch_timeout = arguments.prefetch.then_some(arguments.prefetch_timeout);
+    let replacement = std::mem::take(&mut arguments.replacement);
     let Arguments {
-        directory, prefix, ..
+        directory,
+        prefix,
+        mutable,
+        immutable,
+        ..
     } = &arguments;
     let exclusions = Exclusions::parse(&arguments.exclude).context("invalid --exclude")?;
     let root = directory
@@ -82,33 +106,47 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         .with_context(|| format!("cannot read directory {directory:?}"))?;
     let session = arguments.connection.connect().await?;
     let mut hasher = Hasher::open(&root, arguments.checksum);
-    let description = format!("publish {root:?} at {prefix}");
     let scanner = Scanner {
         root: &root,
         prefix,
         exclusions: &exclusions,
+        symlink_mapper: SymlinkMapper::new(&root, prefix, &arguments.symlink_to),
         includes_private: arguments.include_private,
     };
-    publish_plan(&session, &arguments.commit, &description, async |planner| {
-        let mut directories = scanner.scan_source()?;
-        hasher.hash_files(&mut directories)?;
-        let deletion = match arguments.delete_after {
-            None if !arguments.delete => Deletion::Never,
-            None | Some(Duration::ZERO) => Deletion::Immediate,
-            Some(delay) => {
-                let time = get_unix_time().saturating_add(delay.as_secs()).saturating_add(1);
-                Deletion::Scheduled(u32::try_from(time).ok().and_then(NonZeroU32::new).unwrap_or(NonZeroU32::MAX))
-            }
+    let named_paths = [mutable, immutable, &replacement.replace_immutable]
+        .into_iter()
+        .flatten();
+    let request = PublishRequest {
+        description: format!("publish {root:?} at {prefix}"),
+        prefix: Some(CatalogPath::find_common_prefix(named_paths.chain([prefix]))),
+        is_archive: true,
+        replacement,
+        prefetch_timeout: arguments.prefetch.then_some(arguments.prefetch_timeout),
+    };
+    let build_plan = async |planner: Planner<'_>| {
+        let mut directories = scanner.scan_source().map_err(PublishError::Local)?;
+        hasher
+            .hash_files(&mut directories)
+            .map_err(PublishError::Local)?;
+        let deletion = arguments.get_deletion(planner.get_latest_time());
+        if deletion != Deletion::Never && !directories.iter().any(|directory| directory.has_files())
+        {
+            return Err(PublishError::InvalidRequest(format!(
+                "{directory:?} is empty (it has no files to publish), so --delete would remove \
+                 everything below {prefix}; use `splitkey remove` if that is intended"
+            )));
+        }
+        let mut plan = planner
+            .plan_publish(&directories, &exclusions, deletion, arguments.max_delete)
+            .await?;
+        let set_immutable = |is_immutable| {
+            move |path: &CatalogPath| Change::SetImmutable(path.clone(), is_immutable)
         };
-        ensure!(
-            deletion == Deletion::Never || directories.iter().any(|directory| directory.has_files()),
-            "{directory:?} is empty (it has no files to publish), so --delete would remove everything below {prefix}; \
-             use `splitkey remove` if that is intended"
-        );
-        let mut plan = planner.plan_publish(&directories, &exclusions, deletion, arguments.max_delete).await?;
-        plan.changes.splice(0..0, arguments.mutable.iter().map(|path| Change::SetImmutable(path.clone(), false)));
-        plan.changes.extend(arguments.immutable.iter().map(|path| Change::SetImmutable(path.clone(), true)));
+        plan.changes
+            .splice(0..0, mutable.iter().map(set_immutable(false)));
+        plan.changes
+            .extend(immutable.iter().map(set_immutable(true)));
         Ok(plan)
-    })
-    .await
+    };
+    Ok(publish_plan(&session, &arguments.commit, request, build_plan).await?)
 }

@@ -1,7 +1,7 @@
 //! `splitkey remove`
 
 use splitkey_catalog::state::CatalogPath;
-use splitkey_publisher::{CommitOptions, build_path_parser, publish_plan};
+use splitkey_publisher::{CommitOptions, PublishRequest, build_path_parser, publish_plan};
 
 use crate::admin::ConnectionOptions;
 
@@ -23,13 +23,22 @@ pub async fn run(
         commit,
     }: Arguments,
 ) -> anyhow::Result<()> {
-    let description = match paths.len() - 1 {
-        0 => format!("remove {}", paths[0]),
-        other_count => format!("remove {} and {other_count} more", paths[0]),
+    let request = PublishRequest {
+        description: format!("remove {}", describe_paths(&paths)),
+        prefix: Some(CatalogPath::find_common_prefix(&paths)),
+        ..PublishRequest::default()
     };
     let session = connection.connect().await?;
-    publish_plan(&session, &commit, &description, async |planner| {
+    Ok(publish_plan(&session, &commit, request, async |planner| {
         planner.plan_removal(&paths).await
     })
-    .await
+    .await?)
+}
+
+/// `paths` must not be empty.
+pub(super) fn describe_paths(paths: &[CatalogPath]) -> String {
+    match paths.len() - 1 {
+        0 => paths[0].to_string(),
+        other_count => format!("{} and {other_count} more", paths[0]),
+    }
 }

@@ -5,8 +5,6 @@ use std::{
     sync::Arc,
 };
 
-use splitkey_store::BlobRef;
-
 use crate::state::{CatalogState, Outcome};
 
 /// Every root that each host name has had.
@@ -22,11 +20,6 @@ impl CatalogState {
     pub fn iterate_root_history(&self, host: &str) -> impl Iterator<Item = &str> {
         let roots = self.extensions.root_history.get(host);
         roots.into_iter().flatten().map(String::as_str)
-    }
-
-    /// Whether `path`, which need not exist, may ever have been answered with content other than `blob`.
-    pub fn has_held_other_content_than(&self, path: impl AsRef<[u8]>, blob: &BlobRef) -> bool {
-        self.site.has_held_other_content(path.as_ref(), blob)
     }
 
     pub(super) fn set_site_settings(

@@ -8,6 +8,9 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
 
+mod dates;
+mod scopes;
+
 const NOW: u64 = 1_800_000_000;
 
 fn parse_path(path: &str) -> CatalogPath {
@@ -19,7 +22,7 @@ fn hash_content(content: &str) -> BlobRef {
 }
 
 /// `PATH=CONTENT`, `PATH->TARGET`, `PATH/`, `-PATH`, or `!PATH` for an immutable prefix. `@TIME`
-/// after an entry sets its expiry.
+/// after an entry sets its expiry, and `~TIME` after a file's content its modification time.
 fn parse_changes(changes: &str) -> Arc<[Change]> {
     let parse_change = |text: &str| {
         let (text, expires_at) = text.split_once('@').map_or((text, None), |(text, time)| {
@@ -37,7 +40,18 @@ fn parse_changes(changes: &str) -> Arc<[Change]> {
         if let Some((path, target)) = text.split_once("->") {
             put(path, Content::Symlink(target.as_bytes().into()))
         } else if let Some((path, content)) = text.split_once('=') {
-            put(path, Content::File(hash_content(content)))
+            let Some((content, modified)) = content.split_once('~') else {
+                return put(path, Content::File(hash_content(content)));
+            };
+            let attributes = FileAttributes {
+                modified: modified.parse().ok(),
+                sha256: Some(hash_content(content).hash.0),
+            };
+            Change::PutFile(
+                parse_path(path),
+                Content::File(hash_content(content)).into(),
+                attributes,
+            )
         } else if let Some(path) = text.strip_prefix('-') {
             Change::Remove(parse_path(path))
         } else if let Some(path) = text.strip_prefix('!') {
@@ -379,15 +393,42 @@ fn generate_changes(random: &mut StdRng) -> Arc<[Change]> {
     parse_changes(&changes.collect::<String>())
 }
 
+fn list_request_paths() -> Vec<String> {
+    let mut paths = vec![String::new()];
+    for index in 0..40 {
+        paths.extend(["a", "b", "c"].map(|name| format!("{}/{name}", paths[index])));
+    }
+    paths
+}
+
+/// Compares `response` with the earlier `responses` of `path`, and adds it to them.
+fn check_response<'a>(
+    state: &CatalogState,
+    path: &'a str,
+    response: Option<(String, u64)>,
+    responses: &mut HashMap<&'a str, Vec<(String, u64)>>,
+    seed: u64,
+) {
+    let Some((body, date)) = response else {
+        return;
+    };
+    let earlier_responses = responses.entry(path).or_default();
+    for (earlier_body, earlier_date) in earlier_responses.iter() {
+        assert!(date >= *earlier_date, "seed {seed}, {path}");
+        if *earlier_body != body {
+            assert!(date > *earlier_date, "seed {seed}, {path}");
+            assert!(state.has_held_other_content(path), "seed {seed}, {path}");
+        }
+    }
+    earlier_responses.push((body, date));
+    earlier_responses.dedup();
+}
+
 /// Compares every request path's responses with all that it has returned before, under arbitrary
 /// clocks, and a replica that restarts from a snapshot in the middle of each publish.
 #[test]
 fn random_histories_keep_dates_history_and_snapshots_consistent() {
-    let mut request_paths = vec![String::new()];
-    for index in 0..40 {
-        request_paths
-            .extend(["a", "b", "c"].map(|name| format!("{}/{name}", request_paths[index])));
-    }
+    let request_paths = list_request_paths();
     for seed in 0..150 {
         let mut random = StdRng::seed_from_u64(seed);
         let mut state = build_state(&[""]);
@@ -437,19 +478,7 @@ fn random_histories_keep_dates_history_and_snapshots_consistent() {
             for path in &request_paths {
                 let response = state.get_response(path);
                 assert_eq!(response, replica.get_response(path), "seed {seed}, {path}");
-                let Some((body, date)) = response else {
-                    continue;
-                };
-                let earlier_responses = responses.entry(path).or_default();
-                for (earlier_body, earlier_date) in earlier_responses.iter() {
-                    assert!(date >= *earlier_date, "seed {seed}, {path}");
-                    if *earlier_body != body {
-                        assert!(date > *earlier_date, "seed {seed}, {path}");
-                        assert!(replica.has_held_other_content(path), "seed {seed}, {path}");
-                    }
-                }
-                earlier_responses.push((body, date));
-                earlier_responses.dedup();
+                check_response(&replica, path, response, &mut responses, seed);
             }
         }
     }

@@ -1,0 +1,232 @@
+//! The private copy of the site to which a publication applies its changes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use splitkey_store::BlobRef;
+
+use super::{
+    CatalogPath, Change, Content, Entry, FileAttributes, Rejection,
+    path::split_path,
+    site::Site,
+    sorted_map::SortedMap,
+    tree::{Kind, Node},
+};
+
+#[derive(Clone)]
+pub(super) struct Draft {
+    base: Arc<Site>,
+    site: Site,
+    /// The `created` date of new nodes. It exceeds every date in the part of `base` that changes.
+    date: u64,
+    /// The publisher's clock. It is `None` in catalog format 1, where files have no other date
+    /// than `created`.
+    time: Option<u64>,
+    /// Where a symlink was removed, or one that is not transparent was put.
+    symlink_paths: Arc<SortedMap<CatalogPath, ()>>,
+    replaceable_prefixes: Vec<CatalogPath>,
+    takedowns: BTreeMap<BlobRef, bool>,
+}
+
+impl Draft {
+    pub fn new(base: &Arc<Site>, date: u64, time: Option<u64>) -> Self {
+        Self {
+            base: base.clone(),
+            site: Site::clone(base),
+            date,
+            time,
+            symlink_paths: Arc::default(),
+            replaceable_prefixes: Vec::new(),
+            takedowns: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the blob that `change` adds.
+    pub fn apply_change(&mut self, change: &Change) -> Result<Option<BlobRef>, Rejection> {
+        match change {
+            Change::Put(path, _) | Change::PutFile(path, ..) | Change::Remove(path)
+                if path.is_root() =>
+            {
+                return Err(Rejection::RootChanged);
+            }
+            Change::Put(path, entry) => return self.put_entry(path, entry, &Default::default()),
+            Change::PutFile(path, entry, attributes) => {
+                return self.put_entry(path, entry, attributes);
+            }
+            Change::Remove(path) => {
+                if let Some(old) = self.site.tree.0.get_node(path.as_bytes()).cloned() {
+                    self.record_removal(path, &old);
+                    self.set_node(path, None, self.date)?;
+                }
+            }
+            Change::SetImmutable(prefix, is_immutable) => {
+                let prefixes = Arc::make_mut(&mut self.site.immutable_prefixes);
+                set_membership(prefixes, prefix.clone(), *is_immutable);
+            }
+            Change::AllowReplacement(prefix) => self.replaceable_prefixes.push(prefix.clone()),
+            Change::SetTakenDown(blob, is_taken_down) => {
+                self.takedowns.insert(*blob, *is_taken_down);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn lifts_takedown(&self) -> bool {
+        self.takedowns.values().any(|is_taken_down| !is_taken_down)
+    }
+
+    fn set_node(
+        &mut self,
+        path: &CatalogPath,
+        node: Option<Node>,
+        date: u64,
+    ) -> Result<(), Rejection> {
+        Arc::make_mut(&mut self.site.tree.0)
+            .set_node(path.as_bytes(), node, date)
+            .ok_or_else(|| Rejection::ParentNotDirectory(path.clone()))
+    }
+
+    fn record_removal(&mut self, path: &CatalogPath, node: &Node) {
+        let (draft_date, records_dates) = (self.date, self.time.is_some());
+        let get_date = |node: &Node| get_final_date(node, draft_date).filter(|_| records_dates);
+        for path in self.site.record_removed_subtree(path, node, get_date) {
+            Arc::make_mut(&mut self.symlink_paths).insert(path, ());
+        }
+    }
+
+    fn put_entry(
+        &mut self,
+        path: &CatalogPath,
+        entry: &Entry,
+        attributes: &FileAttributes,
+    ) -> Result<Option<BlobRef>, Rejection> {
+        let old = self.site.tree.0.get_node(path.as_bytes()).cloned();
+        if let Some(old) = &old
+            && old.to_entry().content == entry.content
+        {
+            // Clients cannot see an expiry time, so no date changes.
+            self.set_node(path, Some(old.clone().with_expiry(entry.expires_at)), 0)?;
+            return Ok(None);
+        }
+        let former = self.site.get_former_content(path);
+        if (old.is_some() || former.is_some_and(|former| !former.matches(&entry.content)))
+            && self.site.overlaps_immutable_prefix(path)
+            && !(self.replaceable_prefixes.iter()).any(|prefix| prefix.contains(path))
+        {
+            return Err(Rejection::Immutable(path.clone()));
+        }
+        let mut node = Node::new(entry.clone(), self.date);
+        match &entry.content {
+            Content::File(_) => {
+                node.sha256 = attributes.sha256.unwrap_or_default();
+                node.date = (self.choose_file_date(path, entry, attributes, old.as_ref()))
+                    .unwrap_or_default();
+            }
+            Content::Symlink(target) => {
+                let mut names = split_path(target).skip_while(|name| *name == b"..");
+                if self.time.is_some()
+                    && old.is_none()
+                    && former.is_none()
+                    && !self.site.has_symlink_history(path)
+                    // What precedes such a component could have been a symlink.
+                    && names.all(|name| name != b"..")
+                {
+                    node.set_transparent();
+                } else {
+                    Arc::make_mut(&mut self.symlink_paths).insert(path.clone(), ());
+                }
+                self.site.record_symlink_target(path, target);
+            }
+            Content::Directory => {}
+        }
+        if let Some(old) = &old {
+            self.record_removal(path, old);
+        }
+        self.set_node(path, Some(node), self.date)?;
+        Ok(entry.content.as_blob().copied())
+    }
+
+    /// Returns `None` if the path's earlier dates are unknown, so that only `created` is safe.
+    fn choose_file_date(
+        &self,
+        path: &CatalogPath,
+        entry: &Entry,
+        attributes: &FileAttributes,
+        old: Option<&Node>,
+    ) -> Option<u64> {
+        let time = self.time?;
+        let previous_date = match old {
+            Some(old) => get_final_date(old, self.date)?,
+            None if self.site.has_symlink_history(path) => return None,
+            None => match self.site.get_former_content(path) {
+                None => 0,
+                Some(former) if former.date == 0 => return None,
+                Some(former) if former.matches(&entry.content) => return Some(former.date),
+                Some(former) => former.date,
+            },
+        };
+        let earliest_date = previous_date.max(self.site.min_date) + 1;
+        let is_safe = |modified: &u64| (earliest_date..=time).contains(modified);
+        Some((attributes.modified.filter(is_safe)).unwrap_or(time.max(earliest_date)))
+    }
+
+    /// Returns `current` with this draft's changes, which are all at or below `prefix`. Nothing
+    /// there may have changed since the draft's base. New nodes get at least `min_date`.
+    pub fn merge_into(self, current: &Site, prefix: Option<&CatalogPath>, min_date: u64) -> Site {
+        if self.time.is_none() {
+            // Such a draft conflicts with every other change.
+            return self.site;
+        }
+        let date = (self.date.max(min_date)).max(current.get_latest_date() + 1);
+        let mut merged = current.clone();
+        for (blob, is_taken_down) in &self.takedowns {
+            set_membership(Arc::make_mut(&mut merged.takedowns), *blob, *is_taken_down);
+            merged.takedowns_changed_at = date;
+        }
+        let Some(prefix) = prefix else {
+            return merged;
+        };
+        let Site {
+            tree,
+            former_contents,
+            symlink_targets,
+            immutable_prefixes,
+            ..
+        } = self.site;
+        merged.tree.replace_subtree(prefix, tree, self.date, date);
+        merged.former_contents = SortedMap::merge(
+            &self.base.former_contents,
+            former_contents,
+            merged.former_contents,
+        );
+        merged.symlink_targets = SortedMap::merge(
+            &self.base.symlink_targets,
+            symlink_targets,
+            merged.symlink_targets,
+        );
+        let inside = immutable_prefixes
+            .iter()
+            .filter(|path| prefix.contains(path));
+        let outside = (current.immutable_prefixes.iter()).filter(|path| !prefix.contains(path));
+        merged.immutable_prefixes = Arc::new(inside.chain(outside).cloned().collect());
+        let symlink_paths = self.symlink_paths.iter().map(|(path, ())| path.clone());
+        merged.update_symlink_dates(current, &symlink_paths.collect());
+        merged
+    }
+}
+
+/// Returns `None` unless `node` is a file whose date the commit of its draft cannot raise.
+fn get_final_date(node: &Node, draft_date: u64) -> Option<u64> {
+    let is_final = node.date != 0 || node.created != draft_date;
+    (matches!(node.kind, Kind::File(..)) && is_final).then(|| node.get_file_date())
+}
+
+fn set_membership<T: Ord>(set: &mut BTreeSet<T>, item: T, is_member: bool) {
+    if is_member {
+        set.insert(item);
+    } else {
+        set.remove(&item);
+    }
+}

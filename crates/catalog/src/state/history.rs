@@ -1,0 +1,165 @@
+//! What paths have held before.
+
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+
+use splitkey_store::BlobRef;
+
+use super::{
+    CatalogPath, Content,
+    path::{push_component, split_path},
+    resolve::MAX_SYMLINK_COUNT,
+    site::Site,
+    tree::{Directory, Kind, Node},
+};
+
+/// Path components that `has_held_content` examines before it assumes `true`.
+const MAX_HISTORY_STEPS: usize = 20_000;
+/// Set in a former fingerprint when the path has held more than one content.
+const SEVERAL_CONTENTS: u64 = 1;
+const DIRECTORY_FINGERPRINT: u64 = 0;
+
+pub(super) type SymlinkTargets = Arc<BTreeSet<Box<[u8]>>>;
+
+/// The last file or directory that was removed from a path or replaced there.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct FormerContent {
+    pub fingerprint: u64,
+    /// The file's `Last-Modified`. It is zero for a directory and where it is unknown.
+    pub date: u64,
+}
+
+impl FormerContent {
+    pub fn matches(&self, content: &Content) -> bool {
+        let fingerprint = self.fingerprint & !SEVERAL_CONTENTS;
+        match content {
+            Content::File(blob) => fingerprint == compute_fingerprint(blob),
+            Content::Directory => fingerprint == DIRECTORY_FINGERPRINT,
+            Content::Symlink(_) => false,
+        }
+    }
+}
+
+fn compute_fingerprint(blob: &BlobRef) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| blob.hash.0[index])) & !SEVERAL_CONTENTS
+}
+
+pub(super) fn hash_path(path: &[u8]) -> u64 {
+    compute_fingerprint(&BlobRef::from_content(path))
+}
+
+impl Site {
+    pub fn get_former_content(&self, path: &CatalogPath) -> Option<FormerContent> {
+        (self.former_contents.get(&hash_path(path.as_bytes()))).copied()
+    }
+
+    /// Tells whether `path` or one of its parents has ever been a symlink.
+    pub fn has_symlink_history(&self, path: &CatalogPath) -> bool {
+        let path = path.as_bytes();
+        let separators = (0..path.len()).filter(|index| path[*index] == b'/');
+        (separators.chain([path.len()])).any(|end| self.symlink_targets.get(&path[..end]).is_some())
+    }
+
+    pub fn record_symlink_target(&mut self, path: &CatalogPath, target: &[u8]) {
+        let mut targets = self.symlink_targets.get(path).cloned().unwrap_or_default();
+        Arc::make_mut(&mut targets).insert(target.into());
+        Arc::make_mut(&mut self.symlink_targets).insert(path.clone(), targets);
+    }
+
+    /// Records `node` and all below it as former content, and returns the symlinks among them.
+    pub fn record_removed_subtree(
+        &mut self,
+        path: &CatalogPath,
+        node: &Node,
+        get_date: impl Fn(&Node) -> Option<u64>,
+    ) -> Vec<CatalogPath> {
+        let mut symlink_paths = Vec::new();
+        let mut record_node = |path: &[u8], node: &Node| {
+            let (fingerprint, date) = match &node.kind {
+                Kind::File(blob, _) => (
+                    compute_fingerprint(blob),
+                    get_date(node).unwrap_or_default(),
+                ),
+                Kind::Directory(..) => (DIRECTORY_FINGERPRINT, 0),
+                Kind::Symlink(..) => return symlink_paths.push(CatalogPath::from_tree(path)),
+            };
+            self.record_former_content(path, FormerContent { fingerprint, date });
+        };
+        record_node(path.as_bytes(), node);
+        if let Some(directory) = node.as_directory() {
+            let mut path = path.as_bytes().to_vec();
+            let empty = Directory::default();
+            let _ = directory.visit_differences(&empty, &mut path, &[], &mut |path, _, node| {
+                node.inspect(|node| record_node(path, node));
+                ControlFlow::<()>::Continue(())
+            });
+        }
+        symlink_paths
+    }
+
+    fn record_former_content(&mut self, path: &[u8], mut content: FormerContent) {
+        let path_hash = hash_path(path);
+        let earlier = self.former_contents.get(&path_hash);
+        if earlier.is_some_and(|earlier| earlier.fingerprint != content.fingerprint) {
+            content.fingerprint |= SEVERAL_CONTENTS;
+        }
+        Arc::make_mut(&mut self.former_contents).insert(path_hash, content);
+    }
+
+    /// Tells whether `request_path` may ever have returned anything but `ignored_blob`, and returns
+    /// the number of steps taken.
+    ///
+    /// It resolves the path in every way that it could ever have resolved: each component is taken
+    /// both as a directory and as each symlink that has been there. Ignoring when each existed can
+    /// only turn `false` into `true`.
+    pub fn has_held_content(
+        &self,
+        request_path: &[u8],
+        ignored_blob: Option<&BlobRef>,
+    ) -> (bool, usize) {
+        if self.min_date > 0 {
+            return (true, 0);
+        }
+        let ignored_fingerprint = ignored_blob.map(compute_fingerprint);
+        let mut step_count = 0;
+        let names = Vec::from_iter(split_path(request_path).rev());
+        let mut walks = vec![(Vec::new(), names, 0)];
+        'walks: while let Some((mut path, mut remaining_names, symlink_count)) = walks.pop() {
+            while let Some(name) = remaining_names.pop() {
+                step_count += 1;
+                if step_count + walks.len() > MAX_HISTORY_STEPS {
+                    return (true, step_count);
+                }
+                if name == b".." {
+                    if path.is_empty() {
+                        continue 'walks;
+                    }
+                    path.truncate(path.iter().rposition(|byte| *byte == b'/').unwrap_or(0));
+                    continue;
+                }
+                let parent_length = path.len();
+                push_component(&mut path, name);
+                if symlink_count < MAX_SYMLINK_COUNT
+                    && let Some(targets) = self.symlink_targets.get(&path[..])
+                {
+                    for target in targets.iter() {
+                        let mut names = remaining_names.clone();
+                        names.extend(split_path(target).rev());
+                        walks.push((path[..parent_length].to_vec(), names, symlink_count + 1));
+                    }
+                }
+            }
+            let holds_content = match self.tree.0.get_node(&path).map(|node| &node.kind) {
+                Some(Kind::File(blob, _)) => Some(blob) != ignored_blob,
+                Some(Kind::Directory(..)) => true,
+                Some(Kind::Symlink(..)) | None => path.is_empty(),
+            };
+            let former = self.former_contents.get(&hash_path(&path));
+            if holds_content
+                || former.is_some_and(|former| Some(former.fingerprint) != ignored_fingerprint)
+            {
+                return (true, step_count);
+            }
+        }
+        (false, step_count)
+    }
+}

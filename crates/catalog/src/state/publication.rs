@@ -1,0 +1,329 @@
+//! Publications: from `Begin` through staged batches to a generation.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use splitkey_store::BlobRef;
+
+use super::{
+    CatalogState, Change, Generation, GenerationSummary, MAX_CLOCK_TIME, Outcome, Provenance,
+    PublicationId, Rejection, draft::Draft,
+};
+
+/// Beyond this many open publications, the one renewed longest ago is aborted.
+const MAX_PUBLICATION_COUNT: usize = 1024;
+/// A share of them, so that one author cannot displace the others.
+const MAX_PUBLICATION_COUNT_PER_AUTHOR: usize = 256;
+/// A publication that lasts longer than this many seconds takes the date of its last renewal,
+/// which costs a pass over its new nodes.
+const MAX_DATE_AGE: u64 = 60;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Publication {
+    /// The draft's date.
+    date: u64,
+    pub renewed_at: u64,
+    /// Kept so that a snapshot can rebuild `draft`.
+    batches: Vec<Arc<[Change]>>,
+    pub reserved_blobs: Vec<Arc<[BlobRef]>>,
+    /// `None` if the publication was opened by the `Begin` of catalog format 1.
+    #[serde(skip)]
+    pub details: Option<PublicationDetails>,
+    /// `None` once the publication can no longer commit.
+    #[serde(skip)]
+    draft: Option<Draft>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PublicationDetails {
+    provenance: Provenance,
+    opened_at: u64,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Phase {
+    Staging,
+    /// An overlapping publication has committed.
+    Conflicted,
+    /// Its publisher has stopped renewing it.
+    Abandoned,
+}
+
+impl Publication {
+    fn get_provenance(&self) -> Option<&Provenance> {
+        self.details.as_ref().map(|details| &details.provenance)
+    }
+
+    fn get_phase(&self) -> Option<Phase> {
+        self.details.as_ref().map(|details| details.phase)
+    }
+
+    /// Frees all but the reservations, which a retry of the publish may need.
+    fn discard_draft(&mut self, phase: Phase) {
+        (self.batches, self.draft) = Default::default();
+        if let Some(details) = &mut self.details {
+            details.phase = phase;
+        }
+    }
+}
+
+/// `None` stands for catalog format 1, where everything conflicts.
+fn is_conflict(left: Option<&Provenance>, right: Option<&Provenance>) -> bool {
+    (left.zip(right)).is_none_or(|(left, right)| left.overlaps(right.prefix.as_ref()))
+}
+
+impl CatalogState {
+    /// Returns the final outcome of publication `id`, or `None` while it can still be committed.
+    /// `GenerationNotRetained` means that the outcome is no longer known.
+    pub fn get_outcome(&self, id: PublicationId) -> Option<Outcome> {
+        let conflict = Err(self.describe_conflict(id));
+        match self.coordination.publications.get(&id) {
+            Some(publication) => publication.draft.is_none().then_some(conflict),
+            None if id.base_generation == self.generation => None,
+            None => Some(self.find_committed_generation(id).unwrap_or(conflict)),
+        }
+    }
+
+    /// Returns `None` if `id` is not open, or was opened in catalog format 1.
+    pub fn get_publication_provenance(&self, id: PublicationId) -> Option<&Provenance> {
+        self.coordination.publications.get(&id)?.get_provenance()
+    }
+
+    pub fn is_abandoned(&self, id: PublicationId) -> bool {
+        let publication = self.coordination.publications.get(&id);
+        publication.is_some_and(|publication| publication.get_phase() == Some(Phase::Abandoned))
+    }
+
+    fn describe_conflict(&self, id: PublicationId) -> Rejection {
+        Rejection::Conflict {
+            expected: id.base_generation,
+            current: self.generation,
+        }
+    }
+
+    /// Returns `None` if `id` has certainly not been committed.
+    fn find_committed_generation(&self, id: PublicationId) -> Option<Outcome> {
+        let mut later_generations = self.generations.iter_after(&id.base_generation);
+        if let Some((generation, _)) = later_generations.find(|(_, later)| later.nonce == id.nonce)
+        {
+            return Some(Ok(*generation));
+        }
+        let next = id.base_generation.saturating_add(1);
+        (next <= self.generation && self.generations.get(&next).is_none())
+            .then_some(Err(Rejection::GenerationNotRetained(next)))
+    }
+
+    fn copy_publication(&self, id: PublicationId) -> Result<Publication, Rejection> {
+        let publication = self.coordination.publications.get(&id);
+        Ok(Publication::clone(
+            publication.ok_or(Rejection::UnknownPublication)?,
+        ))
+    }
+
+    fn store_publication(&mut self, id: PublicationId, publication: Publication) -> Outcome {
+        Arc::make_mut(&mut self.coordination)
+            .publications
+            .insert(id, Arc::new(publication));
+        Ok(self.generation)
+    }
+
+    pub(super) fn begin_publication(
+        &mut self,
+        id: PublicationId,
+        time: u64,
+        provenance: Option<Provenance>,
+    ) -> Outcome {
+        if let Ok(mut publication) = self.copy_publication(id) {
+            publication.renewed_at = time;
+            return self.store_publication(id, publication);
+        }
+        if let Some(outcome) = self.find_committed_generation(id) {
+            return outcome;
+        }
+        if id.base_generation > self.generation
+            || (self.generations.iter_after(&id.base_generation))
+                .any(|(_, later)| is_conflict(later.provenance.as_ref(), provenance.as_ref()))
+        {
+            return Err(self.describe_conflict(id));
+        }
+        self.make_room_for_publication(provenance.as_ref());
+        let opened_at = time.min(MAX_CLOCK_TIME);
+        let mut publication = Publication {
+            date: opened_at.max(self.get_latest_date() + 1),
+            renewed_at: time,
+            details: provenance.map(|provenance| PublicationDetails {
+                provenance,
+                opened_at,
+                phase: Phase::Staging,
+            }),
+            ..Publication::default()
+        };
+        publication.draft = Some(self.create_draft(&publication));
+        self.store_publication(id, publication)
+    }
+
+    fn make_room_for_publication(&mut self, provenance: Option<&Provenance>) {
+        let is_own = |(id, _): &(PublicationId, u64)| {
+            (self.get_publication_provenance(*id).zip(provenance))
+                .is_some_and(|(other, own)| other.author == own.author)
+        };
+        let mut candidates = Vec::from_iter(self.iter_publications().filter(is_own));
+        if candidates.len() < MAX_PUBLICATION_COUNT_PER_AUTHOR {
+            if self.coordination.publications.len() < MAX_PUBLICATION_COUNT {
+                return;
+            }
+            candidates = self.iter_publications().collect();
+        }
+        if let Some((oldest, _)) = candidates
+            .into_iter()
+            .min_by_key(|(_, renewed_at)| *renewed_at)
+        {
+            self.abort_publication(oldest);
+        }
+    }
+
+    fn create_draft(&self, publication: &Publication) -> Draft {
+        let time = (publication.details.as_ref()).map(|details| details.opened_at);
+        Draft::new(&self.site, publication.date, time)
+    }
+
+    /// Applies the batches of a snapshot's publications again. Nothing that they depend on has
+    /// changed since they were staged, or they would have conflicted.
+    pub(super) fn rebuild_drafts(&mut self) -> Result<(), Rejection> {
+        for (id, _) in Vec::from_iter(self.iter_publications()) {
+            let mut publication = self.copy_publication(id)?;
+            let phase = publication.get_phase();
+            if phase.map_or(id.base_generation == self.generation, |phase| {
+                phase == Phase::Staging
+            }) {
+                let mut draft = self.create_draft(&publication);
+                for change in publication.batches.iter().flat_map(|batch| batch.iter()) {
+                    draft.apply_change(change)?;
+                }
+                publication.draft = Some(draft);
+                self.store_publication(id, publication)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn stage_batch(
+        &mut self,
+        id: PublicationId,
+        batch_index: usize,
+        changes: Arc<[Change]>,
+    ) -> Outcome {
+        let mut publication = self.copy_publication(id)?;
+        if publication.batches.get(batch_index) == Some(&changes) {
+            return Ok(self.generation);
+        }
+        let staged_count = publication.batches.len();
+        if batch_index != staged_count {
+            return Err(Rejection::BatchMismatch { staged_count });
+        }
+        let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
+        let mut blobs = Vec::new();
+        for change in changes.iter() {
+            let result = (change.check_scope(publication.get_provenance()))
+                .and_then(|()| draft.apply_change(change));
+            // The publisher cannot continue, and may never send its `Abort`.
+            if result.is_err() && publication.details.is_some() {
+                self.abort_publication(id);
+            }
+            blobs.extend(result?.filter(|blob| !self.site.takedowns.contains(blob)));
+        }
+        publication.draft = Some(draft);
+        publication.batches.push(changes);
+        publication.reserved_blobs.push(blobs.into());
+        self.store_publication(id, publication)
+    }
+
+    pub(super) fn commit_publication(
+        &mut self,
+        id: PublicationId,
+        batch_count: usize,
+        time: u64,
+        description: String,
+    ) -> Result<(), Rejection> {
+        let publication = self.copy_publication(id)?;
+        let provenance = publication.get_provenance().cloned();
+        let staged_count = publication.batches.len();
+        if batch_count != staged_count {
+            return Err(Rejection::BatchMismatch { staged_count });
+        }
+        let draft = publication.draft.ok_or(self.describe_conflict(id))?;
+        (Arc::make_mut(&mut self.coordination).publications).remove(&id);
+        // The others have not reserved the blob that is no longer taken down.
+        let conflicts_with_all = draft.lifts_takedown();
+        let renewed_at = publication.renewed_at.min(MAX_CLOCK_TIME);
+        let min_date = if renewed_at > publication.date + MAX_DATE_AGE {
+            renewed_at
+        } else {
+            0
+        };
+        let prefix = (provenance.as_ref()).and_then(|provenance| provenance.prefix.as_ref());
+        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date));
+        self.generation += 1;
+
+        self.release_abandoned_publications(provenance.as_ref());
+        for other in Arc::make_mut(&mut self.coordination)
+            .publications
+            .values_mut()
+        {
+            if other.draft.is_some()
+                && (conflicts_with_all || is_conflict(other.get_provenance(), provenance.as_ref()))
+            {
+                Arc::make_mut(other).discard_draft(Phase::Conflicted);
+            }
+        }
+        let retained = Generation {
+            summary: GenerationSummary {
+                generation: self.generation,
+                published_at: time.min(MAX_CLOCK_TIME),
+                description,
+                change_count: (publication.batches.iter())
+                    .map(|batch| batch.len() as u64)
+                    .sum(),
+                totals: self.get_totals(),
+            },
+            nonce: id.nonce,
+            provenance,
+            tree: self.site.tree.clone(),
+        };
+        Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(retained));
+        Ok(())
+    }
+
+    /// Only the latest abandoned publication of an archive keeps its reservations.
+    pub(super) fn abandon_publication(&mut self, id: PublicationId) -> Outcome {
+        let mut publication = self.copy_publication(id)?;
+        if publication.details.is_none() || self.is_abandoned(id) {
+            return Ok(self.generation);
+        }
+        self.abort_publication(id);
+        self.release_abandoned_publications(publication.get_provenance());
+        publication.discard_draft(Phase::Abandoned);
+        self.store_publication(id, publication)
+    }
+
+    /// Aborts the abandoned publications of which `successor` is a retry.
+    fn release_abandoned_publications(&mut self, successor: Option<&Provenance>) {
+        let publications = &mut Arc::make_mut(&mut self.coordination).publications;
+        publications.retain(|_, publication| {
+            publication.get_phase() != Some(Phase::Abandoned)
+                || publication.get_provenance() != successor
+        });
+    }
+
+    pub(super) fn abort_publication(&mut self, id: PublicationId) {
+        let coordination = Arc::make_mut(&mut self.coordination);
+        let publication = coordination.publications.remove(&id);
+        // A delayed `Begin` could reopen the publication after its blobs were collected.
+        if publication
+            .is_some_and(|publication| publication.draft.is_some() || publication.details.is_some())
+        {
+            coordination.durability_epoch += 1;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The queries with which a plan reads one generation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt};
+use splitkey_admin_api::publishing::{
+    Capabilities, GetProvenances, GetTakedowns, Scope, get_unix_time,
+};
+use splitkey_catalog::state::{CatalogPath, Content, Entry, Provenance};
+use splitkey_store::BlobRef;
+
+use super::{
+    PublishError, Result, Session,
+    session::{QUERY_CONCURRENCY, describe_absent_path},
+};
+
+pub(super) type PathEntry = (CatalogPath, Entry);
+
+#[derive(Clone, Copy)]
+pub struct Planner<'a> {
+    pub(super) session: &'a Session,
+    /// The generation that the plan will be applied to.
+    pub(super) generation: u64,
+    pub(super) capabilities: &'a Capabilities,
+}
+
+impl Planner<'_> {
+    /// Returns the later of this machine's Unix time and an origin's.
+    pub fn get_latest_time(self) -> u64 {
+        get_unix_time().max(self.capabilities.time)
+    }
+
+    pub(super) fn has_second_format(self) -> bool {
+        self.capabilities.upgrade_obstacle.is_none()
+    }
+
+    pub(super) fn require_second_format(self) -> Result<()> {
+        let obstacle = self.capabilities.upgrade_obstacle.clone();
+        obstacle.map_or(Ok(()), |obstacle| Err(PublishError::NotUpgraded(obstacle)))
+    }
+
+    pub(super) async fn get_takedowns(self) -> Result<BTreeSet<BlobRef>> {
+        match self.has_second_format() {
+            true => self.session.call(GetTakedowns {}).await,
+            false => Ok(BTreeSet::new()),
+        }
+    }
+
+    pub(super) async fn get_provenances(
+        self,
+        first_generation: u64,
+    ) -> Result<BTreeMap<u64, Provenance>> {
+        match self.has_second_format() {
+            true => self.session.call(GetProvenances { first_generation }).await,
+            false => Ok(BTreeMap::new()),
+        }
+    }
+
+    /// Fails unless every generation after `expected` is known not to overlap `prefix`. Without a
+    /// prefix, any generation counts.
+    pub(super) async fn check_unchanged_since(
+        self,
+        expected: u64,
+        prefix: Option<&CatalogPath>,
+    ) -> Result<()> {
+        let current = self.generation;
+        if expected == current {
+            return Ok(());
+        }
+        let provenances = self.get_provenances(expected).await?;
+        let is_disjoint = |generation| {
+            provenances
+                .get(&generation)
+                .is_some_and(|later| !later.overlaps(prefix))
+        };
+        let is_unchanged =
+            prefix.is_some() && expected < current && (expected + 1..=current).all(is_disjoint);
+        is_unchanged
+            .then_some(())
+            .ok_or(PublishError::Conflict { expected, current })
+    }
+
+    /// Fails if any of `paths` is absent.
+    pub(super) async fn find_entries(
+        self,
+        generation: u64,
+        paths: &[CatalogPath],
+    ) -> Result<Vec<PathEntry>> {
+        let entries = self.session.get_entries(generation, paths).await?;
+        (paths.iter().zip(entries))
+            .map(|(path, entry)| {
+                Ok((
+                    path.clone(),
+                    entry.ok_or_else(|| describe_absent_path(path, generation))?,
+                ))
+            })
+            .collect()
+    }
+
+    pub(super) async fn list_directories(
+        self,
+        paths: Vec<CatalogPath>,
+        scope: Scope,
+    ) -> Result<Vec<PathEntry>> {
+        let listings = futures::stream::iter(paths)
+            .map(|path| self.session.list_entries(self.generation, path, scope));
+        let entries = listings.buffered(QUERY_CONCURRENCY).try_concat().await?;
+        Ok(entries
+            .into_iter()
+            .filter_map(|(path, entry)| Some((path, entry?)))
+            .collect())
+    }
+
+    /// Returns `entries` and everything below them, parents first.
+    pub(super) async fn add_descendants(
+        self,
+        mut entries: Vec<PathEntry>,
+    ) -> Result<Vec<PathEntry>> {
+        let directories = entries
+            .iter()
+            .filter(|(_, entry)| entry.content == Content::Directory);
+        let paths = directories.map(|(path, _)| path.clone()).collect();
+        entries.extend(self.list_directories(paths, Scope::Descendants).await?);
+        entries.sort_by(|left, right| left.0.cmp(&right.0));
+        entries.dedup();
+        Ok(entries)
+    }
+}

@@ -1,0 +1,106 @@
+//! Computes the changes that restore an earlier generation.
+
+use splitkey_admin_api::publishing::{GetAttributes, Scope};
+use splitkey_catalog::state::{CatalogPath, Change, Content};
+
+use super::{Plan, Planner, PublishError, Result, plan::convert_to_removals};
+
+impl Planner<'_> {
+    /// Without `prefix`, it restores the whole site, unless that would revert another archive.
+    pub async fn plan_rollback(
+        self,
+        target_generation: u64,
+        prefix: Option<&CatalogPath>,
+    ) -> Result<Plan> {
+        let Self {
+            session,
+            generation,
+            ..
+        } = self;
+        if target_generation > generation {
+            let message = format!("generation {target_generation} is not retained");
+            return Err(PublishError::InvalidRequest(message));
+        }
+        if prefix.is_none() {
+            self.check_single_archive(target_generation).await?;
+        }
+        let prefix = prefix.cloned().unwrap_or_default();
+        let prefixes = std::slice::from_ref(&prefix);
+        let (old_root, new_root) = tokio::try_join!(
+            session.get_entries(target_generation, prefixes),
+            session.get_entries(generation, prefixes)
+        )?;
+        if old_root == [None] {
+            let message = format!(
+                "{prefix} is not in generation {target_generation}; `splitkey remove` withdraws it"
+            );
+            return Err(PublishError::InvalidRequest(message));
+        }
+        let is_directory =
+            (old_root.iter().flatten()).any(|entry| entry.content == Content::Directory);
+        let mut differences = Vec::new();
+        if old_root != new_root {
+            differences.extend(old_root.into_iter().map(|entry| (prefix.clone(), entry)));
+        }
+        if is_directory {
+            let scope = Scope::ChangedSince(generation);
+            differences.extend(
+                session
+                    .list_entries(target_generation, prefix, scope)
+                    .await?,
+            );
+        }
+        let paths = Vec::from_iter(differences.iter().map(|(path, _)| path.clone()));
+        let current_entries = session.get_entries(generation, &paths).await?;
+        let mut attributes = Vec::new().into_iter();
+        if self.has_second_format() {
+            let request = |paths| GetAttributes {
+                generation: target_generation,
+                paths,
+            };
+            attributes = session.call_in_batches(&paths, request).await?.into_iter();
+        }
+        let (mut removed, mut restored) = (Vec::new(), Vec::new());
+        for ((path, target), current) in differences.into_iter().zip(current_entries) {
+            if let Some(current) = current
+                && target.as_ref().is_none_or(|target| {
+                    current.content == Content::Directory && target.content != Content::Directory
+                })
+            {
+                removed.push((path.clone(), current));
+            }
+            let attributes = attributes.next();
+            restored.extend(target.map(|entry| match attributes {
+                Some(attributes) => Change::PutFile(path, entry, attributes),
+                None => Change::Put(path, entry),
+            }));
+        }
+        let removals = convert_to_removals(self.add_descendants(removed).await?);
+        Ok(removals.chain(restored).collect())
+    }
+
+    /// Fails if `target_generation` or a later one has published an archive, and a later one has
+    /// changed something outside that archive.
+    async fn check_single_archive(self, target_generation: u64) -> Result<()> {
+        let provenances = self.get_provenances(target_generation).await?;
+        let archives = provenances
+            .values()
+            .filter(|provenance| provenance.is_archive);
+        for archive in archives.filter_map(|provenance| provenance.prefix.as_ref()) {
+            for (generation, later) in provenances.range(target_generation + 1..) {
+                if let Some(other) = later
+                    .prefix
+                    .as_ref()
+                    .filter(|other| !other.overlaps(archive))
+                {
+                    return Err(PublishError::InvalidRequest(format!(
+                        "the site has several archives: besides {archive}, this would revert \
+                         generation {generation} at {other}; name one with --prefix, or the whole \
+                         site with --prefix /"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! Translates the targets of symlinks from the file system to the site.
+
+use std::{
+    ffi::OsStr,
+    fs, io,
+    os::unix::ffi::OsStrExt,
+    path::{Component, Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::Context;
+use splitkey_catalog::state::CatalogPath;
+
+/// A directory of this machine and the prefix at which the site has it.
+#[derive(Clone)]
+pub struct PublishedDirectory {
+    /// Canonical.
+    directory: PathBuf,
+    prefix: CatalogPath,
+}
+
+impl FromStr for PublishedDirectory {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (directory, prefix) = text.rsplit_once('=').context("expected DIRECTORY=PREFIX")?;
+        Ok(Self {
+            directory: fs::canonicalize(directory)?,
+            prefix: CatalogPath::parse(prefix)?,
+        })
+    }
+}
+
+impl PublishedDirectory {
+    /// Returns the parents of both, if both have the same name.
+    fn get_parent(&self) -> Option<Self> {
+        let (prefix, name) = self.prefix.split_last()?;
+        let directory = self.directory.parent()?.into();
+        (self.directory.file_name()?.as_bytes() == name).then_some(Self { directory, prefix })
+    }
+}
+
+/// Origins resolve a symlink in the catalog, so it can only ever lead to what is published.
+pub struct SymlinkMapper {
+    root: PathBuf,
+    /// The longest directory first.
+    directories: Vec<PublishedDirectory>,
+}
+
+impl SymlinkMapper {
+    /// `root` is canonical and is being published at `prefix`. Besides it and `others`, its parents
+    /// count as published for as long as they have the names of the parents of `prefix`.
+    pub fn new(root: &Path, prefix: &CatalogPath, others: &[PublishedDirectory]) -> Self {
+        let own = PublishedDirectory {
+            directory: root.into(),
+            prefix: prefix.clone(),
+        };
+        let ancestors = std::iter::successors(Some(own), PublishedDirectory::get_parent);
+        let mut directories = Vec::from_iter(ancestors.chain(others.iter().cloned()));
+        directories.sort_by_key(|other| std::cmp::Reverse(other.directory.components().count()));
+        Self {
+            root: root.into(),
+            directories,
+        }
+    }
+
+    /// Returns the target of the symlink at `path`, relative to its directory `parent` on the site,
+    /// or `None` if it is in no published directory.
+    pub(super) fn read_target(
+        &self,
+        path: &Path,
+        parent: &CatalogPath,
+    ) -> io::Result<Option<PathBuf>> {
+        let target = fs::read_link(path)?;
+        let resolved = path.canonicalize().ok();
+        let depth = path
+            .strip_prefix(&self.root)
+            .map_or(0, |path| path.components().count() - 1);
+        let final_depth =
+            (target.components()).try_fold(depth, |depth, component| match component {
+                Component::Normal(_) => Some(depth + 1),
+                Component::CurDir => Some(depth),
+                Component::ParentDir => depth.checked_sub(1),
+                Component::RootDir | Component::Prefix(_) => None,
+            });
+        if resolved
+            .as_ref()
+            .is_some_and(|resolved| self.find_directory(resolved).is_none())
+        {
+            return Ok(None);
+        }
+        // Within the root, a target can leave it only through `..` behind another symlink.
+        let mut names =
+            (target.components()).skip_while(|name| !matches!(name, Component::Normal(_)));
+        let leaves_indirectly = names.any(|name| name == Component::ParentDir)
+            && resolved.is_some_and(|resolved| !resolved.starts_with(&self.root));
+        if final_depth.is_some() {
+            return Ok((!leaves_indirectly).then_some(target));
+        }
+        let absolute_target = path.parent().unwrap_or(path).join(target);
+        Ok(self.map_target(&absolute_target, parent))
+    }
+
+    fn find_directory(&self, canonical_path: &Path) -> Option<&PublishedDirectory> {
+        (self.directories.iter()).find(|other| canonical_path.starts_with(&other.directory))
+    }
+
+    /// Resolves `target` up to its last `..`, and further until it is in a published directory.
+    /// The rest stays as it is written, because it may be a symlink that moves, such as `latest`.
+    fn map_target(&self, target: &Path, parent: &CatalogPath) -> Option<PathBuf> {
+        let splits = target.ancestors().filter_map(|ancestor| {
+            let rest = target.strip_prefix(ancestor).ok()?;
+            rest.components()
+                .all(|name| name != Component::ParentDir)
+                .then_some(())?;
+            let start = ancestor.canonicalize().ok()?;
+            self.find_directory(&start)?;
+            Some((start, rest))
+        });
+        let splits = Vec::from_iter(splits);
+        // An absolute target may reach the root through symlinks, as the command's argument may.
+        let is_published_root = |start: &Path| {
+            self.directories
+                .iter()
+                .any(|other| other.directory == start)
+        };
+        let (start, rest) =
+            (splits.iter().find(|(start, _)| is_published_root(start))).or(splits.last())?;
+        let path = start.join(rest);
+        let published = self.find_directory(&path)?;
+        let below = path.strip_prefix(&published.directory).ok()?;
+        let site_path = published.prefix.join(below.as_os_str().as_bytes()).ok()?;
+        Some(make_relative(&site_path, parent))
+    }
+}
+
+fn make_relative(target: &CatalogPath, directory: &CatalogPath) -> PathBuf {
+    let common_prefix = CatalogPath::find_common_prefix([target, directory]);
+    let [up, down] = [directory, target].map(|path| {
+        Path::new(OsStr::from_bytes(
+            common_prefix
+                .strip_from(path.as_bytes())
+                .unwrap_or_default(),
+        ))
+    });
+    let path = PathBuf::from_iter(
+        (up.components().map(|_| Component::ParentDir)).chain(down.components()),
+    );
+    if path.as_os_str().is_empty() {
+        ".".into()
+    } else {
+        path
+    }
+}

@@ -1,0 +1,153 @@
+//! Handlers of the [publishing protocol](splitkey_admin_api::publishing).
+
+mod publications;
+mod queries;
+mod transfers;
+
+use std::{io, time::Duration};
+
+use axum::routing::post;
+use http::StatusCode;
+use splitkey_admin_api::publishing::*;
+use splitkey_catalog::{ProposeError, Unavailable, state::Rejection};
+use splitkey_link::{
+    PeerIdentity,
+    rpc::{self, Routes},
+};
+use splitkey_store::BlobRef;
+
+pub(super) use self::publications::commit_publication;
+use super::Replicator;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum RequestError {
+    /// A verdict, which the reply carries.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// Another attempt may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error(transparent)]
+    Storage(#[from] io::Error),
+}
+
+impl RequestError {
+    pub fn from_transient(error: impl std::fmt::Display) -> Self {
+        Self::Unavailable(format!("{error:#}"))
+    }
+}
+
+impl From<Unavailable> for RequestError {
+    fn from(error: Unavailable) -> Self {
+        Self::from_transient(error)
+    }
+}
+
+impl From<ProposeError> for RequestError {
+    fn from(error: ProposeError) -> Self {
+        Self::from_transient(error)
+    }
+}
+
+impl From<RequestError> for rpc::Rejection {
+    fn from(error: RequestError) -> Self {
+        let status = match &error {
+            RequestError::Storage(error) if error.kind() == io::ErrorKind::InvalidData => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
+            RequestError::Rejected(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            RequestError::Storage(_) | RequestError::Unavailable(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+        };
+        (status, error.to_string())
+    }
+}
+
+type Reply<R> = Result<<R as Request>::Reply, RequestError>;
+
+/// A request's origin and its sender.
+struct Context {
+    replicator: Replicator,
+    peer: PeerIdentity,
+}
+
+struct RouteBuilder {
+    replicator: Replicator,
+    routes: Routes,
+}
+
+impl RouteBuilder {
+    fn add_handler<R: Request, Handling>(
+        mut self,
+        handle: impl FnOnce(Context, R) -> Handling + Clone + Send + Sync + 'static,
+    ) -> Self
+    where
+        Handling: Future<Output = Result<R::Reply, RequestError>> + Send + 'static,
+    {
+        let replicator = self.replicator.clone();
+        self.routes = (self.routes).add_rpc(Call::<R>::default(), async move |peer, request| {
+            let context = Context {
+                replicator: replicator.clone(),
+                peer,
+            };
+            match handle(context, request).await {
+                Ok(reply) => Ok(Ok(reply)),
+                Err(RequestError::Rejected(rejection)) => Ok(Err(rejection)),
+                Err(RequestError::Unavailable(mut cause)) => {
+                    if replicator
+                        .run_blocking(|inner| inner.free_space.is_disk_full())
+                        .await
+                    {
+                        cause = format!("this origin's disk is full: {cause}");
+                    }
+                    Err(RequestError::Unavailable(cause).into())
+                }
+                Err(error) => Err(error.into()),
+            }
+        });
+        self
+    }
+}
+
+/// Serves `/admin/publishing/*` and `/origin/publishing/*`. `prefetch` spreads blobs to the edges
+/// within a timeout.
+pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
+    replicator: Replicator,
+    prefetch: impl FnOnce(Vec<BlobRef>, Duration) -> F + Clone + Send + Sync + 'static,
+) -> Routes {
+    let streams = [
+        (UPLOAD_ROUTE, post(transfers::upload_pack)),
+        (UPLOAD_STRIPE_ROUTE, post(transfers::upload_stripe)),
+        (DOWNLOAD_ROUTE, post(transfers::download_pack)),
+    ];
+    let routes = (streams.into_iter()).fold(
+        replicator.create_peer_routes(),
+        |routes, (route, handler)| routes.add_route(route, handler.with_state(replicator.clone())),
+    );
+    RouteBuilder { replicator, routes }
+        .add_handler(queries::get_generation)
+        .add_handler(queries::get_capabilities)
+        .add_handler(queries::get_history)
+        .add_handler(queries::get_provenances)
+        .add_handler(queries::get_takedowns)
+        .add_handler(queries::get_directory_hashes)
+        .add_handler(queries::get_entries)
+        .add_handler(queries::get_attributes)
+        .add_handler(queries::list_page)
+        .add_handler(transfers::find_missing)
+        .add_handler(transfers::get_lost_blobs)
+        .add_handler(transfers::check_space)
+        .add_handler(publications::begin)
+        .add_handler(publications::begin_scoped)
+        .add_handler(publications::stage)
+        .add_handler(publications::replicate)
+        .add_handler(async move |context, Prefetch { id, timeout }| {
+            let blobs = publications::read_reserved_blobs(&context, id).await?;
+            Ok(prefetch(blobs, timeout).await)
+        })
+        .add_handler(publications::commit)
+        .add_handler(publications::abandon)
+        .add_handler(publications::abort)
+        .routes
+}

@@ -1,0 +1,131 @@
+//! Requests that read the catalog.
+
+use std::ops::ControlFlow;
+
+use splitkey_admin_api::publishing::*;
+use splitkey_catalog::{
+    FreshState,
+    state::{FormatVersion, Tree},
+};
+
+use super::{Context, Reply};
+
+impl Context {
+    pub(super) async fn read_state(&self) -> Result<FreshState, super::RequestError> {
+        Ok(self.replicator.0.catalog.read_barrier().await?)
+    }
+
+    async fn read_tree(&self, generation: u64) -> Result<Tree, super::RequestError> {
+        Ok(self.read_state().await?.get_tree(generation)?.clone())
+    }
+}
+
+pub(super) async fn get_generation(context: Context, _: GetGeneration) -> Reply<GetGeneration> {
+    Ok(context.read_state().await?.generation())
+}
+
+pub(super) async fn get_capabilities(
+    context: Context,
+    _: GetCapabilities,
+) -> Reply<GetCapabilities> {
+    let catalog = &context.replicator.0.catalog;
+    let upgrade = catalog.require_format(FormatVersion::SECOND).await;
+    // Without a quorum, the upgrade's failure says nothing about the format.
+    let has_second_format =
+        context.read_state().await?.get_format_version() >= FormatVersion::SECOND;
+    Ok(Capabilities {
+        upgrade_obstacle: (upgrade.err().filter(|_| !has_second_format))
+            .map(|error| error.to_string()),
+        time: get_unix_time(),
+    })
+}
+
+pub(super) async fn get_history(context: Context, _: GetHistory) -> Reply<GetHistory> {
+    let state = context.read_state().await?;
+    let prefixes = state.get_immutable_prefixes().iter().cloned().collect();
+    Ok((state.iter_generations().cloned().collect(), prefixes))
+}
+
+pub(super) async fn get_provenances(
+    context: Context,
+    request: GetProvenances,
+) -> Reply<GetProvenances> {
+    let state = context.read_state().await?;
+    let generations = state.iter_generations().map(|summary| summary.generation);
+    Ok(
+        (generations.filter(|generation| *generation >= request.first_generation))
+            .filter_map(|generation| Some((generation, state.get_provenance(generation)?.clone())))
+            .collect(),
+    )
+}
+
+pub(super) async fn get_takedowns(context: Context, _: GetTakedowns) -> Reply<GetTakedowns> {
+    Ok(context.read_state().await?.get_takedowns().clone())
+}
+
+pub(super) async fn get_directory_hashes(
+    context: Context,
+    GetDirectoryHashes { generation, paths }: GetDirectoryHashes,
+) -> Reply<GetDirectoryHashes> {
+    let tree = context.read_tree(generation).await?;
+    let get_hash = move |path| tree.iter_children(&path, b"").map(hash_directory);
+    Ok((context.replicator)
+        .run_blocking(|_| paths.into_iter().map(get_hash).collect())
+        .await)
+}
+
+pub(super) async fn get_entries(context: Context, request: GetEntries) -> Reply<GetEntries> {
+    let tree = context.read_tree(request.generation).await?;
+    Ok(request
+        .paths
+        .iter()
+        .map(|path| tree.get_entry(path))
+        .collect())
+}
+
+pub(super) async fn get_attributes(
+    context: Context,
+    request: GetAttributes,
+) -> Reply<GetAttributes> {
+    let tree = context.read_tree(request.generation).await?;
+    Ok(request
+        .paths
+        .iter()
+        .map(|path| tree.get_attributes(path))
+        .collect())
+}
+
+pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
+    let List {
+        generation,
+        prefix,
+        scope,
+        after,
+    } = request;
+    let tree = context.read_tree(generation).await?;
+    let other_tree = match scope {
+        Scope::Children => {
+            let after = after.split_last().map_or(&[][..], |(_, name)| name);
+            let children = tree.iter_children(&prefix, after).into_iter().flatten();
+            // The paths in a tree were valid when they were put.
+            return Ok((children.take(BATCH_LENGTH))
+                .filter_map(|(name, entry)| Some((prefix.join(name).ok()?, Some(entry))))
+                .collect());
+        }
+        Scope::Descendants => Tree::default(),
+        Scope::ChangedSince(other_generation) => context.read_tree(other_generation).await?,
+    };
+    let page = context.replicator.run_blocking(move |_| {
+        let mut page = Vec::new();
+        let _ = tree.visit_differences(&other_tree, &prefix, &after, |path, entry| {
+            page.push((path, entry));
+            if page.len() < BATCH_LENGTH {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        });
+        page
+    });
+    Ok(page.await)
+}

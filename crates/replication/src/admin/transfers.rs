@@ -1,0 +1,83 @@
+//! Requests that move blobs between a publisher and an origin.
+
+use std::io::{self, Read};
+
+use axum::{body::Body, extract::State};
+use splitkey_admin_api::{pack, publishing::*};
+use splitkey_link::rpc::{self, Postcard};
+use splitkey_store::{BlobRef, stream::get_encoded_size};
+
+use super::{Context, Replicator, Reply, RequestError};
+
+pub(super) async fn find_missing(context: Context, request: FindMissing) -> Reply<FindMissing> {
+    Ok(context.replicator.find_missing(request.blobs).await)
+}
+
+pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<GetLostBlobs> {
+    Ok(context.replicator.0.lost_blobs.lock().clone())
+}
+
+pub(super) async fn check_space(
+    context: Context,
+    CheckSpace { size }: CheckSpace,
+) -> Reply<CheckSpace> {
+    Ok((context.replicator)
+        .run_blocking(move |inner| inner.free_space.check_size(size))
+        .await?)
+}
+
+pub(super) async fn upload_stripe(
+    State(replicator): State<Replicator>,
+    body: Body,
+) -> Result<(), rpc::Rejection> {
+    let notifier = replicator.clone();
+    let receive = replicator.run_blocking(move |inner| {
+        let (stripe, mut input) = pack::decode_body::<Stripe>(body)?;
+        let blob = stripe.blob;
+        if !is_segmented(&blob) {
+            let message = format!("a blob of {} bytes must be sent in a pack", blob.size);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let upload = inner.exchange.begin_upload(blob)?;
+        if stripe.index == 0 {
+            notifier.start_storing_on(notifier.list_peers(), [blob].into());
+        }
+        let mut encoded = Vec::new();
+        for segment in stripe.list_segments() {
+            encoded.resize(get_encoded_size(blob, segment.range()) as usize, 0);
+            input.read_exact(&mut encoded)?;
+            upload.write_segment(segment, &encoded)?;
+        }
+        Ok((stripe, upload))
+    });
+    let (stripe, upload) = receive.await.map_err(RequestError::Storage)?;
+    upload.wait_for_other_uploads().await;
+    if stripe.index == 0 {
+        (replicator.ensure_blob(stripe.blob).await).map_err(RequestError::from_transient)?;
+        let view = replicator.get_cluster_view();
+        replicator
+            .store_on_majority(&view, [stripe.blob].into())
+            .await?;
+    }
+    Ok(())
+}
+
+pub(super) async fn upload_pack(
+    State(replicator): State<Replicator>,
+    body: Body,
+) -> Result<(), rpc::Rejection> {
+    let blobs = (replicator.receive_pack(body).await).map_err(RequestError::Storage)?;
+    let view = replicator.get_cluster_view();
+    Ok(replicator.store_on_majority(&view, blobs).await?)
+}
+
+pub(super) async fn download_pack(
+    State(replicator): State<Replicator>,
+    Postcard(blobs): Postcard<Vec<BlobRef>>,
+) -> Result<Body, rpc::Rejection> {
+    if let Some(blob) = replicator.store_locally(blobs.clone()).await.first() {
+        let cause = format!("no reachable origin holds blob {}", blob.hash);
+        return Err(RequestError::Unavailable(cause).into());
+    }
+    Ok(replicator.send_pack(blobs, None))
+}

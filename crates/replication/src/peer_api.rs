@@ -1,0 +1,59 @@
+//! Requests between origins.
+
+use rustc_hash::FxHashSet;
+use splitkey_link::{
+    Role,
+    rpc::{Limits, Route, Rpc},
+};
+use splitkey_store::BlobRef;
+
+use super::exchange::Availability;
+
+const fn declare_route(path: &'static str) -> Route {
+    Route {
+        path,
+        roles: &[Role::Origin],
+        limits: Limits::TRUSTED,
+    }
+}
+
+/// Takes a list of blobs and returns their pack.
+pub(super) const PACK_ROUTE: Route = declare_route("/origin/publishing/pack");
+/// Takes a segment and returns its verified stream.
+pub(super) const SEGMENT_ROUTE: Route = declare_route("/origin/publishing/segment");
+
+/// Has the origin pull blobs, and returns those that it still lacks.
+pub(super) struct StoreBlobs;
+
+impl Rpc for StoreBlobs {
+    const ROUTE: Route = declare_route("/origin/publishing/store");
+    type Request = Vec<BlobRef>;
+    type Reply = Vec<BlobRef>;
+}
+
+/// Returns the retained blobs that the origin lacks at a generation or later, or `None` if they
+/// are too many to list.
+pub(super) struct ReportMissing;
+
+impl Rpc for ReportMissing {
+    const ROUTE: Route = declare_route("/origin/publishing/report");
+    type Request = u64;
+    type Reply = Option<FxHashSet<BlobRef>>;
+}
+
+pub(super) struct GetAvailability;
+
+impl Rpc for GetAvailability {
+    const ROUTE: Route = declare_route("/origin/publishing/availability");
+    type Request = Vec<BlobRef>;
+    type Reply = Vec<Availability>;
+}
+
+/// Returns the origin's Unix time in seconds.
+pub(super) struct GetTime;
+
+impl Rpc for GetTime {
+    const ROUTE: Route = declare_route("/origin/publishing/time");
+    type Request = ();
+    type Reply = u64;
+}
