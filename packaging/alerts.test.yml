@@ -18,6 +18,7 @@ tests:
       - { series: 'up{job="splitkey"}', values: 0x60 }
       - { series: splitkey_consensus_has_leader, values: 0x60 }
       - { series: splitkey_consensus_diverged, values: 1x60 }
+      - { series: splitkey_consensus_silent_read_groups, values: 1x60 }
       - { series: splitkey_ready, values: 0x60 }
       - { series: 'splitkey_origin_sent_bytes_total{kind="fill"}', values: 0+60e7x60 }
       - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
@@ -35,7 +36,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 14 }]
     alert_rule_test:
       - alertname: SplitkeyOriginShareHigh
         eval_time: 1h

@@ -23,6 +23,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has no leader; see `splitkey origins list`." }
 
+      - alert: SplitkeyReadGroupSilent
+        expr: splitkey_consensus_silent_read_groups > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Publishing is blocked because no origin of a region answers; see docs/replication.md." }
+
       - alert: SplitkeyCatalogDiverged
         expr: splitkey_consensus_diverged == 1
         labels: { severity: critical }

@@ -1,40 +1,68 @@
-//! Kills or pauses the leader under load, and measures how long the other origins make clients and
-//! publishers wait.
+//! Kills or pauses the leader, or blocks all links between origins for a second, under load.
+//! Measures how long the origins that keep running make clients and publishers wait.
 //!
-//! `cargo build --release && cargo bench --workspace --bench failover -- RTT_MS TRIAL_COUNT`
+//! `cargo build --release && cargo bench --workspace --bench failover -- RTT_MS TRIAL_COUNT [FAULT]`
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     thread::{scope, sleep},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use splitkey_harness::{Cluster, Mode};
+use splitkey_harness::{Cluster, Direction, Mode, Proxy, wait_until, write_file};
 use splitkey_load::generator::{Load, LoadOptions};
 
 const CONNECTION_COUNT: usize = 24;
+const BLACKOUT_TIME: Duration = Duration::from_secs(1);
 
-/// Returns the longest time between two successes of `attempt`, or `None` if it ends in failure.
-fn measure_longest_gap(
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Kill,
+    Pause,
+    Blackout,
+}
+
+/// Returns the times between two successes of `attempt`, shortest first, or `None` if it ends in
+/// failure.
+fn measure_gaps(
     is_finished: &AtomicBool,
     mut attempt: impl FnMut() -> bool,
-) -> Option<Duration> {
-    let (mut longest_gap, mut success_time) = (Duration::ZERO, Instant::now());
+) -> Option<Vec<Duration>> {
+    let (mut gaps, mut success_time) = (Vec::new(), Instant::now());
     loop {
         let has_succeeded = attempt();
         if has_succeeded {
-            longest_gap =
-                longest_gap.max(std::mem::replace(&mut success_time, Instant::now()).elapsed());
+            gaps.push(std::mem::replace(&mut success_time, Instant::now()).elapsed());
         }
         if is_finished.load(SeqCst) {
-            return has_succeeded.then_some(longest_gap);
+            gaps.sort();
+            return has_succeeded.then_some(gaps);
         }
         sleep(Duration::from_millis(2));
     }
 }
 
-fn run_trial(cluster: &Cluster, is_pause: bool, is_publishing: bool) -> Result<()> {
+/// Publishes new small files, which origins copy in packs, and one that they copy in segments.
+fn publish_new_content(cluster: &Cluster) -> Result<()> {
+    let (tree, version) = (cluster.create_directory()?, rand::random());
+    for index in 0..50 {
+        write_file(&tree, &format!("new/{index}"), version, 50_000)?;
+    }
+    write_file(&tree, "new/large", version, 5 << 20)?;
+    let result = cluster.publish_directory(&tree);
+    std::fs::remove_dir_all(tree)?;
+    result
+}
+
+fn set_blocked(proxies: &[Proxy], is_blocked: bool) {
+    for proxy in proxies {
+        proxy.set_blocked(Direction::ToServer, is_blocked);
+        proxy.set_blocked(Direction::ToClient, is_blocked);
+    }
+}
+
+fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
     let read_gauge = |index: usize, name: &str| {
         let metrics = cluster.origins[index].read_metrics();
         metrics.map_or(0.0, |metrics| {
@@ -48,59 +76,91 @@ fn run_trial(cluster: &Cluster, is_pause: bool, is_publishing: bool) -> Result<(
     let (leader, term) = (&cluster.origins[index], read_gauge(index, "term"));
     let clients = (0..CONNECTION_COUNT).map(|_| cluster.connect(0, Mode::Sha256));
     let clients = clients.collect::<Result<Vec<_>>>()?;
-    let is_finished = &AtomicBool::new(false);
+    let (is_finished, publish_count) = (&AtomicBool::new(false), &AtomicUsize::new(0));
     scope(|scope| {
         let readers = Vec::from_iter(clients.into_iter().map(|mut client| {
-            let attempt = move || client.head("/", &[]).is_ok_and(|head| head.status == 200);
-            scope.spawn(move || measure_longest_gap(is_finished, attempt))
+            let attempt = move || match client.head("/", &[]) {
+                Ok(head) if head.status == 200 => true,
+                // An origin without a quorum closes the connection after its 503.
+                Ok(_) => (cluster.connect(0, Mode::Sha256)).is_ok_and(|new_client| {
+                    client = new_client;
+                    false
+                }),
+                Err(_) => false,
+            };
+            scope.spawn(move || measure_gaps(is_finished, attempt))
         }));
         let attempt = || {
-            cluster
-                .publish_files(&[("time", format!("{:?}", Instant::now()))])
-                .is_ok()
+            let result = publish_new_content(cluster);
+            publish_count.fetch_add(1, SeqCst);
+            result.is_ok()
         };
-        let publisher =
-            is_publishing.then(|| scope.spawn(move || measure_longest_gap(is_finished, attempt)));
-        sleep(Duration::from_millis(rand::random_range(500..1000)));
-        match is_pause {
-            true => leader.pause(),
-            false => leader.kill()?,
+        let publisher = scope.spawn(move || measure_gaps(is_finished, attempt));
+        sleep(Duration::from_millis(rand::random_range(700..1500)));
+        match fault {
+            Fault::Kill => leader.kill()?,
+            Fault::Pause => leader.pause(),
+            Fault::Blackout => {
+                set_blocked(proxies, true);
+                sleep(BLACKOUT_TIME);
+                set_blocked(proxies, false);
+            }
         }
-        sleep(Duration::from_secs(3));
-        leader.kill()?;
-        sleep(Duration::from_millis(500));
+        let final_count = publish_count.load(SeqCst) + 3;
+        wait_until("publishing resumes", || {
+            publish_count.load(SeqCst) >= final_count
+        })?;
         is_finished.store(true, SeqCst);
-        let gaps = Vec::from_iter(readers.into_iter().filter_map(|reader| reader.join().ok()?));
+        let publishes = publisher
+            .join()
+            .ok()
+            .flatten()
+            .context("a publish failed")?;
+        if fault == Fault::Pause {
+            leader.kill()?;
+        }
+        let gaps = Vec::from_iter(
+            readers
+                .into_iter()
+                .filter_map(|reader| reader.join().ok()??.pop()),
+        );
         ensure!(!gaps.is_empty(), "no connection survived");
         println!(
-            "{} in term {term}: longest gap {:.0?} on {} connections, between publishes {:.0?}, \
-             {} barrier timeouts",
-            if is_pause { "pause" } else { "kill" },
+            "{fault:?} in term {term}: longest read gap {:.0?} on {} connections; publishes: \
+             median {:.0?}, longest {:.0?}; {} barrier timeouts",
             gaps.iter().max().unwrap_or(&Duration::ZERO),
             gaps.len(),
-            publisher.and_then(|publisher| publisher.join().ok()?),
+            publishes[(publishes.len() - 1) / 2],
+            publishes[publishes.len() - 1],
             cluster
                 .read_metrics()?
                 .sum("splitkey_consensus_barrier_timeouts_total"),
         );
-        leader.restart()
+        match fault {
+            Fault::Blackout => Ok(()),
+            Fault::Kill | Fault::Pause => leader.restart(),
+        }
     })
 }
 
 fn main() -> Result<()> {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
     let (milliseconds, trial_count) = (numbers.next().unwrap_or(0), numbers.next().unwrap_or(6));
+    let mut faults = vec![Fault::Kill, Fault::Pause, Fault::Blackout];
+    let is_named = |fault: &Fault| {
+        std::env::args().any(|name| name.eq_ignore_ascii_case(&format!("{fault:?}")))
+    };
+    if faults.iter().any(is_named) {
+        faults.retain(is_named);
+    }
     let cluster = Cluster::start(3, 1)?;
     let options: LoadOptions = "--packages 100 --images 0 --rate 300 --duration 1h".parse()?;
     cluster.publish_corpus(&options.corpus, 1)?;
-    let _proxies = (milliseconds > 0)
-        .then(|| {
-            cluster.delay_paths_to_origins(&cluster.origins, Duration::from_millis(milliseconds))
-        })
-        .transpose()?;
+    let proxies =
+        cluster.delay_paths_to_origins(&cluster.origins, Duration::from_millis(milliseconds))?;
     let load = Load::start(&cluster.get_target(), &options)?;
-    for trial in 0..trial_count {
-        run_trial(&cluster, trial % 2 == 1, trial >= 2)?;
+    for fault in faults.iter().cycle().take(trial_count as usize) {
+        run_trial(&cluster, &proxies, *fault)?;
     }
     load.stop_and_report()?.ensure_correct()
 }

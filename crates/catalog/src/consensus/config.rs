@@ -1,15 +1,17 @@
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 
-/// Timing of replication between origins. No value affects correctness.
+pub(super) const HEARTBEATS_PER_TIMEOUT: u32 = 5;
+
+/// Timing of replication between origins. Only `read_group_lease` affects correctness.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct ConsensusConfig {
-    /// Longest silence of the leader before a voter starts an election. Keep it above four round
-    /// trips between origins. Heartbeats are sent five times as often.
+    /// Longest silence of the leader before a voter starts an election. It grows to six round trips
+    /// to the farthest voter. Heartbeats are sent five times as often.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
     /// How long a request waits for a majority of the voters before it is refused.
@@ -22,6 +24,15 @@ pub struct ConsensusConfig {
     /// How long a voter may be unreachable before a learner takes over its vote.
     #[serde(with = "humantime_serde")]
     pub voter_replacement_timeout: Duration,
+    /// Lets the leader dissolve a read group that has been silent for this long, so that publishing
+    /// continues without an operator. Off by default, because freshness then depends on clocks: a
+    /// suspended machine can serve a replaced file after it resumes. Set it where an unattended
+    /// publish matters more and machines are never suspended (journal/regional-barriers.md).
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub read_group_lease: Option<Duration>,
+    /// The top-level key `region` of the origin's configuration.
+    #[serde(skip)]
+    pub region: Option<String>,
 }
 
 impl Default for ConsensusConfig {
@@ -31,41 +42,57 @@ impl Default for ConsensusConfig {
             barrier_timeout: Duration::from_millis(1500),
             barrier_interval: Duration::from_millis(2),
             voter_replacement_timeout: Duration::from_secs(30),
+            read_group_lease: None,
+            region: None,
         }
     }
 }
 
 impl ConsensusConfig {
     pub(super) fn get_heartbeat_interval(&self) -> Duration {
-        self.election_timeout / 5
+        self.election_timeout / HEARTBEATS_PER_TIMEOUT
     }
 
-    pub(super) fn build_raft_config(&self) -> anyhow::Result<openraft::Config> {
+    /// Limits a connection attempt or a request that needs no disk write.
+    pub(super) fn get_request_timeout(&self) -> Duration {
+        2 * self.election_timeout
+    }
+
+    pub(super) fn validate(&self) -> anyhow::Result<()> {
+        if let Some(region) = &self.region {
+            splitkey_link::validate_name(region).context("key `region`")?;
+        }
+        let lease = self.read_group_lease.unwrap_or(Duration::from_secs(1));
         for (key, value, minimum, maximum) in [
             ("election_timeout", self.election_timeout, 60, 60_000),
             ("barrier_timeout", self.barrier_timeout, 10, 60_000),
             ("barrier_interval", self.barrier_interval, 0, 100),
+            ("read_group_lease", lease, 1000, 600_000),
         ] {
             ensure!(
                 (minimum..=maximum).contains(&value.as_millis()),
                 "consensus.{key} is {value:?}; it must be between {minimum}ms and {maximum}ms"
             );
         }
-        // A follower of openraft waits for `election_timeout_max` (the leader's lease) and then
-        // for a random time between the minimum and the maximum.
-        let timeout = self.election_timeout.as_millis() as u64;
-        let config = openraft::Config {
-            heartbeat_interval: self.get_heartbeat_interval().as_millis() as u64,
-            election_timeout_min: timeout / 4,
-            election_timeout_max: timeout / 2,
-            enable_pre_vote: Some(true),
-            // A leader that reaches only a minority falls silent, so that this minority may vote.
-            quorum_loss_probe_interval: Some(timeout * 2),
-            backoff: Some("20ms ...200ms".into()),
-            snapshot_policy: SnapshotPolicy::Never,
-            max_in_snapshot_log_to_keep: 32,
-            ..Default::default()
-        };
-        Ok(config.validate()?)
+        Ok(())
     }
+}
+
+pub(super) fn build_raft_config(election_timeout: Duration) -> openraft::Config {
+    // A follower of openraft waits for `election_timeout_max` (the leader's lease) and then
+    // for a random time between the minimum and the maximum.
+    let timeout = election_timeout.as_millis() as u64;
+    let config = openraft::Config {
+        heartbeat_interval: timeout / u64::from(HEARTBEATS_PER_TIMEOUT),
+        election_timeout_min: timeout / 4,
+        election_timeout_max: timeout / 2,
+        enable_pre_vote: Some(true),
+        // A leader that reaches only a minority falls silent, so that this minority may vote.
+        quorum_loss_probe_interval: Some(timeout * 2),
+        backoff: Some("20ms ...200ms".into()),
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 32,
+        ..Default::default()
+    };
+    config.validate().expect("the timeout is at least 60 ms")
 }

@@ -8,29 +8,25 @@ use splitkey_link::Endpoint;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    ProposeError,
-    node::Node,
-    transport::{RETRY_INTERVAL, Request},
+    errors::ProposeError,
+    messages::{LeaderRequest, Request},
+    node::{Node, Raft},
+    storage::Applied,
+    transport::RETRY_INTERVAL,
     types::{Proposal, RaftMetrics},
 };
-use crate::state::Outcome;
+use crate::state::{Command, Outcome};
 
 /// How long a request waits for a leader to be elected.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits for a leader that has accepted it.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Serialize, Deserialize)]
-pub enum LeaderRequest {
-    Propose(Proposal),
-    AddOrigin(Endpoint),
-    RemoveOrigin(String),
-}
-
 #[derive(Serialize, Deserialize)]
 pub enum LeaderReply {
     /// The request had no effect and may be sent again.
     NotLeader,
+    /// The outcome is `None` if the log skipped the command.
     Finished(Result<Option<Outcome>, ProposeError>),
 }
 
@@ -40,12 +36,57 @@ impl LeaderReply {
     }
 }
 
+pub async fn write_proposal(raft: &Raft, proposal: Proposal) -> LeaderReply {
+    match timeout(COMMIT_TIMEOUT, raft.client_write(proposal)).await {
+        Ok(Ok(response)) => LeaderReply::Finished(Ok(response.data)),
+        Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))) => {
+            LeaderReply::NotLeader
+        }
+        Ok(Err(error)) => LeaderReply::from_unknown_outcome(error),
+        Err(_) => LeaderReply::from_unknown_outcome(format!(
+            "no majority of the voters stored the entry within {COMMIT_TIMEOUT:?}"
+        )),
+    }
+}
+
 impl Node {
+    /// Commits `command`, after a `Prepare` if read groups exist and it changes responses.
+    pub async fn propose(
+        &self,
+        command: Command,
+        proposal: Proposal,
+    ) -> Result<Outcome, ProposeError> {
+        let voters_version = proposal.voters_version;
+        let is_skipped = |applied: &Applied| applied.catalog.get_read_groups().skips(&command);
+        let mut needs_prepare = is_skipped(&self.storage.state.get_applied());
+        if !needs_prepare {
+            if let Some(outcome) = self.call_leader(LeaderRequest::Propose(proposal)).await? {
+                return Ok(outcome);
+            }
+            // The first read group may be newer than this origin's state.
+            needs_prepare = self
+                .wait_for_barrier()
+                .await
+                .is_ok_and(|applied| is_skipped(&applied));
+        }
+        let outcome = match needs_prepare {
+            true => {
+                self.call_leader(LeaderRequest::PrepareAndPropose {
+                    command,
+                    voters_version,
+                })
+                .await?
+            }
+            false => None,
+        };
+        outcome.ok_or_else(|| ProposeError::NotCommitted("the voters or the leader changed".into()))
+    }
+
     pub async fn call_leader(
         &self,
         request: LeaderRequest,
     ) -> Result<Option<Outcome>, ProposeError> {
-        let deadline = Instant::now() + LEADER_TIMEOUT.max(3 * self.config.election_timeout);
+        let deadline = Instant::now() + LEADER_TIMEOUT.max(3 * self.get_election_timeout());
         while Instant::now() < deadline {
             if let Some(leader) = self.find_leader() {
                 let reply = tokio::select! {
@@ -68,7 +109,7 @@ impl Node {
         while self.find_leader().as_ref() == Some(leader) {
             self.wait_for_tick().await;
         }
-        sleep(self.config.election_timeout).await;
+        sleep(self.get_election_timeout() / 2).await;
     }
 
     async fn send_to_leader(&self, leader: &Endpoint, request: LeaderRequest) -> LeaderReply {
@@ -90,24 +131,22 @@ impl Node {
             return LeaderReply::NotLeader;
         };
         let result = match request {
-            LeaderRequest::Propose(proposal) => {
-                return match timeout(COMMIT_TIMEOUT, raft.client_write(proposal)).await {
-                    Ok(Ok(response)) => LeaderReply::Finished(Ok(response.data)),
-                    Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))) => {
-                        LeaderReply::NotLeader
-                    }
-                    Ok(Err(error)) => LeaderReply::from_unknown_outcome(error),
-                    Err(_) => LeaderReply::from_unknown_outcome(format!(
-                        "no majority of the voters stored the entry within {COMMIT_TIMEOUT:?}"
-                    )),
-                };
+            LeaderRequest::Propose(proposal) => return write_proposal(&raft, proposal).await,
+            LeaderRequest::PrepareAndPropose {
+                command,
+                voters_version,
+            } => {
+                return self
+                    .prepare_and_propose(&raft, command, voters_version)
+                    .await;
             }
+            LeaderRequest::DeclareStopped(regions) => self.declare_stopped(&raft, &regions).await,
             LeaderRequest::AddOrigin(endpoint) => self.admit_origin(&endpoint).await,
             LeaderRequest::RemoveOrigin(name) => self.remove_origin(&name).await,
         };
         match result {
             Ok(()) => LeaderReply::Finished(Ok(None)),
-            // Both membership requests are idempotent.
+            // These requests are idempotent.
             Err(_) if !raft.is_leader() => LeaderReply::NotLeader,
             Err(error) => {
                 LeaderReply::Finished(Err(ProposeError::NotCommitted(format!("{error:#}"))))

@@ -23,17 +23,15 @@ use openraft::{
 };
 use rustix::net::{Shutdown, shutdown, sockopt::set_tcp_user_timeout};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use splitkey_link::{ClientStream, Endpoint};
+use splitkey_link::Endpoint;
 use tokio_util::io::SyncIoBridge;
 
 use super::{
-    barrier::SharedPosition,
+    messages::{IncarnationRequest, Request},
     metrics::METRICS,
+    position::SharedPosition,
     storage::Applied,
-    transport::{
-        IncarnationRequest, Request, Transport, read_message, read_reply, run_with_timeout,
-        wait_for_message, write_message,
-    },
+    transport::{Connection, Transport, run_with_timeout},
     types::{LogId, Member, NodeId, Types, Vote},
 };
 
@@ -135,21 +133,23 @@ impl PeerClient {
         vote: Vote,
         applied: Arc<Applied>,
     ) -> anyhow::Result<SnapshotResponse<Types>> {
-        let mut stream = self.network.transport.connect(&self.endpoint).await?;
+        let mut connection = self.network.transport.connect(&self.endpoint).await?;
+        let request =
+            Request::ToIncarnation(self.node_id, IncarnationRequest::InstallSnapshot(vote));
+        connection.send_message(&request).await?;
+        let mut stream = connection.into_inner();
         set_tcp_user_timeout(stream.get_ref().0, SNAPSHOT_STALL_TIMEOUT_MILLISECONDS)?;
-        let request = IncarnationRequest::InstallSnapshot(vote);
-        write_message(&mut stream, &Request::ToIncarnation(self.node_id, request)).await?;
         // Dropping this future does not cancel the blocking task, and openraft requires that a
         // cancelled transfer stops.
         let _socket = ShutdownOnDrop(stream.get_ref().0.as_fd().try_clone_to_owned()?);
-        let mut stream = tokio::task::spawn_blocking(move || {
+        let stream = tokio::task::spawn_blocking(move || {
             METRICS
                 .sent_bytes
                 .inc_by(applied.write_to(SyncIoBridge::new(&mut stream))?);
             anyhow::Ok(stream)
         })
         .await??;
-        read_reply(&mut stream).await
+        Connection::new(stream).receive_reply().await
     }
 }
 
@@ -161,14 +161,14 @@ struct AppendPipeline<'a> {
     client: &'a mut PeerClient,
     requests: BoxStream<'static, AppendEntriesRequest<Types>>,
     /// Held while any request is unanswered.
-    connection: Option<ClientStream>,
+    connection: Option<Connection>,
     unanswered_count: usize,
 }
 
 impl AppendPipeline<'_> {
     async fn send_request(
         &mut self,
-        stream: &mut ClientStream,
+        stream: &mut Connection,
         request: AppendEntriesRequest<Types>,
     ) -> std::io::Result<()> {
         self.client
@@ -177,11 +177,9 @@ impl AppendPipeline<'_> {
             .lock()
             .advance_committed(request.leader_commit);
         self.unanswered_count += 1;
-        write_message(
-            stream,
-            &Request::AppendEntries(self.client.node_id, request),
-        )
-        .await
+        stream
+            .send_message(&Request::AppendEntries(self.client.node_id, request))
+            .await
     }
 
     /// Returns `None` when the requests have ended and all are answered.
@@ -209,7 +207,7 @@ impl AppendPipeline<'_> {
                 let may_send = self.unanswered_count < MAX_UNANSWERED_APPENDS;
                 tokio::select! {
                     biased;
-                    () = wait_for_message(&mut stream) => return Ok(read_message::<Result<_, String>>(&mut stream).await?),
+                    reply = stream.receive_message::<Result<_, String>>() => return Ok(reply?),
                     Some(request) = self.requests.next(), if may_send => next_request = Some(request),
                 }
             }

@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use futures::future::{BoxFuture, join_all};
-use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
+use futures::future::BoxFuture;
+use openraft::{Instant, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use splitkey_link::{Credentials, Endpoint};
 use tokio::{
@@ -17,18 +17,21 @@ use tokio::{
 };
 
 use super::{
-    ClusterView, ConsensusConfig, Unavailable,
-    barrier::{Barrier, Position, SharedPosition, wait_for_barrier},
-    metrics::METRICS,
+    barrier::Barrier,
+    config::{ConsensusConfig, build_raft_config},
+    errors::Unavailable,
+    messages::Request,
     network::Network,
-    storage::{DiskCondition, Storage},
+    position::{Position, SharedPosition},
+    storage::{Applied, StateMachine, Storage},
     transport::Transport,
-    types::{NodeId, Raft, RaftMetrics, generate_node_id},
+    types::{NodeId, RaftMetrics, Types, Vote, generate_node_id},
+    view::ClusterView,
 };
 
 const SINGLE_ORIGIN_TICK_INTERVAL: Duration = Duration::from_secs(2);
-const SUPERVISION_TICK_COUNT: usize = 10;
 
+pub type Raft = openraft::Raft<Types, StateMachine>;
 pub type BlobCheck = Box<dyn Fn(Vec<Endpoint>) -> BoxFuture<'static, bool> + Send + Sync>;
 
 pub struct Node {
@@ -37,7 +40,7 @@ pub struct Node {
     pub transport: Arc<Transport>,
     pub storage: Storage,
     pub view: watch::Sender<ClusterView>,
-    pub barrier: Barrier,
+    pub barrier: Arc<Barrier>,
     pub blob_check: OnceLock<BlobCheck>,
     /// The origin that an operator is removing through this leader.
     pub leaving_origin: Mutex<Option<String>>,
@@ -45,9 +48,15 @@ pub struct Node {
     pub recovery_obstacle: Mutex<Option<String>>,
     /// The origins that have been members together with an incarnation of this process.
     pub observed_members: Mutex<BTreeSet<String>>,
-    position: SharedPosition,
+    /// Held by the leader from a `Prepare` to its `Commit`.
+    pub change_lock: AsyncMutex<()>,
+    /// The read groups that did not acknowledge this leader's last `Prepare`.
+    pub silent_regions: Mutex<BTreeSet<String>>,
+    pub position: SharedPosition,
     start_time: std::time::Instant,
-    raft_config: Arc<openraft::Config>,
+    election_timeout: Mutex<Duration>,
+    /// The vote under which this origin last led, and when it was first seen leading under it.
+    leadership_start: Mutex<Option<(Vote, std::time::Instant)>>,
     /// `None` while the storage is loading and between incarnations.
     raft: Mutex<Option<Raft>>,
     restart_lock: AsyncMutex<()>,
@@ -65,15 +74,26 @@ impl Node {
             peers.push(endpoint.clone());
         }
         let position = SharedPosition::default();
-        let transport = Transport::new(credentials, peers, 2 * config.election_timeout);
+        config.validate()?;
+        let transport = Arc::new(Transport::new(
+            credentials,
+            peers,
+            config.get_request_timeout(),
+        ));
+        let storage = Storage::open(directory, position.clone())?;
+        let (store, name) = (storage.state.clone(), &endpoint.name);
+        let barrier = Barrier::create(&config, name, store, position.clone(), transport.clone())?;
         Ok(Self {
-            raft_config: Arc::new(config.build_raft_config()?),
-            storage: Storage::open(directory, position.clone())?,
+            election_timeout: Mutex::new(config.election_timeout),
+            leadership_start: Mutex::default(),
+            storage,
             endpoint: transport.resolve_endpoint(&endpoint).clone(),
-            transport: Arc::new(transport),
+            transport,
             config,
             position,
-            barrier: Barrier::create()?,
+            barrier: Arc::new(barrier),
+            change_lock: AsyncMutex::default(),
+            silent_regions: Mutex::default(),
             start_time: std::time::Instant::now(),
             view: watch::Sender::default(),
             blob_check: OnceLock::new(),
@@ -83,23 +103,6 @@ impl Node {
             raft: Mutex::default(),
             restart_lock: AsyncMutex::default(),
         })
-    }
-
-    /// Loads the storage and runs the background tasks. Never returns.
-    pub async fn run(self: Arc<Self>) {
-        let node = self.clone();
-        let loading = tokio::task::spawn_blocking(move || node.storage.load());
-        loading.await.expect("loading the catalog has panicked");
-        self.position.lock().node_id = generate_node_id();
-        self.start_raft().await;
-        tokio::join!(
-            self.run_monitor(),
-            self.run_supervisor(),
-            self.run_recovery(),
-            self.run_admission(),
-            self.run_promotion(),
-            self.run_format_upgrade(),
-        );
     }
 
     /// Waits for the next multiple of the heartbeat interval, so that all periodic tasks share one
@@ -114,7 +117,7 @@ impl Node {
         sleep(interval - Duration::from_nanos(phase as u64)).await;
     }
 
-    fn is_only_member(&self) -> bool {
+    pub fn is_only_member(&self) -> bool {
         let applied = self.storage.state.get_applied();
         applied
             .progress
@@ -145,7 +148,7 @@ impl Node {
         let leader = metrics
             .membership_config
             .get_node(&metrics.current_leader?)?;
-        (contact_time.is_some_and(|time| time.elapsed() < self.config.election_timeout)
+        (contact_time.is_some_and(|time| time.elapsed() < self.get_election_timeout())
             || is_sole_voter())
         .then(|| leader.endpoint.clone())
     }
@@ -157,12 +160,57 @@ impl Node {
         Some((raft, metrics))
     }
 
+    /// Returns for how long this origin has led under the vote of `metrics`.
+    pub fn get_leadership_duration(&self, metrics: &RaftMetrics) -> Duration {
+        let mut start = self.leadership_start.lock();
+        start.take_if(|(vote, _)| *vote != metrics.vote);
+        let (_, time) = start.get_or_insert((metrics.vote, std::time::Instant::now()));
+        time.elapsed()
+    }
+
+    /// Returns once the consensus thread of `origin` has failed to answer within an election timeout.
+    pub async fn wait_until_silent(&self, origin: &Endpoint) {
+        loop {
+            sleep(self.config.get_heartbeat_interval()).await;
+            let (transport, limit) = (&self.transport, self.get_election_timeout());
+            let request = transport.call::<Position>(origin, &Request::GetPosition, limit);
+            if !matches!(timeout(limit, request).await, Ok(Ok(_))) {
+                return;
+            }
+        }
+    }
+
+    pub fn get_election_timeout(&self) -> Duration {
+        *self.election_timeout.lock()
+    }
+
+    /// openraft reads its timeouts only at its start. This restart keeps the node ID, because the vote
+    /// and the log stay in memory.
+    pub async fn set_election_timeout(&self, timeout: Duration) -> anyhow::Result<()> {
+        let set_timeout = async { *self.election_timeout.lock() = timeout };
+        self.restart_raft(self.get_position().node_id, set_timeout)
+            .await
+    }
+
     /// Stops the incarnation `node_id` for good, runs `change_storage` under the next node ID, and
     /// starts Raft again. The future must be polled to completion.
     pub async fn restart_incarnation<T>(
         &self,
         node_id: NodeId,
         change_storage: impl Future<Output = T>,
+    ) -> anyhow::Result<T> {
+        let change = async {
+            self.position.lock().node_id = generate_node_id();
+            change_storage.await
+        };
+        self.restart_raft(node_id, change).await
+    }
+
+    /// Runs `change` while Raft is stopped.
+    async fn restart_raft<T>(
+        &self,
+        node_id: NodeId,
+        change: impl Future<Output = T>,
     ) -> anyhow::Result<T> {
         let name = &self.endpoint.name;
         let _guard = self
@@ -179,12 +227,20 @@ impl Node {
             let _ = raft.shutdown().await;
         }
         drop(self.storage.state.acquire_state_machine().await);
-        self.position.lock().node_id = generate_node_id();
-        let output = change_storage.await;
+        let output = change.await;
         // Raft takes every entry that it finds at startup to be durable.
         self.storage.log.flush().await;
         self.start_raft().await;
         Ok(output)
+    }
+
+    /// Fails every barrier and releases the directory. Blocks. The consensus runtime must have ended.
+    pub fn close(&self) {
+        self.raft.lock().take();
+        // No membership has this ID, so this origin no longer passes for the only voter.
+        self.position.lock().node_id = 0;
+        self.barrier.close();
+        self.storage.close();
     }
 
     pub async fn discard_storage(&self, node_id: NodeId) -> anyhow::Result<()> {
@@ -197,7 +253,7 @@ impl Node {
         Ok(())
     }
 
-    async fn start_raft(&self) {
+    pub async fn start_raft(&self) {
         let node_id = self.get_position().node_id;
         let network = Network {
             transport: self.transport.clone(),
@@ -207,7 +263,7 @@ impl Node {
         let log = self.storage.log.clone();
         let raft = Raft::new(
             node_id,
-            self.raft_config.clone(),
+            Arc::new(build_raft_config(self.get_election_timeout())),
             network,
             log,
             state_machine,
@@ -217,99 +273,14 @@ impl Node {
         tracing::info!(node_id, "started a Raft node");
     }
 
-    /// Keeps the view and the metrics current, and reacts to applied entries.
-    async fn run_monitor(&self) {
-        let mut receiver = self.storage.state.subscribe_applied();
-        loop {
-            let applied = receiver.borrow_and_update().clone();
-            let (progress, node_id) = (&applied.progress, self.get_position().node_id);
-            let leader = self.find_leader().map(|leader| leader.name);
-            let view = ClusterView::new(progress, leader, &self.transport);
-            METRICS.has_leader.set(view.leader.is_some().into());
-            METRICS
-                .is_leader
-                .set((view.leader.as_ref() == Some(&self.endpoint.name)).into());
-            METRICS.is_voter.set(
-                progress
-                    .membership
-                    .voter_ids()
-                    .any(|id| id == node_id)
-                    .into(),
-            );
-            METRICS.term.set(view.term as i64);
-            METRICS
-                .applied_index
-                .set(progress.log_id.index().unwrap_or(0) as i64);
-            self.view.send_if_modified(|current| {
-                if current.leader != view.leader {
-                    tracing::info!(
-                        leader = view.leader.as_deref().unwrap_or("none"),
-                        "the leader changed"
-                    );
-                }
-                std::mem::replace(current, view) != *current
-            });
-            // A committed entry that names this incarnation follows all that earlier ones acknowledged.
-            if progress.membership.get_node(&node_id).is_some() {
-                self.storage
-                    .log
-                    .update_metadata(|metadata| metadata.condition = DiskCondition::Intact);
-                let members = progress.membership.nodes();
-                (self.observed_members.lock())
-                    .extend(members.map(|(_, member)| member.endpoint.name.clone()));
-            }
-            drop(applied);
-            if let Some(raft) = self.get_raft() {
-                raft.runtime_config().tick(!self.is_only_member());
-            }
-            let wait_for_leader_change = async {
-                while self.find_leader().map(|leader| leader.name) == self.view.borrow().leader {
-                    self.wait_for_tick().await;
-                }
-            };
-            tokio::select! {
-                _ = receiver.changed() => {}
-                () = wait_for_leader_change => {}
-            }
-            if self.storage.state.is_snapshot_due(&self.storage.log)
-                && let Some(raft) = self.get_raft()
-            {
-                let _ = raft.trigger().snapshot().await;
-            }
-        }
-    }
-
-    /// Replaces an incarnation whose Raft has failed, and keeps a connection open between voters,
-    /// so that an election waits for no handshake.
-    async fn run_supervisor(&self) {
-        loop {
-            for _ in 0..SUPERVISION_TICK_COUNT {
-                self.wait_for_tick().await;
-            }
-            let Some(raft) = self.get_raft() else {
-                continue;
-            };
-            let running_state = raft.metrics().borrow_watched().running_state.clone();
-            if let Err(error) = running_state {
-                tracing::error!("Raft failed: {error}; rejoining under a new node ID");
-                let _ = self.restart_incarnation(*raft.node_id(), async {}).await;
-            }
-            let membership = self.storage.state.get_applied().progress.membership.clone();
-            let voters = membership
-                .voter_ids()
-                .filter_map(|id| membership.get_node(&id));
-            let peers = voters.filter(|voter| voter.endpoint.name != self.endpoint.name);
-            join_all(peers.map(async |peer| {
-                if let Ok(stream) = self.transport.acquire_connection(&peer.endpoint).await {
-                    self.transport.release_connection(&peer.endpoint, stream);
-                }
-            }))
-            .await;
-        }
+    /// Returns a state with every entry that any origin had applied before this call.
+    pub async fn wait_for_barrier(&self) -> Result<Arc<Applied>, Unavailable> {
+        let applied = self.barrier.start().await;
+        applied.ok_or_else(|| Unavailable(self.describe_unavailability()))
     }
 
     pub async fn check_ready(&self) -> Result<(), Unavailable> {
-        let applied = wait_for_barrier(self).await?;
+        let applied = self.wait_for_barrier().await?;
         // An earlier incarnation stays in the membership until this one has taken over its vote.
         let members = applied.progress.membership.nodes();
         let incarnations = members.filter(|(_, member)| member.endpoint.name == self.endpoint.name);
@@ -327,7 +298,7 @@ impl Node {
     /// Explains why a read barrier fails.
     pub fn describe_unavailability(&self) -> String {
         if self.get_raft().is_none() {
-            "the catalog is loading or recovering".into()
+            "the catalog is loading, recovering or closed".into()
         } else if self.find_leader().is_some() {
             "this origin is catching up with the leader".into()
         } else if let Some(obstacle) = self.recovery_obstacle.lock().clone() {

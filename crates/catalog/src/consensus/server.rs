@@ -14,19 +14,23 @@ use tokio::net::TcpStream;
 use tokio_util::io::SyncIoBridge;
 
 use super::{
+    messages::{IncarnationRequest, Request},
     network::AppendReply,
-    node::Node,
+    node::{Node, Raft},
     storage::Applied,
-    transport::{IncarnationRequest, Request, read_message, wait_for_message, write_message},
-    types::{LogId, NodeId, Raft, Types, Vote},
+    transport::Connection,
+    types::{LogId, NodeId, Types, Vote},
 };
 use crate::state::FormatVersion;
 
+type ServerConnection = Connection<ServerStream>;
+
 async fn send_reply(
-    stream: &mut ServerStream,
+    connection: &mut ServerConnection,
     result: anyhow::Result<impl Serialize>,
 ) -> std::io::Result<()> {
-    write_message(stream, &result.map_err(|error| format!("{error:#}"))).await
+    let reply = result.map_err(|error| format!("{error:#}"));
+    connection.send_message(&reply).await
 }
 
 impl Node {
@@ -36,17 +40,18 @@ impl Node {
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         // Only AppendEntries requests are pipelined, so other replies cannot overtake theirs.
         let mut appends = FuturesOrdered::new();
+        let mut stream = Connection::new(stream);
         loop {
             let output = &mut stream;
-            tokio::select! {
+            let request = tokio::select! {
                 biased;
                 Some(result) = appends.next() => {
                     send_reply(output, result).await?;
                     continue;
                 }
-                () = wait_for_message(output) => {}
-            }
-            match read_message(output).await? {
+                request = output.receive_message() => request?,
+            };
+            match request {
                 Request::AppendEntries(node_id, request) => {
                     let raft = self.find_incarnation(node_id);
                     appends.push_back(async move {
@@ -58,6 +63,10 @@ impl Node {
                 Request::GetReport => send_reply(output, self.get_report()).await?,
                 Request::GetDetailedReport => {
                     send_reply(output, self.get_detailed_report()).await?
+                }
+                Request::AcknowledgeEntry(member, log_id) => {
+                    self.position.lock().acknowledge_entry(member, log_id);
+                    send_reply(output, Ok(())).await?
                 }
                 Request::Recover(options) => {
                     send_reply(output, self.recover(&options).await).await?
@@ -81,10 +90,10 @@ impl Node {
 
     async fn serve_incarnation_request(
         &self,
-        mut stream: ServerStream,
+        mut stream: ServerConnection,
         node_id: NodeId,
         request: IncarnationRequest,
-    ) -> anyhow::Result<ServerStream> {
+    ) -> anyhow::Result<ServerConnection> {
         let output = &mut stream;
         let raft = match self.find_incarnation(node_id) {
             // A refused snapshot closes the connection, because its content follows.
@@ -111,8 +120,12 @@ impl Node {
                 send_reply(output, self.discard_storage(node_id).await).await?
             }
             IncarnationRequest::InstallSnapshot(vote) => {
-                let read_snapshot =
-                    move || (Applied::read_from(SyncIoBridge::new(&mut stream)), stream);
+                let read_snapshot = move || {
+                    (
+                        Applied::read_from(SyncIoBridge::new(stream.read_unframed())),
+                        stream,
+                    )
+                };
                 let applied;
                 (applied, stream) = tokio::task::spawn_blocking(read_snapshot).await?;
                 send_reply(

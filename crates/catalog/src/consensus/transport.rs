@@ -4,122 +4,103 @@
 use std::{collections::HashMap, io, time::Duration};
 
 use anyhow::{Context, anyhow};
-use bytes::BytesMut;
-use futures::FutureExt;
-use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use backon::{ConstantBuilder, Retryable};
+use bytes::{Bytes, BytesMut};
+use futures::{FutureExt, SinkExt, StreamExt};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use splitkey_link::{ClientStream, Credentials, Endpoint, Protocol, Role};
 use tokio::{
-    io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
     time::Instant,
 };
+use tokio_util::codec::{Decoder, Encoder, Framed, LengthDelimitedCodec};
 
 use super::{
-    leader::LeaderRequest,
+    encoding::{MAX_COMMAND_LENGTH, decode_message, encode_message},
+    messages::Request,
     metrics::METRICS,
-    recovery::{Fence, RecoveryOverride},
-    types::{NodeId, Types, Vote},
 };
 
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-pub const MAX_COMMAND_LENGTH: usize = 32 << 20;
 const MAX_MESSAGE_LENGTH: usize = 2 * MAX_COMMAND_LENGTH;
+const LENGTH_PREFIX_SIZE: usize = 4;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 
-/// The reply to each request is a `Result<_, String>`.
-#[derive(Serialize, Deserialize)]
-pub enum Request {
-    GetPosition,
-    GetReport,
-    AppendEntries(NodeId, AppendEntriesRequest<Types>),
-    Recover(RecoveryOverride),
-    ToLeader(LeaderRequest),
-    /// Refused by every other incarnation of the origin.
-    ToIncarnation(NodeId, IncarnationRequest),
-    /// Release 0.1.0 closes the connection at this request and at all below it.
-    GetLatestFormat,
-    GetDetailedReport,
+fn create_codec() -> LengthDelimitedCodec {
+    LengthDelimitedCodec::builder()
+        .length_field_length(LENGTH_PREFIX_SIZE)
+        .little_endian()
+        .max_frame_length(MAX_MESSAGE_LENGTH)
+        .new_codec()
 }
 
-#[derive(Serialize, Deserialize)]
-pub enum IncarnationRequest {
-    Vote(VoteRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    TransferLeader(TransferLeaderRequest<Types>),
-    /// Followed on the stream by a snapshot in its file format.
-    InstallSnapshot(Vote),
-    Fence(Fence),
-    DiscardStorage,
+/// Returns the payload of a frame, and counts the frame as sent.
+fn encode_payload(message: &impl Serialize) -> Bytes {
+    let payload = encode_message(message);
+    (METRICS.sent_bytes).inc_by((LENGTH_PREFIX_SIZE + payload.len()) as u64);
+    payload.into()
 }
 
-pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(message).expect("consensus messages have a postcard encoding")
+fn decode_reply<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
+    decode_message::<Result<T, String>>(payload)?.map_err(anyhow::Error::msg)
 }
 
-pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes_exact(bytes)
-        .map_err(|error| io::Error::other(format!("malformed message: {error:?}")))
-}
-
-/// Returns `message` with its length prefix, and counts it as sent.
-pub fn frame_message(message: &impl Serialize) -> Vec<u8> {
-    let mut bytes = encode_message(&([0u8; 4], message));
-    let length = bytes.len() as u32 - 4;
-    bytes[..4].copy_from_slice(&length.to_le_bytes());
-    METRICS.sent_bytes.inc_by(bytes.len() as u64);
-    bytes
-}
-
-pub async fn write_message(
-    stream: &mut (impl AsyncWrite + Unpin),
-    message: &impl Serialize,
-) -> io::Result<()> {
-    stream.write_all(&frame_message(message)).await?;
-    stream.flush().await
-}
-
-fn check_message_length(length: u32) -> io::Result<usize> {
-    if length as usize > MAX_MESSAGE_LENGTH {
-        let message = format!("message of {length} bytes exceeds {MAX_MESSAGE_LENGTH}");
-        return Err(io::Error::other(message));
-    }
-    Ok(length as usize)
-}
-
-/// Waits until [`read_message`] can start or would fail. Unlike that function, it may be cancelled.
-pub async fn wait_for_message(stream: &mut (impl AsyncBufRead + Unpin)) {
-    let _ = stream.fill_buf().await;
-}
-
-pub async fn read_message<T: DeserializeOwned>(
-    stream: &mut (impl AsyncRead + Unpin),
-) -> io::Result<T> {
-    let length = check_message_length(stream.read_u32_le().await?)?;
-    let mut bytes = vec![0; length];
-    stream.read_exact(&mut bytes).await?;
-    decode_message(&bytes)
-}
-
-pub async fn read_reply<T: DeserializeOwned>(
-    stream: &mut (impl AsyncRead + Unpin),
-) -> anyhow::Result<T> {
-    read_message::<Result<T, String>>(stream)
-        .await?
-        .map_err(anyhow::Error::msg)
+/// Returns `message` with its length prefix, for a non-blocking socket.
+pub fn frame_message(message: &impl Serialize) -> io::Result<BytesMut> {
+    let mut frame = BytesMut::new();
+    create_codec().encode(encode_payload(message), &mut frame)?;
+    Ok(frame)
 }
 
 /// Removes the first reply from `input`, if it is complete.
-pub fn take_reply<T: DeserializeOwned>(input: &mut BytesMut) -> anyhow::Result<Option<T>> {
-    let Some((prefix, rest)) = input.split_first_chunk() else {
-        return Ok(None);
-    };
-    let length = check_message_length(u32::from_le_bytes(*prefix))?;
-    if rest.len() < length {
-        return Ok(None);
+pub fn take_reply<T: DeserializeOwned>(
+    codec: &mut ReplyCodec,
+    input: &mut BytesMut,
+) -> anyhow::Result<Option<T>> {
+    let payload = codec.0.decode(input)?;
+    payload.map(|payload| decode_reply(&payload)).transpose()
+}
+
+/// The state of [`take_reply`] between two reads.
+pub struct ReplyCodec(LengthDelimitedCodec);
+
+impl Default for ReplyCodec {
+    fn default() -> Self {
+        Self(create_codec())
     }
-    let reply: Result<T, String> = decode_message(&input.split_to(4 + length)[4..])?;
-    reply.map(Some).map_err(anyhow::Error::msg)
+}
+
+pub struct Connection<Stream = ClientStream>(Framed<Stream, LengthDelimitedCodec>);
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
+    pub fn new(stream: Stream) -> Self {
+        Self(Framed::new(stream, create_codec()))
+    }
+
+    pub async fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.0.send(encode_payload(message)).await
+    }
+
+    /// May be cancelled without losing input.
+    pub async fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        decode_message(&self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??)
+    }
+
+    pub async fn receive_reply<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
+        let reply: Result<T, String> = self.receive_message().await?;
+        reply.map_err(anyhow::Error::msg)
+    }
+
+    /// Returns the unframed bytes that follow the last message.
+    pub fn read_unframed(&mut self) -> impl AsyncRead + Unpin {
+        io::Cursor::new(self.0.read_buffer_mut().split()).chain(self.0.get_mut())
+    }
+
+    /// No input may be buffered.
+    pub fn into_inner(self) -> Stream {
+        self.0.into_inner()
+    }
 }
 
 pub async fn run_with_timeout<T>(
@@ -135,12 +116,9 @@ pub async fn retry_until<T, E, Attempt: Future<Output = Result<T, E>>>(
     deadline: Instant,
     start_attempt: impl Fn() -> Attempt,
 ) -> Result<T, E> {
-    loop {
-        match start_attempt().await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
-            result => return result,
-        }
-    }
+    let backoff = ConstantBuilder::new().with_delay(RETRY_INTERVAL);
+    let attempts = start_attempt.retry(backoff.without_max_times());
+    attempts.when(|_| Instant::now() < deadline).await
 }
 
 pub struct Transport {
@@ -149,7 +127,7 @@ pub struct Transport {
     pub configured: Vec<Endpoint>,
     /// Limits a connection attempt or a request that needs no disk write.
     pub request_timeout: Duration,
-    idle_connections: Mutex<HashMap<Endpoint, Vec<ClientStream>>>,
+    idle_connections: Mutex<HashMap<Endpoint, Vec<Connection>>>,
 }
 
 impl Transport {
@@ -174,26 +152,29 @@ impl Transport {
             .unwrap_or(endpoint)
     }
 
-    pub async fn connect(&self, endpoint: &Endpoint) -> anyhow::Result<ClientStream> {
+    pub async fn connect(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
         let endpoint = self.resolve_endpoint(endpoint);
         let connection = self
             .credentials
             .connect(endpoint, Role::Origin, Protocol::Consensus);
-        run_with_timeout(self.request_timeout, async { Ok(connection.await?) }).await
+        run_with_timeout(self.request_timeout, async {
+            Ok(Connection::new(connection.await?))
+        })
+        .await
     }
 
     /// Returns an idle connection that the peer has not closed, or a new one.
-    pub async fn acquire_connection(&self, endpoint: &Endpoint) -> anyhow::Result<ClientStream> {
+    pub async fn acquire_connection(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
         let pop_idle = || self.idle_connections.lock().get_mut(endpoint)?.pop();
         while let Some(mut stream) = pop_idle() {
-            if wait_for_message(&mut stream).now_or_never().is_none() {
+            if stream.0.next().now_or_never().is_none() {
                 return Ok(stream);
             }
         }
         self.connect(endpoint).await
     }
 
-    pub fn release_connection(&self, endpoint: &Endpoint, stream: ClientStream) {
+    pub fn release_connection(&self, endpoint: &Endpoint, stream: Connection) {
         let mut idle_connections = self.idle_connections.lock();
         let streams = idle_connections.entry(endpoint.clone()).or_default();
         if streams.len() < MAX_IDLE_CONNECTIONS_PER_PEER {
@@ -210,13 +191,13 @@ impl Transport {
     pub async fn exchange_messages<T: DeserializeOwned>(
         &self,
         endpoint: &Endpoint,
-        mut stream: ClientStream,
+        mut stream: Connection,
         request: &Request,
         timeout: Duration,
     ) -> anyhow::Result<T> {
         let exchange = async {
-            write_message(&mut stream, request).await?;
-            Ok(read_message::<Result<T, String>>(&mut stream).await?)
+            stream.send_message(request).await?;
+            Ok(stream.receive_message::<Result<T, String>>().await?)
         };
         let reply = run_with_timeout(timeout, exchange)
             .await

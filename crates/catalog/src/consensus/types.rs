@@ -10,8 +10,8 @@ use openraft::alias;
 use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
 
-use super::storage::StateMachine;
-use crate::state::Outcome;
+use super::encoding::encode_message;
+use crate::state::{Command, Outcome};
 
 openraft::declare_raft_types!(
     /// The response is `None` for an entry that applied no command.
@@ -27,7 +27,6 @@ pub type Vote = alias::VoteOf<Types>;
 pub type Entry = alias::EntryOf<Types>;
 pub type Membership = openraft::Membership<NodeId, Member>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
-pub type Raft = openraft::Raft<Types, StateMachine>;
 pub type RaftMetrics = openraft::RaftMetrics<Types>;
 
 /// Each recovery starts a new epoch, whose terms exceed all terms of earlier epochs. Only the epoch
@@ -63,6 +62,15 @@ pub struct Proposal {
     pub command: Bytes,
     /// If set, the command is skipped unless the voters still have this version.
     pub voters_version: Option<u64>,
+}
+
+impl Proposal {
+    pub fn new(command: &Command, voters_version: Option<u64>) -> Self {
+        Self {
+            command: encode_message(command).into(),
+            voters_version,
+        }
+    }
 }
 
 impl fmt::Display for Proposal {

@@ -10,10 +10,8 @@ use futures::future::join_all;
 use splitkey_link::Endpoint;
 
 use super::{
-    barrier::wait_for_barrier,
-    leader::LeaderRequest,
+    messages::{LeaderRequest, Request},
     node::Node,
-    transport::{Request, encode_message},
     types::{Proposal, get_newest_members},
 };
 use crate::state::{Command, FormatVersion};
@@ -58,17 +56,15 @@ impl Node {
         if self.get_format_version() >= version {
             return Ok(());
         }
-        let applied = wait_for_barrier(self).await?;
+        let applied = self.wait_for_barrier().await?;
         if applied.catalog.get_format_version() >= version {
             return Ok(());
         }
         let members = get_newest_members(applied.progress.membership.membership());
         let endpoints = Vec::from_iter(members.values().map(|(_, member)| &member.endpoint));
         self.check_format_support(endpoints, version).await?;
-        let proposal = Proposal {
-            command: encode_message(&Command::RaiseFormat(version)).into(),
-            voters_version: Some(applied.progress.voters_version),
-        };
+        let voters_version = Some(applied.progress.voters_version);
+        let proposal = Proposal::new(&Command::RaiseFormat(version), voters_version);
         let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
         outcome.context("the voters changed during the upgrade of the catalog format")??;
         tracing::info!(%version, "raised the catalog format");

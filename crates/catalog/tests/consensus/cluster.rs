@@ -1,6 +1,7 @@
 //! Replicas in one process, on real sockets and files, with an optional proxy on each directed link.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     sync::{
@@ -58,6 +59,8 @@ pub struct Cluster {
     pub endpoints: Vec<Endpoint>,
     /// Origins that start from now on list the first `configured_count` origins as their peers.
     pub configured_count: usize,
+    /// By origin index.
+    pub regions: BTreeMap<usize, &'static str>,
     pub has_blobs: Arc<AtomicBool>,
     pub client: rpc::Client,
     replicas: Vec<Option<Replica>>,
@@ -126,6 +129,7 @@ impl Cluster {
             config: ConsensusConfig::default(),
             endpoints,
             configured_count: count,
+            regions: BTreeMap::new(),
             has_blobs: Arc::new(true.into()),
             client: rpc::Client::new(issue_credentials(&authority, Role::Publisher, "admin")),
             replicas: (0..count).map(|_| None).collect(),
@@ -162,7 +166,10 @@ impl Cluster {
             let (address, directory) =
                 (endpoint.address.parse().unwrap(), self.get_directory(index));
             let catalog = Catalog::start(
-                self.config.clone(),
+                ConsensusConfig {
+                    region: self.regions.get(&index).map(|region| region.to_string()),
+                    ..self.config.clone()
+                },
                 endpoint,
                 peers,
                 &directory,
@@ -198,9 +205,11 @@ impl Cluster {
 
     pub async fn stop_origins(&mut self, indexes: impl IntoIterator<Item = usize>) {
         let indexes = Vec::from_iter(indexes);
-        indexes
+        // A barrier on a blocking thread would keep a dropped replica running.
+        let replicas = indexes
             .iter()
-            .for_each(|index| self.replicas[*index] = None);
+            .filter_map(|index| self.replicas[*index].take());
+        futures::future::join_all(replicas.map(async |replica| replica.catalog.stop().await)).await;
         for index in indexes {
             let directory = fs::File::open(self.get_directory(index)).unwrap();
             let is_port_free =

@@ -5,4 +5,5 @@ mod obsolete_membership;
 mod partitions;
 mod ports;
 mod random_faults;
+mod regions;
 mod restarts;

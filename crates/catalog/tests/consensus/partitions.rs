@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use crate::cluster::{Cluster, create_write};
+use crate::cluster::{Cluster, TIMEOUT, create_write};
 
 #[tokio::test]
 async fn cut_off_leader_refuses_and_the_others_continue() {
@@ -76,4 +76,28 @@ async fn reads_need_no_leader() {
             .unwrap()
             .is_revoked("a")
     );
+}
+
+#[tokio::test]
+async fn election_timeout_follows_the_round_trip() {
+    let mut cluster = Cluster::create(3, Some(Duration::from_millis(150))).await;
+    // A fixed timeout below two round trips would let no leader accept a write.
+    cluster.config.election_timeout = Duration::from_millis(250);
+    cluster.start_origins(0..3).await;
+    cluster.bootstrap().await;
+    cluster.write_key(0, "a").await;
+    let leader = cluster.find_leader().await;
+    cluster.stop_origins([leader]).await;
+    cluster.write_key((leader + 1) % 3, "b").await;
+    cluster.start_origins([leader]).await;
+    cluster.assert_key_everywhere("b").await;
+}
+
+#[tokio::test]
+async fn silence_of_an_origin_is_detected() {
+    let cluster = Cluster::start_bootstrapped(3).await;
+    cluster.block_links([(1, 0)]);
+    let catalog = cluster.get_catalog(0);
+    let silence = catalog.wait_until_silent(&cluster.endpoints[1]);
+    tokio::time::timeout(TIMEOUT, silence).await.unwrap();
 }

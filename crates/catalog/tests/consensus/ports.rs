@@ -26,19 +26,19 @@ impl Wake for EventWaker {
 }
 
 /// Waits only for what the port's schedule names, so that a lost wake-up fails the test.
-struct EventLoop {
+pub struct EventLoop {
     port: BarrierPort,
     event: Arc<EventWaker>,
 }
 
 impl EventLoop {
-    fn new(catalog: &Catalog) -> Self {
+    pub fn new(catalog: &Catalog) -> Self {
         let event = Arc::new(EventWaker(eventfd(0, EventfdFlags::NONBLOCK).unwrap()));
         let port = BarrierPort::new(catalog.clone(), event.clone().into());
         Self { port, event }
     }
 
-    fn read_state(&mut self, request_count: usize) -> Result<FreshState, Unavailable> {
+    pub fn read_state(&mut self, request_count: usize) -> Result<FreshState, Unavailable> {
         let waker = Waker::from(self.event.clone());
         let mut barrier = self.port.read_barrier(request_count);
         loop {

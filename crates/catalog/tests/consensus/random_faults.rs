@@ -9,6 +9,7 @@ use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
     cluster::{Cluster, create_write},
+    regions::{publish, read_through_port},
     restarts::corrupt_file,
 };
 
@@ -20,6 +21,8 @@ struct History {
     /// Keys whose write is in progress or had an unknown outcome.
     undecided: Vec<String>,
     not_committed: Vec<String>,
+    /// The highest generation that was confirmed or seen by a request.
+    generation: u64,
 }
 
 async fn write_forever(catalog: Catalog, history: Arc<Mutex<History>>) {
@@ -38,6 +41,10 @@ async fn write_forever(catalog: Catalog, history: Arc<Mutex<History>>) {
         }
         // Makes snapshots frequent.
         let _ = catalog.propose(create_write(&"x".repeat(20_000))).await;
+        if let Ok(generation) = publish(&catalog).await {
+            let mut history = history.lock();
+            history.generation = history.generation.max(generation);
+        }
         sleep(Duration::from_millis(15)).await;
     }
 }
@@ -62,6 +69,16 @@ async fn check_read(catalog: &Catalog, history: &Mutex<History>, checked_count: 
     true
 }
 
+/// Reads as a request does, through the origin's read group if it has one.
+async fn check_request(catalog: &Catalog, history: &Mutex<History>) {
+    let required_generation = history.lock().generation;
+    if let Ok(state) = read_through_port(catalog).await {
+        assert!(state.generation() >= required_generation, "stale request");
+        let mut history = history.lock();
+        history.generation = history.generation.max(state.generation());
+    }
+}
+
 fn start_clients(catalog: &Catalog, history: &Arc<Mutex<History>>) -> JoinSet<()> {
     let mut clients = JoinSet::new();
     clients.spawn(write_forever(catalog.clone(), history.clone()));
@@ -74,6 +91,13 @@ fn start_clients(catalog: &Catalog, history: &Arc<Mutex<History>>) -> JoinSet<()
             }
         });
     }
+    let (catalog, history) = (catalog.clone(), history.clone());
+    clients.spawn(async move {
+        loop {
+            check_request(&catalog, &history).await;
+            sleep(Duration::from_millis(2)).await;
+        }
+    });
     clients
 }
 
@@ -87,10 +111,11 @@ async fn stop_clients(clients: &mut JoinSet<()>) {
     }
 }
 
-async fn run_random_faults(count: usize, seed: u64, period_count: usize) {
+async fn run_random_faults(count: usize, regions: &[&'static str], seed: u64, period_count: usize) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::create(count, Some(Duration::from_millis(2))).await;
     cluster.config.election_timeout = Duration::from_millis(200);
+    cluster.regions = regions.iter().copied().enumerate().collect();
     cluster.start_origins(0..count).await;
     cluster.bootstrap().await;
     (0..count).for_each(|index| cluster.back_up_disk(index));
@@ -146,16 +171,30 @@ async fn run_random_faults(count: usize, seed: u64, period_count: usize) {
         })
         .await;
     }
-    assert!(!history.lock().visible.is_empty());
+    let History {
+        visible,
+        generation,
+        ..
+    } = &*history.lock();
+    assert!(!visible.is_empty() && *generation > 0);
 }
 
 /// `CONSENSUS_TEST_SEED` selects other fault schedules.
+fn get_seed() -> u64 {
+    std::env::var("CONSENSUS_TEST_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_are_linearizable_and_writes_durable_under_random_faults() {
-    let seed = std::env::var("CONSENSUS_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let seed = get_seed();
     tokio::join!(
-        run_random_faults(2, seed, 6),
-        run_random_faults(3, seed, 8),
-        run_random_faults(6, seed, 6)
+        run_random_faults(2, &[], seed, 6),
+        run_random_faults(3, &[], seed, 8),
+        run_random_faults(6, &[], seed, 6)
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn regional_reads_are_linearizable_under_random_faults() {
+    run_random_faults(6, &["a", "a", "b", "b", "c", "c"], get_seed(), 8).await;
 }

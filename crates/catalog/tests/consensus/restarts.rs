@@ -4,7 +4,10 @@ use std::fs;
 
 use splitkey_catalog::admin::{self, RecoveryOverride};
 
-use crate::cluster::{Cluster, TIMEOUT, wait_until};
+use crate::{
+    cluster::{Cluster, TIMEOUT, create_write, wait_until},
+    regions::read_through_port,
+};
 
 /// Fails if a read barrier on the origin succeeds before one is refused with `expected_cause`.
 pub async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
@@ -184,4 +187,20 @@ async fn erased_majority_needs_an_operator() {
     force_recovery(&cluster, &[], true).await.unwrap();
     cluster.write_key(0, "b").await;
     cluster.assert_key_everywhere("b").await;
+}
+
+#[tokio::test]
+async fn stopped_replica_refuses_and_frees_its_directory() {
+    for count in [1, 3] {
+        let mut cluster = Cluster::start_bootstrapped(count).await;
+        cluster.write_key(0, "a").await;
+        let old_catalog = cluster.get_catalog(0).clone();
+        old_catalog.stop().await;
+        cluster.stop_origins([0]).await;
+        cluster.start_origins([0]).await;
+        cluster.assert_key_everywhere("a").await;
+        assert!(old_catalog.read_barrier().await.is_err());
+        assert!(read_through_port(&old_catalog).await.is_err());
+        assert!(old_catalog.propose(create_write("b")).await.is_err());
+    }
 }

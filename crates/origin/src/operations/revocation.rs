@@ -118,7 +118,11 @@ async fn revoke_credential(
         .map_err(reject_as_unavailable)?
         .map_err(reject_as_unavailable)?;
     tracing::info!(%role, name, caller = %caller.name, "revoked a credential");
-    Ok(())
+    (catalog.wait_for_read_groups().await).map_err(|error| {
+        reject_as_unavailable(format!(
+            "the revocation is stored, but not yet in force everywhere: {error}"
+        ))
+    })
 }
 
 /// Makes `router` refuse edges until a read barrier has succeeded, because a restarted origin's

@@ -1,7 +1,7 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::ensure;
-use splitkey_catalog::admin::{self, ClusterStatus, OriginRole};
+use splitkey_catalog::admin::{self, ClusterStatus, GroupNames, OriginRole};
 use splitkey_link::{Endpoint, rpc, validate_name};
 
 use crate::{
@@ -20,7 +20,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Show each origin's role, disk and log; works without a quorum
+    /// Show each origin's role, disk and log, and the read groups; works without a quorum
     List {
         #[command(flatten)]
         admin: AdminArguments,
@@ -46,18 +46,34 @@ enum Action {
         admin: AdminArguments,
         name: String,
     },
+    /// Let publishing continue without the read groups of regions whose origins are all stopped
+    ///
+    /// An origin that is only unreachable may go on serving replaced files.
+    DeclareStopped {
+        #[command(flatten)]
+        admin: AdminArguments,
+        #[arg(required = true, value_name = "REGION")]
+        regions: Vec<String>,
+    },
 }
 
 pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let (Action::List { admin, .. } | Action::Add { admin, .. } | Action::Remove { admin, .. }) =
-        &action;
+    let (Action::List { admin, .. }
+    | Action::Add { admin, .. }
+    | Action::Remove { admin, .. }
+    | Action::DeclareStopped { admin, .. }) = &action;
     let Admin { rpc, origins, .. } = Admin::load(&admin.config).await?;
     match action {
         Action::List { json, .. } => {
             let status = admin::get_status(&rpc, &origins).await?;
+            let groups = admin::list_read_groups(&rpc, &origins).await?;
             let text = match json {
-                true => serde_json::to_string_pretty(&status)? + "\n",
-                false => format_status(&status),
+                true => {
+                    let mut value = serde_json::to_value(&status)?;
+                    value["read_groups"] = serde_json::to_value(&groups)?;
+                    serde_json::to_string_pretty(&value)? + "\n"
+                }
+                false => format_status(&status, &groups),
             };
             std::io::stdout().write_all(text.as_bytes())?;
         }
@@ -94,6 +110,13 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 "Removed {name}. Stop it, and delete it from `origins` in each configuration file."
             );
         }
+        Action::DeclareStopped { regions, .. } => {
+            admin::declare_stopped(&rpc, &origins, &regions.iter().cloned().collect()).await?;
+            print_outcome!(
+                "Dissolved the read group of {}. It forms again when its origins return.",
+                regions.join(", ")
+            );
+        }
     }
     Ok(())
 }
@@ -111,7 +134,7 @@ async fn wait_for_start(client: &rpc::Client, origin: &Endpoint) {
     }
 }
 
-fn format_status(status: &ClusterStatus) -> String {
+fn format_status(status: &ClusterStatus, groups: &GroupNames) -> String {
     let mut rows = vec![["NAME", "ADDRESS", "ROLE", "DISK", "LOG INDEX"].map(String::from)];
     rows.extend(status.origins.iter().map(|origin| {
         [
@@ -127,6 +150,11 @@ fn format_status(status: &ClusterStatus) -> String {
         ]
     }));
     let mut text = format_table(&rows);
+    if !groups.is_empty() {
+        let mut rows = vec![["READ GROUP", "ORIGINS"].map(String::from)];
+        rows.extend((groups.iter()).map(|(region, names)| [region.clone(), names.join(", ")]));
+        text += &format!("\n{}", format_table(&rows));
+    }
     if let Some(problem) = &status.problem {
         text += &format!("\n{} has no leader: {problem}\n", status.reporter);
     }

@@ -1,5 +1,8 @@
-//! The rounds that callers share. A round asks the nearest majority of the voters for their
-//! positions, and all voters if that is slow or proves nothing. No method blocks.
+//! The rounds that callers share. No I/O and no clock.
+//!
+//! A round asks this origin's read group or the nearest majority of the voters for their positions,
+//! and all of them if that is slow or proves nothing. Rounds overlap, so a caller waits for one round
+//! trip.
 
 use std::{
     collections::VecDeque,
@@ -7,276 +10,421 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::sync::mpsc;
-
 use super::{
-    BarrierResult, Position, Waiter, is_state_fresh,
-    peer::{Connection, Peer, Reply},
+    peer::Peer,
+    rule::{is_fresh, is_regionally_fresh},
 };
-use crate::consensus::{
-    Unavailable,
-    metrics::METRICS,
-    node::Node,
-    types::{NodeId, get_newest_members, get_voter_names},
+use crate::{
+    consensus::{
+        config::ConsensusConfig,
+        position::Position,
+        types::{LogId, Membership, NodeId, get_voter_names},
+    },
+    state::ReadGroups,
 };
 
-/// How often a round asks all voters, to learn which are nearest.
+/// How often every peer is asked, to learn which are nearest and to renew a lease.
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
-/// Added to twice the expected latency before a round asks all voters.
+/// Added to twice the expected latency before a round asks all peers.
 const HEDGE_MARGIN: Duration = Duration::from_millis(3);
-/// How often all voters are asked again while a round remains unfinished.
+/// How often all peers are asked again while a round remains unfinished.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
-type FinishedRounds = Vec<(Vec<Waiter>, BarrierResult)>;
+/// What a barrier must prove.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scope {
+    /// The state has every committed change of responses. A read group can prove that.
+    Responses,
+    /// The state has every entry that any origin has applied. Only a majority can prove that.
+    Log,
+}
 
-struct Round {
-    /// Replies to this probe and to later ones were sampled after all waiters arrived.
-    sequence: u64,
-    deadline: Instant,
-    hedge_time: Instant,
-    /// The number of positions that should suffice.
-    expected_position_count: usize,
-    positions: Vec<Position>,
+/// How a round ended.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    ProvenByMajority,
+    ProvenByGroup,
+    TimedOut,
+}
+
+/// This origin's state at one moment.
+#[derive(Clone, Copy)]
+pub struct LocalState<'a> {
+    pub applied: Option<LogId>,
+    pub membership: &'a Membership,
+    pub read_groups: &'a ReadGroups,
+    /// Sampled after every waiter so far was added.
+    pub position: Position,
+}
+
+/// Peers are indexes into the names that [`Driver::set_peers`] was given.
+#[derive(Debug, PartialEq)]
+pub enum Action<Waiter> {
+    SendProbe {
+        peer: usize,
+        sequence: u64,
+    },
+    /// After a partition, TCP's retransmission backoff would outlast a new connection.
+    Reconnect {
+        peer: usize,
+    },
+    /// A proof holds for the [`LocalState`] of the [`Driver::run`] that produced it.
+    FinishRound(Vec<Waiter>, Verdict),
+}
+
+struct Batch<Waiter> {
     waiters: Vec<Waiter>,
+    /// The number of requests that the waiters stand for.
     request_count: usize,
 }
 
-pub struct Driver {
-    /// The peers' sockets.
-    poll: mio::Poll,
-    events: mio::Events,
-    /// The voters other than this origin.
+impl<Waiter> Default for Batch<Waiter> {
+    fn default() -> Self {
+        Self {
+            waiters: Vec::new(),
+            request_count: 0,
+        }
+    }
+}
+
+struct Round<Waiter> {
+    scope: Scope,
+    /// Replies to this probe and to later ones were sampled after all waiters arrived.
+    sequence: u64,
+    start_time: Instant,
+    hedge_time: Instant,
+    /// The peers whose replies should complete a proof; `None` once all have been asked. A change of
+    /// the peers leaves wrong indexes here, which moves the hedge and affects no proof.
+    awaited_peers: Option<Vec<usize>>,
+    positions: Vec<Position>,
+    batch: Batch<Waiter>,
+}
+
+pub struct Driver<Waiter> {
+    config: ConsensusConfig,
     peers: Vec<Peer>,
     voter_ids: Vec<NodeId>,
-    /// How many peers make a quorum with this origin.
-    required_peer_count: usize,
-    /// The waiters of the next round, and the number of requests that they stand for.
-    queued_waiters: Vec<Waiter>,
-    queued_request_count: usize,
-    rounds: VecDeque<Round>,
+    /// How many voters make a quorum with this origin.
+    required_voter_count: usize,
+    /// The waiters of the next rounds, by [`Scope`].
+    queued: [Batch<Waiter>; 2],
+    rounds: VecDeque<Round<Waiter>>,
+    actions: Vec<Action<Waiter>>,
     sequence: u64,
+    /// The start of the latest round that a majority proved.
+    lease_start_time: Option<Instant>,
     /// While set, callers queue up for the next round.
     next_round_time: Option<Instant>,
     next_sampling_time: Instant,
     next_retry_time: Instant,
 }
 
-impl Driver {
-    pub fn new(poll: mio::Poll) -> Self {
+impl<Waiter> Driver<Waiter> {
+    pub fn new(config: ConsensusConfig, now: Instant) -> Self {
         Self {
-            poll,
-            // More than the voters of a joint membership, so one poll returns every event.
-            events: mio::Events::with_capacity(64),
+            config,
             peers: Vec::new(),
             voter_ids: Vec::new(),
-            required_peer_count: 0,
-            queued_waiters: Vec::new(),
-            queued_request_count: 0,
+            required_voter_count: 0,
+            queued: Default::default(),
             rounds: VecDeque::new(),
+            actions: Vec::new(),
             sequence: 0,
+            lease_start_time: None,
             next_round_time: None,
-            next_sampling_time: Instant::now(),
-            next_retry_time: Instant::now(),
+            next_sampling_time: now,
+            next_retry_time: now,
         }
     }
 
-    pub fn add_waiter(&mut self, waiter: Waiter, request_count: usize) {
-        self.queued_waiters.push(waiter);
-        self.queued_request_count += request_count;
+    /// Drops all waiters and peers.
+    pub fn clear(&mut self) {
+        *self = Self::new(self.config.clone(), self.next_retry_time);
     }
 
-    pub fn get_waiter_count(&self) -> usize {
-        let counts = self.rounds.iter().map(|round| round.waiters.len());
-        self.queued_waiters.len() + counts.sum::<usize>()
+    /// `names` are the other origins. They include the voters and this origin's read group.
+    pub fn set_peers<'a>(&mut self, names: impl IntoIterator<Item = &'a str>, local: LocalState) {
+        let (voter_sets, node_id) = (get_voter_names(local.membership), local.position.node_id);
+        let group = local.read_groups.find_group(node_id).unwrap_or_default();
+        let mut old_peers = mem::take(&mut self.peers);
+        for name in names {
+            let existing = old_peers.extract_if(.., |peer| peer.name == name).next();
+            let mut peer = existing.unwrap_or_else(|| Peer::new(name));
+            peer.is_voter = voter_sets.iter().any(|names| names.contains(name));
+            let member = group.iter().find(|member| member.endpoint.name == name);
+            peer.group_member_id = member.map(|member| member.node_id);
+            self.peers.push(peer);
+        }
+        self.voter_ids = local.membership.voter_ids().collect();
+        self.required_voter_count = match local.membership.get_joint_config().as_slice() {
+            [voters] => voters.len() / 2 + usize::from(!voters.contains(&node_id)),
+            _ => self.peers.len(),
+        };
+    }
+
+    pub fn add_waiter(&mut self, scope: Scope, waiter: Waiter, request_count: usize) {
+        let batch = &mut self.queued[scope as usize];
+        batch.waiters.push(waiter);
+        batch.request_count += request_count;
+    }
+
+    /// Repeats the last probe on the new connection.
+    pub fn handle_connection(&mut self, peer: usize, now: Instant) {
+        let sequence = self.peers[peer].requested_sequence;
+        self.peers[peer].record_connection(now);
+        self.peers[peer].record_probe(sequence, now);
+        self.actions.push(Action::SendProbe { peer, sequence });
+    }
+
+    /// `position` was sampled after the probe `sequence` was requested.
+    pub fn handle_reply(&mut self, peer: usize, sequence: u64, position: Position, now: Instant) {
+        self.peers[peer].record_reply(sequence, position.node_id, now);
+        self.record_position(sequence, position);
+        let rounds = (self.rounds.iter_mut()).take_while(|round| round.sequence <= sequence);
+        for peers in rounds.filter_map(|round| round.awaited_peers.as_mut()) {
+            peers.retain(|awaited| *awaited != peer);
+        }
+        if self.peers[peer].needs_samples() {
+            self.sequence += 1;
+            self.send_probe(peer, now);
+        }
+    }
+
+    /// Does all work that is due, and returns what the caller must do, in order.
+    pub fn run(&mut self, local: LocalState, now: Instant) -> impl Iterator<Item = Action<Waiter>> {
+        self.finish_rounds(local, now);
+        self.handle_timers(local, now);
+        if self.next_round_time.is_none() && self.has_queued_waiters() {
+            for scope in [Scope::Responses, Scope::Log] {
+                let batch = mem::take(&mut self.queued[scope as usize]);
+                if !batch.waiters.is_empty() {
+                    self.start_round(scope, batch, local, now);
+                }
+            }
+            // Rounds overlap when peers are far away. The interval grows to bound their number.
+            let interval = self.config.barrier_interval * (1 + self.rounds.len() as u32 / 32);
+            self.next_round_time = (!interval.is_zero()).then_some(now + interval);
+            // This origin may have become the only voter.
+            self.finish_rounds(local, now);
+        }
+        self.actions.drain(..)
+    }
+
+    pub fn count_waiters(&self, scope: Scope) -> usize {
+        let rounds = self.rounds.iter().filter(|round| round.scope == scope);
+        let batches = rounds.map(|round| &round.batch);
+        (batches.chain([&self.queued[scope as usize]]))
+            .map(|batch| batch.waiters.len())
+            .sum()
     }
 
     pub fn get_next_round_time(&self) -> Option<Instant> {
         self.next_round_time
     }
 
-    pub fn is_batching(&self) -> bool {
-        self.next_round_time
-            .is_some_and(|time| Instant::now() < time)
-    }
-
-    /// Does all work that is due.
-    pub fn run(&mut self, node: &Node) -> FinishedRounds {
-        let (now, mut finished_rounds) = (Instant::now(), Vec::new());
-        self.read_replies(now);
-        self.finish_rounds(node, now, &mut finished_rounds);
-        self.handle_timers(node, now, &mut finished_rounds);
-        if self.next_round_time.is_none() && !self.queued_waiters.is_empty() {
-            self.start_round(node, now);
-            // This origin may have become the only voter.
-            self.finish_rounds(node, now, &mut finished_rounds);
-        }
-        finished_rounds
-    }
-
-    pub fn add_connection(&mut self, connection: Connection) {
-        let mut peers = self.peers.iter_mut();
-        if let Some(peer) = peers.find(|peer| peer.endpoint == connection.endpoint) {
-            peer.set_connection(connection, self.poll.registry());
-        }
-    }
-
-    /// Must be called on the consensus thread, which passes `connections` to [`Self::add_connection`].
-    pub fn update_peers(&mut self, node: &Node, connections: &mpsc::UnboundedSender<Connection>) {
-        let applied = node.storage.state.get_applied();
-        let membership = applied.progress.membership.membership();
-        let voter_sets = get_voter_names(membership);
-        let mut old_peers = mem::take(&mut self.peers);
-        for (name, (_, member)) in get_newest_members(membership) {
-            if name != node.endpoint.name && voter_sets.iter().any(|names| names.contains(name)) {
-                let existing = old_peers
-                    .extract_if(.., |peer| peer.endpoint == member.endpoint)
-                    .next();
-                self.peers.push(existing.unwrap_or_else(|| {
-                    Peer::new(
-                        member.endpoint.clone(),
-                        node.transport.clone(),
-                        connections.clone(),
-                    )
-                }));
-            }
-        }
-        self.voter_ids = membership.voter_ids().collect();
-        let node_id = node.get_position().node_id;
-        self.required_peer_count = match membership.get_joint_config().as_slice() {
-            [voters] => voters.len() / 2 + usize::from(!voters.contains(&node_id)),
-            _ => self.peers.len(),
-        };
-    }
-
+    /// Returns when [`Self::run`] is due, unless a reply, a waiter or a new state comes first.
     pub fn get_wake_time(&self) -> Option<Instant> {
-        let round_time = (self.rounds.front()).map(|round| {
-            round
-                .hedge_time
-                .max(self.next_retry_time)
-                .min(round.deadline)
-        });
-        let start_time = self
-            .next_round_time
-            .filter(|_| !self.queued_waiters.is_empty());
-        round_time.into_iter().chain(start_time).min()
+        let deadline = (self.rounds.front()).map(|round| self.get_deadline(round));
+        let start_time = self.next_round_time.filter(|_| self.has_queued_waiters());
+        let sampling_time = (!self.peers.is_empty()).then_some(self.next_sampling_time);
+        let times = [deadline, self.get_hedge_time(), start_time, sampling_time];
+        times.into_iter().flatten().min()
     }
 
-    fn start_round(&mut self, node: &Node, now: Instant) {
-        let position = node.get_position();
-        METRICS.barrier_rounds.inc();
-        self.sequence += 1;
-        self.peers.sort_by_key(|peer| {
-            (
-                !self.voter_ids.contains(&peer.node_id),
-                peer.estimate_latency(now),
-            )
+    /// Returns how long a round for [`Scope::Responses`] takes while no `Prepare` is open.
+    pub fn estimate_latency(&self, now: Instant) -> Duration {
+        let (_, majority_latency) = self.select_majority(now);
+        (self.estimate_group_latency(now))
+            .map_or(majority_latency, |latency| latency.min(majority_latency))
+    }
+
+    /// Returns the sustained round trip to the farthest voter or, while no voter is known, peer.
+    pub fn get_longest_round_trip(&self) -> Option<Duration> {
+        let peers = self.peers.iter();
+        (peers.filter(|peer| peer.is_voter || self.voter_ids.is_empty()))
+            .filter_map(Peer::get_sustained_round_trip)
+            .max()
+    }
+
+    fn has_queued_waiters(&self) -> bool {
+        self.queued.iter().any(|batch| !batch.waiters.is_empty())
+    }
+
+    fn get_deadline(&self, round: &Round<Waiter>) -> Instant {
+        round.start_time + self.config.barrier_timeout
+    }
+
+    fn get_hedge_time(&self) -> Option<Instant> {
+        let earliest = self.rounds.iter().map(|round| round.hedge_time).min();
+        earliest.map(|time| time.max(self.next_retry_time))
+    }
+
+    /// Returns the nearest voters that make a quorum with this origin, and their latency.
+    fn select_majority(&self, now: Instant) -> (Vec<usize>, Duration) {
+        let mut voters = self.select_peers(|peer| peer.is_voter);
+        let get_latency = |index: &usize| self.peers[*index].estimate_latency(now);
+        voters.sort_by_key(|index| {
+            let node_id = self.peers[*index].node_id;
+            let can_vote = node_id.is_some_and(|node_id| self.voter_ids.contains(&node_id));
+            (!can_vote, get_latency(index))
         });
-        let mut peer_count = self.required_peer_count.min(self.peers.len());
-        let farthest_peer = self.peers[..peer_count].last();
-        let latency = farthest_peer.map_or(Duration::ZERO, |peer| peer.estimate_latency(now));
-        // During a write, the proof needs the leader's position.
-        if position.last_log_id > position.committed || now >= self.next_sampling_time {
-            peer_count = self.peers.len();
-            self.next_sampling_time = now + SAMPLING_INTERVAL;
+        voters.truncate(self.required_voter_count);
+        let latency = voters.iter().map(get_latency).max().unwrap_or_default();
+        (voters, latency)
+    }
+
+    fn select_peers(&self, is_selected: impl Fn(&Peer) -> bool) -> Vec<usize> {
+        Vec::from_iter((0..self.peers.len()).filter(|index| is_selected(&self.peers[*index])))
+    }
+
+    /// Returns `None` without a group, or if one of its members has restarted or never answered.
+    fn estimate_group_latency(&self, now: Instant) -> Option<Duration> {
+        let mut members = (self.peers.iter()).filter(|peer| peer.group_member_id.is_some());
+        let latency = members.clone().map(|peer| peer.estimate_latency(now)).max();
+        latency.filter(|_| members.all(|peer| peer.node_id == peer.group_member_id))
+    }
+
+    /// The leader may dissolve a group with a lease once no member's lease can be valid.
+    fn has_valid_lease(&self, local: LocalState, now: Instant) -> bool {
+        (local.read_groups.get_layout().lease)
+            .is_none_or(|lease| self.lease_start_time.is_some_and(|time| now < time + lease))
+    }
+
+    fn start_round(&mut self, scope: Scope, batch: Batch<Waiter>, local: LocalState, now: Instant) {
+        let (mut peers, mut latency) = self.select_majority(now);
+        if let Some(group_latency) = self.estimate_group_latency(now)
+            && scope == Scope::Responses
+            && group_latency <= latency + HEDGE_MARGIN
+            && local.read_groups.get_open_prepare().is_none()
+            && self.has_valid_lease(local, now)
+        {
+            peers = self.select_peers(|peer| peer.group_member_id.is_some());
+            latency = group_latency;
+        } else if local.position.last_log_id > local.position.committed {
+            // During a write, the proof needs the leader's position.
+            peers = self.select_peers(|peer| peer.is_voter);
         }
-        self.send_probes(peer_count, now);
-        let config = &node.config;
+        self.sequence += 1;
         self.rounds.push_back(Round {
+            scope,
             sequence: self.sequence,
-            deadline: now + config.barrier_timeout,
-            hedge_time: now + (2 * latency + HEDGE_MARGIN).min(config.election_timeout / 2),
-            expected_position_count: 1 + peer_count,
-            positions: vec![position],
-            waiters: mem::take(&mut self.queued_waiters),
-            request_count: mem::take(&mut self.queued_request_count),
+            start_time: now,
+            hedge_time: now + (2 * latency + HEDGE_MARGIN).min(self.config.election_timeout / 2),
+            awaited_peers: Some(peers.clone()),
+            positions: vec![local.position],
+            batch,
         });
-        // Rounds overlap when voters are far away. The interval grows to bound their number.
-        let interval = config.barrier_interval * (1 + self.rounds.len() as u32 / 32);
-        self.next_round_time = (!interval.is_zero()).then_some(now + interval);
+        peers
+            .into_iter()
+            .for_each(|peer| self.send_probe(peer, now));
     }
 
-    fn send_probes(&mut self, peer_count: usize, now: Instant) {
-        for peer in &mut self.peers[..peer_count] {
-            peer.send_probe(self.sequence, now);
+    fn send_probe(&mut self, peer: usize, now: Instant) {
+        let (sequence, timeout) = (self.sequence, self.config.get_request_timeout());
+        let is_new = self.peers[peer].record_probe(sequence, now);
+        if self.peers[peer].take_expired_connection(timeout, now) {
+            self.actions.push(Action::Reconnect { peer });
+        } else if is_new {
+            self.actions.push(Action::SendProbe { peer, sequence });
+        }
+    }
+
+    /// Asks every peer that can contribute to a proof.
+    fn send_hedged_probes(&mut self, now: Instant) {
+        for peer in self.select_peers(|peer| peer.is_voter || peer.group_member_id.is_some()) {
+            self.send_probe(peer, now);
         }
     }
 
     fn record_position(&mut self, sequence: u64, position: Position) {
-        for round in self
-            .rounds
-            .iter_mut()
-            .take_while(|round| round.sequence <= sequence)
-        {
-            // Under one vote, a later position of a node proves no more than an earlier one.
-            let is_known = |known: &Position| {
-                (known.node_id, known.vote, known.is_established_leader())
-                    == (
-                        position.node_id,
-                        position.vote,
-                        position.is_established_leader(),
-                    )
-            };
-            if !round.positions.iter().any(is_known) {
+        // Under one vote, a later position of a node proves no more than an earlier one.
+        let get_key = |position: &Position| {
+            (
+                position.node_id,
+                position.vote,
+                position.is_established_leader(),
+            )
+        };
+        for round in (self.rounds.iter_mut()).take_while(|round| round.sequence <= sequence) {
+            if (round.positions.iter()).all(|known| get_key(known) != get_key(&position)) {
                 round.positions.push(position);
             }
         }
     }
 
-    fn read_replies(&mut self, now: Instant) {
-        (self.poll.poll(&mut self.events, Some(Duration::ZERO)))
-            .expect("epoll_wait with a zero timeout is not interrupted");
-        let mut replies = Vec::new();
-        for event in &self.events {
-            for peer in &mut self.peers {
-                peer.read_replies(event, now, &mut replies);
-            }
-        }
-        for Reply { sequence, position } in replies {
-            self.record_position(sequence, position);
-        }
-    }
-
-    fn handle_timers(&mut self, node: &Node, now: Instant, finished_rounds: &mut FinishedRounds) {
+    fn handle_timers(&mut self, local: LocalState, now: Instant) {
         self.next_round_time.take_if(|time| *time <= now);
-        while let Some(round) = self.rounds.pop_front_if(|round| round.deadline <= now) {
-            METRICS.barrier_timeouts.inc();
-            let error = Unavailable(node.describe_unavailability());
-            finished_rounds.push((round.waiters, Err(error)));
-        }
-        if self
+        while self
             .rounds
             .front()
-            .is_some_and(|round| round.hedge_time.max(self.next_retry_time) <= now)
+            .is_some_and(|round| self.get_deadline(round) <= now)
         {
+            self.finish_round(0, Verdict::TimedOut);
+        }
+        if self.get_hedge_time().is_some_and(|time| time <= now) {
             self.next_retry_time = now + RETRY_INTERVAL;
             self.sequence += 1;
-            self.record_position(self.sequence, node.get_position());
-            self.send_probes(self.peers.len(), now);
-            self.finish_rounds(node, now, finished_rounds);
+            self.record_position(self.sequence, local.position);
+            self.send_hedged_probes(now);
+            self.finish_rounds(local, now);
+        }
+        if self.next_sampling_time <= now {
+            let lease = local.read_groups.get_layout().lease;
+            self.next_sampling_time =
+                now + lease.map_or(SAMPLING_INTERVAL, |lease| SAMPLING_INTERVAL.min(lease / 4));
+            match lease {
+                Some(_) => self.start_round(Scope::Log, Batch::default(), local, now),
+                None => self.sequence += 1,
+            }
+            (0..self.peers.len()).for_each(|peer| self.send_probe(peer, now));
         }
     }
 
-    fn finish_rounds(&mut self, node: &Node, now: Instant, finished_rounds: &mut FinishedRounds) {
-        let applied = node.storage.state.get_applied();
-        let mut request_count = 0;
+    /// Returns the round's number of requests.
+    fn finish_round(&mut self, index: usize, verdict: Verdict) -> usize {
+        let round = self.rounds.remove(index).expect("the round exists");
+        if verdict == Verdict::ProvenByMajority {
+            self.lease_start_time = self.lease_start_time.max(Some(round.start_time));
+        }
+        if !round.batch.waiters.is_empty() {
+            (self.actions).push(Action::FinishRound(round.batch.waiters, verdict));
+        }
+        round.batch.request_count
+    }
+
+    fn finish_rounds(&mut self, local: LocalState, now: Instant) {
+        let (mut has_majority_proof, mut has_group_proof, mut request_count) = (false, false, 0);
+        let has_lease = self.has_valid_lease(local, now);
         // A proof for one round holds for all earlier rounds.
-        let last_index = self
-            .rounds
-            .iter()
-            .rposition(|round| is_state_fresh(&applied, &round.positions));
-        for round in self.rounds.drain(..last_index.map_or(0, |index| index + 1)) {
-            request_count += round.request_count;
-            finished_rounds.push((round.waiters, Ok(applied.clone())));
+        for index in (0..self.rounds.len()).rev() {
+            let Round {
+                scope, positions, ..
+            } = &self.rounds[index];
+            has_majority_proof =
+                has_majority_proof || is_fresh(local.applied, local.membership, positions);
+            has_group_proof = has_group_proof
+                || has_lease && is_regionally_fresh(local.applied, local.read_groups, positions);
+            if has_group_proof && *scope == Scope::Responses {
+                request_count += self.finish_round(index, Verdict::ProvenByGroup);
+            } else if has_majority_proof {
+                request_count += self.finish_round(index, Verdict::ProvenByMajority);
+            }
         }
         // A request that overlaps with no other gains nothing from waiting for a batch.
-        if request_count == 1 && self.get_waiter_count() == 0 {
+        if request_count == 1
+            && self.count_waiters(Scope::Responses) + self.count_waiters(Scope::Log) == 0
+        {
             self.next_round_time = None;
         }
-        if let Some(round) = self.rounds.front_mut()
-            && round.positions.len() >= round.expected_position_count
-        {
-            round.expected_position_count = usize::MAX;
-            self.send_probes(self.peers.len(), now);
+        let mut is_inconclusive = false;
+        for round in &mut self.rounds {
+            is_inconclusive |= round
+                .awaited_peers
+                .take_if(|peers| peers.is_empty())
+                .is_some();
+        }
+        if is_inconclusive {
+            self.send_hedged_probes(now);
         }
     }
 }

@@ -1,18 +1,26 @@
-//! The linearizable read barrier. All callers share one [`Driver`], whose *owner* waits for its
-//! replies and timers. That is the consensus thread, unless one [`BarrierPort`] is the only caller.
+//! The linearizable read barrier: the sockets, the clock and the threads around one [`Driver`] that
+//! all callers share. The driver's *owner* waits for its replies and timers. That is the consensus
+//! thread, unless one port is the only caller.
 
 mod driver;
+mod ownership;
 mod peer;
-mod port;
 mod reply_watcher;
-mod rule;
+pub mod rule;
+#[cfg(test)]
+mod simulation;
+mod sockets;
 mod timer;
 
 use std::{
+    collections::BTreeMap,
     io,
-    os::fd::{AsFd, OwnedFd},
-    sync::Arc,
-    time::Instant,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 use futures::{
@@ -22,131 +30,297 @@ use futures::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use self::{driver::Driver, port::Ownership};
-pub use self::{
-    port::{BarrierPort, BarrierSchedule},
+pub use self::ownership::Caller;
+use self::{
+    driver::{Action, Driver, LocalState, Scope, Verdict},
+    ownership::Ownership,
     reply_watcher::ReplyWatcher,
-    rule::{Position, is_fresh},
+    rule::is_fresh,
+    sockets::{Connection, Sockets},
     timer::Timer,
 };
-use super::{Unavailable, node::Node, storage::Applied};
+use super::{
+    config::ConsensusConfig,
+    metrics::METRICS,
+    position::SharedPosition,
+    storage::{Applied, StateStore},
+    transport::Transport,
+    types::get_newest_members,
+};
 
-pub type SharedPosition = Arc<Mutex<Position>>;
-type BarrierResult = Result<Arc<Applied>, Unavailable>;
-type Waiter = oneshot::Sender<BarrierResult>;
+/// `None` if the barrier has timed out.
+pub type BarrierResult = Option<Arc<Applied>>;
 
 pub struct Barrier {
+    own_name: String,
+    store: Arc<StateStore>,
+    position: SharedPosition,
+    transport: Arc<Transport>,
     state: Mutex<State>,
-    /// The driver's epoll instance, which is readable while a reply is unread.
+    /// The sockets' epoll instance, which is readable while a reply is unread.
     reply_descriptor: OwnedFd,
-    /// A copy of the driver's value. The lock of `state` is held during system calls.
+    /// Copies of the driver's values. The lock of `state` is held during system calls.
     next_round_time: Mutex<Option<Instant>>,
+    latency_microseconds: AtomicU64,
     consensus_wakeup: Notify,
 }
 
 struct State {
-    driver: Driver,
+    driver: Driver<oneshot::Sender<BarrierResult>>,
+    sockets: Sockets,
     ownership: Ownership,
+    next_estimation_time: Instant,
+    is_closed: bool,
 }
 
+/// How often the copy of the latency is updated while barriers run.
+const ESTIMATION_INTERVAL: Duration = Duration::from_millis(50);
+
 impl Barrier {
-    pub fn create() -> io::Result<Self> {
-        let poll = mio::Poll::new()?;
+    pub fn create(
+        config: &ConsensusConfig,
+        own_name: &str,
+        store: Arc<StateStore>,
+        position: SharedPosition,
+        transport: Arc<Transport>,
+    ) -> io::Result<Self> {
+        let (sockets, now) = (Sockets::create()?, Instant::now());
         Ok(Self {
-            reply_descriptor: poll.registry().as_fd().try_clone_to_owned()?,
+            own_name: own_name.to_owned(),
+            store,
+            position,
+            transport,
+            reply_descriptor: sockets.clone_descriptor()?,
             state: Mutex::new(State {
-                driver: Driver::new(poll),
+                driver: Driver::new(config.clone(), now),
+                sockets,
                 ownership: Ownership::default(),
+                next_estimation_time: now,
+                is_closed: false,
             }),
             next_round_time: Mutex::default(),
+            latency_microseconds: AtomicU64::new(0),
             consensus_wakeup: Notify::new(),
         })
     }
-}
 
-/// Returns a state with every entry that any origin had applied before this call.
-pub fn wait_for_barrier(node: &Node) -> impl Future<Output = BarrierResult> + Send + Unpin + use<> {
-    start_barrier(node, None, 1)
-}
-
-fn start_barrier(
-    node: &Node,
-    caller: Option<&Arc<port::Caller>>,
-    request_count: usize,
-) -> impl Future<Output = BarrierResult> + Send + Unpin + use<> {
-    // The only voter needs no other position.
-    let applied = node.storage.state.get_applied();
-    if is_state_fresh(&applied, &[node.get_position()]) {
-        return Either::Left(ready(Ok(applied)));
+    /// Returns a state with every entry that any origin had applied before this call.
+    pub fn start(&self) -> impl Future<Output = BarrierResult> + Send + Unpin + use<> {
+        self.add_waiter(Scope::Log, None, 1)
     }
-    let (waiter, receiver) = oneshot::channel();
-    let needs_consensus_thread = {
-        let State { driver, ownership } = &mut *node.barrier.state.lock();
-        let (was_port_owner, is_batching) = (ownership.is_port_owner(), driver.is_batching());
-        driver.add_waiter(waiter, request_count);
-        ownership.record_call(caller, driver.get_waiter_count(), is_batching);
-        !ownership.is_port_owner() && (was_port_owner || !is_batching)
-    };
-    if needs_consensus_thread {
-        node.barrier.consensus_wakeup.notify_one();
+
+    /// Returns a state with every change of responses that any origin had applied before this call.
+    pub fn start_for_port(
+        &self,
+        caller: &Arc<Caller>,
+        request_count: usize,
+    ) -> impl Future<Output = BarrierResult> + Send + Unpin + use<> {
+        self.add_waiter(Scope::Responses, Some(caller), request_count)
     }
-    Either::Right(
-        receiver.map(|result| {
-            result.unwrap_or_else(|_| Err(Unavailable("the origin is stopping".into())))
-        }),
-    )
-}
 
-fn is_state_fresh(applied: &Applied, positions: &[Position]) -> bool {
-    let progress = &applied.progress;
-    is_fresh(progress.log_id, progress.membership.membership(), positions)
-}
+    /// If `caller` is the owner, runs the driver and returns its wake time.
+    pub fn run_as_port(&self, caller: &Caller) -> Option<Option<Instant>> {
+        let state = caller.is_owner().then(|| self.state.lock())?;
+        // Only the owner learns the new wake time.
+        caller.is_owner().then(|| self.run_driver(state))
+    }
 
-/// Runs the driver, and returns when it must run again unless a reply or a caller arrives.
-fn run_driver(node: &Node, mut state: MutexGuard<State>) -> Option<Instant> {
-    let finished_rounds = state.driver.run(node);
-    *node.barrier.next_round_time.lock() = state.driver.get_next_round_time();
-    let wake_time = state.driver.get_wake_time();
-    drop(state);
-    for (waiters, result) in finished_rounds {
-        for waiter in waiters {
-            let _ = waiter.send(result.clone());
+    /// Makes the consensus thread the owner.
+    pub fn release_port(&self) {
+        self.state.lock().ownership.release_port();
+        self.consensus_wakeup.notify_one();
+    }
+
+    /// Fails all barriers, now and from now on.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.driver.clear();
+        state.sockets.clear();
+        state.ownership.release_port();
+        *self.next_round_time.lock() = None;
+    }
+
+    pub fn get_next_round_time(&self) -> Option<Instant> {
+        *self.next_round_time.lock()
+    }
+
+    pub fn get_latency(&self) -> Duration {
+        Duration::from_micros(self.latency_microseconds.load(Relaxed))
+    }
+
+    pub fn get_longest_round_trip(&self) -> Option<Duration> {
+        self.state.lock().driver.get_longest_round_trip()
+    }
+
+    fn sample_local_state<'a>(&self, applied: &'a Applied) -> LocalState<'a> {
+        LocalState {
+            applied: applied.progress.log_id,
+            membership: applied.progress.membership.membership(),
+            read_groups: applied.catalog.get_read_groups(),
+            position: *self.position.lock(),
         }
     }
-    wake_time
-}
 
-/// The consensus thread's part: new entries, new connections, and the rounds that no port owns.
-pub async fn run_barrier(node: Arc<Node>, mut timer: Timer, mut replies: ReplyWatcher) {
-    let barrier = &node.barrier;
-    let (connection_sender, mut connections) = mpsc::unbounded_channel();
-    let mut applied = node.storage.state.subscribe_applied();
-    applied.mark_changed();
-    let mut wake_time = None;
-    loop {
-        tokio::select! {
-            biased;
-            _ = applied.changed() => {
-                barrier.state.lock().driver.update_peers(&node, &connection_sender)
+    fn add_waiter(
+        &self,
+        scope: Scope,
+        caller: Option<&Arc<Caller>>,
+        request_count: usize,
+    ) -> impl Future<Output = BarrierResult> + Send + Unpin + use<> {
+        // The only voter needs no other position.
+        let applied = self.store.get_applied();
+        let local = self.sample_local_state(&applied);
+        if is_fresh(local.applied, local.membership, &[local.position]) {
+            return Either::Left(ready(Some(applied)));
+        }
+        let (waiter, receiver) = oneshot::channel();
+        let needs_consensus_thread = {
+            let State {
+                driver,
+                ownership,
+                is_closed,
+                ..
+            } = &mut *self.state.lock();
+            if *is_closed {
+                return Either::Left(ready(None));
             }
-            Some(connection) = connections.recv() => {
-                barrier.state.lock().driver.add_connection(connection)
+            let was_port_owner = ownership.is_port_owner();
+            let is_batching =
+                (driver.get_next_round_time()).is_some_and(|time| Instant::now() < time);
+            driver.add_waiter(scope, waiter, request_count);
+            // A port's barriers may overtake those of the other scope, which no port starts.
+            let waiter_count = match driver.count_waiters(Scope::Log) {
+                0 => driver.count_waiters(Scope::Responses),
+                _ => usize::MAX,
+            };
+            ownership.record_call(caller, waiter_count, is_batching);
+            !ownership.is_port_owner() && (was_port_owner || !is_batching)
+        };
+        if needs_consensus_thread {
+            self.consensus_wakeup.notify_one();
+        }
+        Either::Right(receiver.map(|result| result.ok().flatten()))
+    }
+
+    /// Runs the driver, and returns when it must run again unless a reply or a caller arrives.
+    fn run_driver(&self, mut state: MutexGuard<State>) -> Option<Instant> {
+        let State {
+            driver,
+            sockets,
+            next_estimation_time,
+            ..
+        } = &mut *state;
+        let (now, applied) = (Instant::now(), self.store.get_applied());
+        let mut has_replies = false;
+        sockets.read_replies(|peer, sequence, position| {
+            has_replies = true;
+            driver.handle_reply(peer, sequence, position, now)
+        });
+        let mut finished_rounds = Vec::new();
+        for action in driver.run(self.sample_local_state(&applied), now) {
+            match action {
+                Action::SendProbe { peer, sequence } => sockets.send_probe(peer, sequence),
+                Action::Reconnect { peer } => sockets.close_connection(peer),
+                Action::FinishRound(waiters, verdict) => finished_rounds.push((waiters, verdict)),
             }
-            () = replies.wait_for_reply() => {}
-            () = barrier.consensus_wakeup.notified() => {}
-            () = timer.wait_until(wake_time) => {}
         }
-        let state = barrier.state.lock();
-        let owner_waker = state.ownership.get_port_waker();
-        wake_time = run_driver(&node, state);
-        replies = replies.set_enabled(owner_waker.is_none());
-        if let Some(waker) = owner_waker {
-            wake_time = None;
-            // The run may have moved the owner's wake time.
-            waker.wake();
-        } else {
-            // Callers do not wake this thread while the driver is batching.
-            wake_time = (wake_time.into_iter().chain(*barrier.next_round_time.lock())).min();
+        *self.next_round_time.lock() = driver.get_next_round_time();
+        // An idle origin updates it with each reply, because no later run may follow for a second.
+        if *next_estimation_time <= now || has_replies && finished_rounds.is_empty() {
+            *next_estimation_time = now + ESTIMATION_INTERVAL;
+            let latency = driver.estimate_latency(now);
+            (self.latency_microseconds).store(latency.as_micros() as u64, Relaxed);
+            METRICS.barrier_latency.set(latency.as_secs_f64());
         }
+        let wake_time = driver.get_wake_time();
+        drop(state);
+        for (waiters, verdict) in finished_rounds {
+            METRICS.barrier_rounds.inc();
+            match verdict {
+                Verdict::ProvenByMajority => {}
+                Verdict::ProvenByGroup => METRICS.regional_barriers.inc(),
+                Verdict::TimedOut => METRICS.barrier_timeouts.inc(),
+            }
+            for waiter in waiters {
+                let _ = waiter.send((verdict != Verdict::TimedOut).then(|| applied.clone()));
+            }
+        }
+        wake_time
+    }
+
+    /// Connects to the voters and to this origin's read group. Before the first membership is applied,
+    /// it connects to the configured origins, whose round trips the first election needs.
+    fn update_peers(&self, connections: &mpsc::UnboundedSender<Connection>) {
+        let applied = self.store.get_applied();
+        let local = self.sample_local_state(&applied);
+        let members = get_newest_members(local.membership);
+        let voters = (local.membership.voter_ids())
+            .filter_map(|voter| local.membership.get_node(&voter))
+            .map(|voter| &members[voter.endpoint.name.as_str()].1.endpoint);
+        let group = local.read_groups.find_group(local.position.node_id);
+        let configured = (self.transport.configured.iter()).filter(|_| members.is_empty());
+        let mut endpoints = BTreeMap::from_iter(
+            (group.into_iter().flatten().map(|member| &member.endpoint))
+                .chain(voters)
+                .chain(configured)
+                .map(|endpoint| (endpoint.name.as_str(), endpoint)),
+        );
+        endpoints.remove(self.own_name.as_str());
+        let State {
+            driver, sockets, ..
+        } = &mut *self.state.lock();
+        driver.set_peers(endpoints.keys().copied(), local);
+        sockets.set_peers(endpoints.into_values(), &self.transport, connections);
+    }
+
+    /// Returns the consensus thread's part: new entries, new connections, and the rounds that no
+    /// port owns. Must be called in that thread's runtime.
+    pub fn create_task(self: Arc<Self>) -> io::Result<impl Future<Output = ()> + use<>> {
+        let mut timer = Timer::create()?;
+        let mut replies = ReplyWatcher::Disabled(self.reply_descriptor.try_clone()?);
+        let (connection_sender, mut connections) = mpsc::unbounded_channel();
+        let mut applied = self.store.subscribe_applied();
+        applied.mark_changed();
+        let mut wake_time = None;
+        Ok(async move {
+            loop {
+                tokio::select! {
+                    biased;
+                    _ = applied.changed() => self.update_peers(&connection_sender),
+                    Some(connection) = connections.recv() => self.add_connection(connection),
+                    () = replies.wait_for_reply() => {}
+                    () = self.consensus_wakeup.notified() => {}
+                    () = timer.wait_until(wake_time) => {}
+                }
+                let state = self.state.lock();
+                let owner_waker = state.ownership.get_port_waker();
+                wake_time = self.run_driver(state);
+                replies = replies.set_enabled(owner_waker.is_none());
+                if let Some(waker) = owner_waker {
+                    wake_time = None;
+                    // The run may have moved the owner's wake time.
+                    waker.wake();
+                } else {
+                    // Callers do not wake this thread while the driver is batching.
+                    wake_time = (wake_time.into_iter().chain(self.get_next_round_time())).min();
+                }
+            }
+        })
+    }
+
+    fn add_connection(&self, connection: Connection) {
+        let State {
+            driver, sockets, ..
+        } = &mut *self.state.lock();
+        if let Some(peer) = sockets.add_connection(connection) {
+            driver.handle_connection(peer, Instant::now());
+        }
+    }
+}
+
+impl AsFd for Barrier {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.reply_descriptor.as_fd()
     }
 }

@@ -4,8 +4,6 @@ use std::{future::pending, io, os::fd::OwnedFd};
 
 use tokio::net::unix::pipe;
 
-use super::Barrier;
-
 /// The driver's epoll instance, which reports readiness like a pipe. A descriptor that is registered
 /// with tokio wakes the thread even if no task waits for it.
 pub enum ReplyWatcher {
@@ -14,10 +12,6 @@ pub enum ReplyWatcher {
 }
 
 impl ReplyWatcher {
-    pub fn create(barrier: &Barrier) -> io::Result<Self> {
-        barrier.reply_descriptor.try_clone().map(Self::Disabled)
-    }
-
     pub fn set_enabled(self, is_enabled: bool) -> Self {
         let result = match (self, is_enabled) {
             (Self::Disabled(descriptor), true) => {

@@ -1,32 +1,12 @@
 //! Decides whether the applied state is fresh. No I/O and no clock.
 
-use serde::{Deserialize, Serialize};
-
-use crate::consensus::types::{LeaderId, LogId, Membership, NodeId, is_quorum};
-
-/// An incarnation's answer to a read barrier. Each field is updated before Raft acts on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Position {
-    pub node_id: NodeId,
-    /// The highest leader or candidate that it has accepted.
-    pub vote: Option<LeaderId>,
-    pub last_log_id: Option<LogId>,
-    /// The last entry that it has applied or, as the leader, has let another node apply.
-    pub committed: Option<LogId>,
-}
-
-impl Position {
-    pub fn advance_committed(&mut self, log_id: Option<LogId>) {
-        self.committed = self.committed.max(log_id);
-    }
-
-    /// Returns whether it is a leader that has committed an entry of its own term.
-    pub fn is_established_leader(&self) -> bool {
-        self.committed.is_some_and(|LogId { leader_id, .. }| {
-            leader_id.node_id == self.node_id && Some(leader_id) == self.vote
-        })
-    }
-}
+use crate::{
+    consensus::{
+        position::Position,
+        types::{LogId, Membership, is_quorum},
+    },
+    state::ReadGroups,
+};
 
 /// Returns whether `positions` prove that no origin had applied an entry after `applied` before
 /// the first of them was sampled. `membership` is the one in force at `applied`.
@@ -50,4 +30,23 @@ pub fn is_fresh(applied: Option<LogId>, membership: &Membership, positions: &[Po
                 && leader.committed <= applied
                 && has_quorum(&|position| position.vote <= leader.vote)
         })
+}
+
+/// Returns whether `positions` prove that no origin had applied a later change of responses than
+/// `applied` has before the first of them was sampled. `read_groups` is the state at `applied`.
+///
+/// The next such change follows a `Prepare` that one member of each of these groups has reported as
+/// committed. That `Prepare` is either open at `applied` or after it.
+pub fn is_regionally_fresh(
+    applied: Option<LogId>,
+    read_groups: &ReadGroups,
+    positions: &[Position],
+) -> bool {
+    let is_current = |node_id| {
+        (positions.iter())
+            .any(|position| position.node_id == node_id && position.committed <= applied)
+    };
+    read_groups.get_open_prepare().is_none()
+        && (read_groups.get_layout().groups.values())
+            .any(|members| members.iter().all(|member| is_current(member.node_id)))
 }

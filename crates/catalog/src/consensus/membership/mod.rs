@@ -13,12 +13,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::plan::{Health, plan_admission, plan_voter_change};
 use super::{
-    barrier::wait_for_barrier,
+    config::HEARTBEATS_PER_TIMEOUT,
     leader::COMMIT_TIMEOUT,
-    node::Node,
+    messages::{IncarnationRequest, Request},
+    node::{Node, Raft},
     recovery::report::describe_divergence,
-    transport::{IncarnationRequest, RETRY_INTERVAL, Request, run_with_timeout},
-    types::{Member, Membership, NodeId, Raft, RaftMetrics, get_name, get_newest_members},
+    transport::{RETRY_INTERVAL, run_with_timeout},
+    types::{Member, Membership, NodeId, RaftMetrics, get_name, get_newest_members},
 };
 
 /// A learner that is more entries behind the leader than this is not promoted.
@@ -61,15 +62,12 @@ async fn commit_membership(
 
 impl Node {
     pub fn is_responsive(&self, metrics: &RaftMetrics, node_id: NodeId) -> bool {
-        get_silence(metrics, node_id).is_some_and(|silence| silence < self.config.election_timeout)
+        get_silence(metrics, node_id).is_some_and(|silence| silence < self.get_election_timeout())
     }
 
-    fn get_health(
-        &self,
-        metrics: &RaftMetrics,
-        node_id: NodeId,
-        leadership_duration: Duration,
-    ) -> Health {
+    /// An incarnation counts as lost after `timeout` of silence.
+    pub fn get_health(&self, metrics: &RaftMetrics, node_id: NodeId, timeout: Duration) -> Health {
+        let leadership_duration = self.get_leadership_duration(metrics);
         let matched = metrics
             .replication
             .as_ref()
@@ -80,7 +78,7 @@ impl Node {
         let silence = get_silence(metrics, node_id).unwrap_or(leadership_duration);
         if has_log && self.is_responsive(metrics, node_id) {
             Health::CaughtUp
-        } else if silence < self.config.voter_replacement_timeout {
+        } else if silence < timeout {
             Health::Behind
         } else {
             Health::Lost
@@ -89,9 +87,9 @@ impl Node {
 
     /// Asks each origin that misses heartbeats whether it has restarted.
     pub async fn run_admission(&self) {
-        let interval = self.config.get_heartbeat_interval();
         loop {
             self.wait_for_tick().await;
+            let interval = self.get_election_timeout() / HEARTBEATS_PER_TIMEOUT;
             let Some((raft, metrics)) = self.get_leadership() else {
                 continue;
             };
@@ -135,7 +133,7 @@ impl Node {
                 return Ok(());
             }
             // Raft never compares applied entries. They differ if a forced recovery dropped some.
-            let applied = wait_for_barrier(self).await?;
+            let applied = self.wait_for_barrier().await?;
             self.check_format_support([endpoint], applied.catalog.get_format_version())
                 .await?;
             let history = &applied.progress.history;
@@ -182,16 +180,9 @@ impl Node {
     }
 
     pub async fn run_promotion(&self) {
-        let mut leadership_start = (None, Instant::now());
         loop {
             if let Some((raft, metrics)) = self.get_leadership() {
-                if leadership_start.0 != Some(metrics.vote) {
-                    leadership_start = (Some(metrics.vote), Instant::now());
-                }
-                match self
-                    .change_voters(&raft, &metrics, leadership_start.1.elapsed())
-                    .await
-                {
+                match self.change_voters(&raft, &metrics).await {
                     Ok(true) => continue,
                     Ok(false) => {}
                     Err(error) => tracing::debug!("voters not changed: {error:#}"),
@@ -202,15 +193,11 @@ impl Node {
     }
 
     /// Takes one step toward the best voters. Returns whether there was one to take.
-    async fn change_voters(
-        &self,
-        raft: &Raft,
-        metrics: &RaftMetrics,
-        leadership_duration: Duration,
-    ) -> anyhow::Result<bool> {
+    async fn change_voters(&self, raft: &Raft, metrics: &RaftMetrics) -> anyhow::Result<bool> {
         let current = metrics.membership_config.membership();
         let leaving_origin = self.leaving_origin.lock().clone();
-        let get_health = |node_id| self.get_health(metrics, node_id, leadership_duration);
+        let get_health =
+            |node_id| self.get_health(metrics, node_id, self.config.voter_replacement_timeout);
         let Some(next) = plan_voter_change(current, leaving_origin.as_deref(), get_health) else {
             if current.voter_ids().all(|voter| voter != metrics.id) {
                 self.transfer_leadership().await;
@@ -254,7 +241,7 @@ impl Node {
             bail!("{name} is the leader, and no other voter took over");
         }
         let is_member = async || {
-            let applied = wait_for_barrier(self).await?;
+            let applied = self.wait_for_barrier().await?;
             anyhow::Ok(
                 get_newest_members(applied.progress.membership.membership()).contains_key(name),
             )

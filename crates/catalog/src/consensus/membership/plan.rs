@@ -13,7 +13,7 @@ pub enum Health {
     /// It answers and has the log.
     CaughtUp,
     Behind,
-    /// It has not answered for `voter_replacement_timeout`.
+    /// It has not answered for a long time.
     Lost,
 }
 

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use splitkey_link::Endpoint;
 
 use crate::consensus::{
-    barrier::Position,
+    messages::RecoveryOverride,
+    position::Position,
     recovery::{
-        plan::{Obstacle, Plan, RecoveryOverride, plan_recovery},
+        plan::{Obstacle, Plan, plan_recovery},
         report::Report,
     },
     storage::DiskCondition,

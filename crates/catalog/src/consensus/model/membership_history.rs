@@ -10,8 +10,9 @@ use splitkey_link::Endpoint;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::consensus::{
+    messages::RecoveryOverride,
     recovery::{
-        plan::{Obstacle, Plan, RecoveryOverride, plan_recovery},
+        plan::{Obstacle, Plan, plan_recovery},
         report::{Report, ReportDetails, Reports, find_newest_report},
     },
     storage::DiskCondition,

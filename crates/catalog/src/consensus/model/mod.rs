@@ -3,13 +3,14 @@
 
 mod cluster;
 mod membership_history;
+mod regions;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::cluster::{
     Cluster, Design, DiskFault, Role, Step, convert_membership, get_last_log_id, get_voter_sets,
 };
-use super::{barrier::is_fresh, recovery::plan::Obstacle};
+use super::{barrier::rule::is_fresh, recovery::plan::Obstacle};
 
 const NO_LOSS: &str = "no committed entry is lost";
 const NO_STALE_READ: &str = "no barrier accepts a stale state";

@@ -17,18 +17,17 @@ use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
 use tokio::time::Instant;
 
-pub use self::plan::RecoveryOverride;
 use self::{
     plan::{Obstacle, Plan, plan_bootstrap, plan_recovery},
     report::{Report, Reports, describe_divergence, list_diverged_origins},
     survey::Survey,
 };
 use super::{
-    barrier::wait_for_barrier,
+    messages::{Fence, IncarnationRequest, RecoveryOverride, Request},
     metrics::METRICS,
     node::Node,
     storage::DiskCondition,
-    transport::{IncarnationRequest, Request, encode_message, retry_until},
+    transport::retry_until,
     types::{Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH},
 };
 use crate::state::{Command, FormatVersion};
@@ -48,12 +47,6 @@ pub struct Recovered {
 pub enum SiteHistory {
     None,
     Lost,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Fence {
-    epoch: u64,
-    is_bootstrap: bool,
 }
 
 impl Node {
@@ -119,7 +112,8 @@ impl Node {
             false => SiteHistory::None,
         };
         self.start_epoch(survey, false, history, make_plan).await?;
-        let applied = retry_until(Instant::now() + REPLAY_TIMEOUT, || wait_for_barrier(self)).await;
+        let applied =
+            retry_until(Instant::now() + REPLAY_TIMEOUT, || self.wait_for_barrier()).await;
         let applied =
             applied.context("the recovery has started, but the cluster does not serve yet")?;
         Ok(Recovered {
@@ -215,10 +209,10 @@ impl Node {
                 let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
                 self.storage.log.append_entry(Entry {
                     log_id: LogId::new(leader_id, index),
-                    payload: EntryPayload::Normal(Proposal {
-                        command: encode_message(&Command::RecordHistoryLoss { time }).into(),
-                        voters_version: None,
-                    }),
+                    payload: EntryPayload::Normal(Proposal::new(
+                        &Command::RecordHistoryLoss { time },
+                        None,
+                    )),
                 });
                 index += 1;
             }

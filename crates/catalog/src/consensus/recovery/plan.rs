@@ -2,25 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
 
 use super::report::{Reports, find_newest_report, list_diverged_origins};
 use crate::consensus::{
     membership::plan::MAX_VOTERS,
+    messages::RecoveryOverride,
     storage::DiskCondition,
     types::{Member, Membership, NodeId, get_newest_members, get_voter_names, is_majority},
 };
-
-/// What an operator permits beyond automatic recovery.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RecoveryOverride {
-    /// Origins that are stopped for good.
-    pub lost_origins: BTreeSet<String>,
-    /// Proceed even if the lost, empty and damaged disks are a majority of the voters, or if two
-    /// logs have diverged.
-    pub accept_data_loss: bool,
-}
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum Obstacle {

@@ -35,6 +35,7 @@ pub struct ReportDetails {
     pub history: LogHistory,
     /// No later entry holds a command.
     pub last_command: Option<LogId>,
+    pub region: Option<String>,
 }
 
 /// Reports by origin name.

@@ -11,9 +11,7 @@ use super::{
     report::{Report, ReportDetails, Reports},
 };
 use crate::consensus::{
-    node::Node,
-    transport::{Request, read_message, read_reply, run_with_timeout, write_message},
-    types::get_newest_members,
+    messages::Request, node::Node, transport::run_with_timeout, types::get_newest_members,
 };
 
 /// The origins that one origin knows of, by name, and the reports of those that answered.
@@ -67,6 +65,7 @@ impl Node {
                 configured: configured.cloned().collect(),
                 history,
                 last_command,
+                region: self.config.region.clone(),
             }),
         }
     }
@@ -80,10 +79,10 @@ impl Node {
         // Version 0.1.0 answers the first request and closes the connection at the second. Both
         // go to one process, so a restart between them cannot pass for that version.
         let exchange = async {
-            write_message(&mut stream, &Request::GetReport).await?;
-            write_message(&mut stream, &Request::GetDetailedReport).await?;
-            let report = read_reply(&mut stream).await?;
-            let Ok(reply) = read_message::<Result<_, String>>(&mut stream).await else {
+            stream.send_message(&Request::GetReport).await?;
+            stream.send_message(&Request::GetDetailedReport).await?;
+            let report = stream.receive_reply().await?;
+            let Ok(reply) = stream.receive_message::<Result<_, String>>().await else {
                 return Ok(report);
             };
             transport.release_connection(endpoint, stream);

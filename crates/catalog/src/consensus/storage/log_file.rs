@@ -15,17 +15,30 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::{
-    Directory, DiskCondition, LOG_FILE, WRITE_RETRY_INTERVAL,
+    directory::{Directory, LOG_FILE, WRITE_RETRY_INTERVAL},
     frames::{FrameReader, FrameWriter, HEADER_LENGTH},
 };
 use crate::consensus::{
-    transport::{decode_message, encode_message},
+    encoding::{decode_message, encode_message},
     types::{Entry, LogId, Types},
 };
 
 const FIRST_RECORD_OFFSET: u64 = HEADER_LENGTH + 8;
 /// Allocated past the end of the file, so that deletions can still commit when blobs fill the disk.
 const RESERVED_LENGTH: u64 = 4 << 20;
+
+/// Whether a disk may hold all that its origin ever acknowledged. A disk that was rolled back
+/// cannot be told from an intact one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskCondition {
+    /// It was found empty and has not caught up since.
+    #[default]
+    Empty,
+    /// It was found damaged and has not caught up since.
+    Damaged,
+    Intact,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Metadata {

@@ -5,6 +5,7 @@ use std::{
     io,
     ops::{Bound, RangeBounds},
     sync::Arc,
+    thread::JoinHandle,
 };
 
 use openraft::{
@@ -16,11 +17,11 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::{
-    Directory, DiskCondition,
-    log_file::{LogContent, LogFile, Metadata, Record, WriteRequest, run_writer},
+    directory::Directory,
+    log_file::{DiskCondition, LogContent, LogFile, Metadata, Record, WriteRequest, run_writer},
 };
 use crate::consensus::{
-    barrier::SharedPosition,
+    position::SharedPosition,
     types::{Entry, LogHistory, LogId, Membership, TERMS_PER_EPOCH, Types, Vote, get_epoch},
 };
 
@@ -34,13 +35,13 @@ struct Log {
     content: LogContent,
     vote: Option<Vote>,
     position: SharedPosition,
-    writer: Option<mpsc::UnboundedSender<WriteRequest>>,
+    writer: Option<(mpsc::UnboundedSender<WriteRequest>, JoinHandle<()>)>,
 }
 
 impl Log {
     fn send_request(&self, request: WriteRequest) {
         self.position.lock().last_log_id = self.content.get_last_log_id();
-        let writer = self
+        let (writer, _) = self
             .writer
             .as_ref()
             .expect("the log is loaded before it is changed");
@@ -92,11 +93,20 @@ impl LogStore {
         let (sender, receiver) = mpsc::unbounded_channel();
         let mut log = self.0.lock();
         log.position.lock().last_log_id = content.get_last_log_id();
-        (log.content, log.writer) = (content, Some(sender));
-        if file.is_none() {
+        let needs_file = file.is_none();
+        let thread = std::thread::spawn(move || run_writer(&directory, file, receiver));
+        (log.content, log.writer) = (content, Some((sender, thread)));
+        if needs_file {
             log.rewrite_file();
         }
-        std::thread::spawn(move || run_writer(&directory, file, receiver));
+    }
+
+    /// Blocks until the queued changes are written, or one attempt to write them has failed.
+    pub(super) fn stop_writer(&self) {
+        let writer = self.0.lock().writer.take();
+        if let Some(thread) = writer.map(|(_, thread)| thread) {
+            thread.join().expect("the log writer has panicked");
+        }
     }
 
     pub fn get_metadata(&self) -> Metadata {

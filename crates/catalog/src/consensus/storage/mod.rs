@@ -1,5 +1,6 @@
 //! The catalog directory: one snapshot file and one log file.
 
+mod directory;
 mod frames;
 mod log_file;
 mod log_store;
@@ -7,41 +8,17 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    fs::{self, File},
-    io,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs::File, io, path::Path, sync::Arc};
 
 use anyhow::Context;
-use serde::{Deserialize, Serialize};
 
+use self::directory::{Directory, LOG_FILE, SNAPSHOT_FILE};
 pub use self::{
+    log_file::DiskCondition,
     log_store::LogStore,
     state_machine::{Applied, Progress, StateMachine, StateStore},
 };
-use super::{barrier::SharedPosition, metrics::METRICS};
-
-const LOG_FILE: &str = "log";
-const SNAPSHOT_FILE: &str = "snapshot";
-/// A failed write is repeated until it succeeds. Meanwhile the origin acknowledges no entry, but it
-/// still votes and serves.
-const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Whether a disk may hold all that its origin ever acknowledged. A disk that was rolled back
-/// cannot be told from an intact one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum DiskCondition {
-    /// It was found empty and has not caught up since.
-    #[default]
-    Empty,
-    /// It was found damaged and has not caught up since.
-    Damaged,
-    Intact,
-}
+use super::{metrics::METRICS, position::SharedPosition};
 
 pub struct Storage {
     pub log: LogStore,
@@ -118,53 +95,20 @@ impl Storage {
         }
     }
 
+    /// Waits for the log's writes and unlocks the directory. Blocks. Nothing may use the storage
+    /// afterwards.
+    pub fn close(&self) {
+        self.log.stop_writer();
+        if let Err(error) = self.directory.handle.unlock() {
+            tracing::error!("cannot unlock {}: {error}", self.directory.path.display());
+        }
+    }
+
     /// Empties the storage and keeps copies of the files. Raft must be stopped.
     pub async fn discard(&self) {
         self.directory.keep_copy(LOG_FILE, "diverged");
         self.directory.keep_copy(SNAPSHOT_FILE, "diverged");
         self.log.clear().await;
         self.state.clear().await;
-    }
-}
-
-struct Directory {
-    path: PathBuf,
-    /// Holds the lock.
-    handle: File,
-}
-
-impl Directory {
-    /// Atomically and durably replaces the file `name` with what `write_content` writes.
-    fn replace_file(
-        &self,
-        name: &str,
-        write_content: impl FnOnce(&File) -> io::Result<()>,
-    ) -> io::Result<File> {
-        let temporary_path = self.path.join(name).with_extension("tmp");
-        let file = File::create(&temporary_path)?;
-        write_content(&file)
-            .and_then(|()| file.sync_all())
-            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-        fs::rename(temporary_path, self.path.join(name))?;
-        self.handle.sync_all()?;
-        Ok(file)
-    }
-
-    /// Links the file `name`, if it exists, under a second name for an operator to inspect.
-    fn keep_copy(&self, name: &str, extension: &str) {
-        let path = self.path.join(name);
-        let _ = fs::remove_file(path.with_extension(extension));
-        let _ = fs::hard_link(&path, path.with_extension(extension));
-    }
-
-    /// A snapshot that survives a failure here is rejected again at the next start.
-    fn remove_snapshot(&self) {
-        let _ = fs::remove_file(self.path.join(SNAPSHOT_FILE));
-    }
-
-    fn report_write_error(&self, name: &str, error: &io::Error) {
-        METRICS.disk_errors.inc();
-        let path = self.path.join(name);
-        tracing::error!("cannot write {}: {error}; retrying", path.display());
     }
 }

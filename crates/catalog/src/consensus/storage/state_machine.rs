@@ -21,13 +21,14 @@ use tokio::{
 };
 
 use super::{
-    Directory, LogStore, SNAPSHOT_FILE, WRITE_RETRY_INTERVAL,
+    directory::{Directory, SNAPSHOT_FILE, WRITE_RETRY_INTERVAL},
     frames::{FrameReader, FrameWriter},
+    log_store::LogStore,
 };
 use crate::{
     consensus::{
-        barrier::SharedPosition,
-        transport::{decode_message, encode_message},
+        encoding::{decode_message, encode_message},
+        position::SharedPosition,
         types::{Entry, LogHistory, LogId, StoredMembership, Types},
     },
     state::{CatalogState, Outcome},
@@ -65,7 +66,9 @@ impl Applied {
                     .is_none_or(|version| version == progress.voters_version) =>
             {
                 let command = decode_message(&proposal.command)?;
-                return Ok(Some(Arc::make_mut(&mut self.catalog).apply(command)));
+                if !self.catalog.get_read_groups().skips(&command) {
+                    return Ok(Some(Arc::make_mut(&mut self.catalog).apply(command)));
+                }
             }
             EntryPayload::Membership(membership) => {
                 if membership.get_joint_config() != progress.membership.get_joint_config() {

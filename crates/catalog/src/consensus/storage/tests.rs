@@ -1,3 +1,5 @@
+use std::fs;
+
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
     storage::{RaftLogStorage, RaftStateMachine},

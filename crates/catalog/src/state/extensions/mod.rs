@@ -8,11 +8,13 @@
 //! next [`FormatVersion`](super::FormatVersion) and a reader for the previous one.
 
 mod placements;
+mod read_groups;
 mod site_settings;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use placements::PlacementRecord;
+pub use read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups};
 use serde::{Deserialize, Serialize};
 use splitkey_link::Placement;
 
@@ -22,6 +24,7 @@ use super::{CatalogState, Outcome};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Extensions {
     placements: placements::Placements,
+    read_groups: ReadGroups,
     site_settings: Arc<str>,
     root_history: Arc<site_settings::RootHistory>,
 }
@@ -31,11 +34,24 @@ pub(super) struct Extensions {
 pub enum ExtensionCommand {
     AssignPlacement(String, Placement),
     PinPlacement(String, Placement),
+    ReadGroups(ReadGroupCommand),
     /// `roots` repeats the text's roots per host name.
     SetSiteSettings {
         text: Arc<str>,
         roots: BTreeMap<String, String>,
     },
+}
+
+impl ExtensionCommand {
+    /// Returns whether read groups must acknowledge a `Prepare` before it. It then fails while a
+    /// whole group is silent.
+    fn changes_responses(&self) -> bool {
+        match self {
+            Self::AssignPlacement(..) | Self::PinPlacement(..) => false,
+            Self::ReadGroups(command) => matches!(command, ReadGroupCommand::SetLayout(_)),
+            Self::SetSiteSettings { .. } => true,
+        }
+    }
 }
 
 impl CatalogState {
@@ -47,6 +63,7 @@ impl CatalogState {
             ExtensionCommand::PinPlacement(edge, placement) => {
                 self.record_placement(edge, PlacementRecord::Pinned(placement))
             }
+            ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::SetSiteSettings { text, roots } => {
                 self.set_site_settings(text, roots)
             }

@@ -1,0 +1,230 @@
+//! The handle through which the rest of an origin uses its replica.
+
+use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, select},
+};
+use splitkey_link::{Credentials, Endpoint, ServerStream};
+use tokio::sync::watch;
+use tokio_util::{
+    sync::{CancellationToken, DropGuard},
+    task::AbortOnDropHandle,
+};
+
+use super::{
+    barrier::BarrierResult,
+    config::ConsensusConfig,
+    encoding::MAX_COMMAND_LENGTH,
+    errors::{ProposeError, Unavailable},
+    node::Node,
+    storage::Applied,
+    types::Proposal,
+    view::ClusterView,
+};
+use crate::state::{CatalogState, Command, FormatVersion, Outcome};
+
+/// A catalog state that includes every command confirmed before its read barrier began.
+pub struct FreshState(Arc<Applied>);
+
+impl Deref for FreshState {
+    type Target = CatalogState;
+
+    fn deref(&self) -> &CatalogState {
+        &self.0.catalog
+    }
+}
+
+/// This origin's replica of the catalog. Its methods work on any thread and runtime. The replica
+/// stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Catalog {
+    pub(super) node: Arc<Node>,
+    pub(super) runtime: tokio::runtime::Handle,
+    stop_request: Arc<DropGuard>,
+    /// Cancelled when the replica has released its directory.
+    stopped: CancellationToken,
+}
+
+impl Catalog {
+    /// Returns at once. Loading `directory` and rejoining the cluster continue in the background.
+    /// `peers` are the origins in the configuration file, with or without this one.
+    pub fn start(
+        config: ConsensusConfig,
+        endpoint: Endpoint,
+        peers: Vec<Endpoint>,
+        directory: &Path,
+        credentials: Credentials,
+    ) -> anyhow::Result<Self> {
+        let node = Arc::new(Node::open(config, endpoint, peers, directory, credentials)?);
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .thread_name("catalog")
+            .enable_all()
+            .build()?;
+        let (stop_request, stopped) = (CancellationToken::new(), CancellationToken::new());
+        let catalog = Self {
+            node: node.clone(),
+            runtime: runtime.handle().clone(),
+            stop_request: Arc::new(stop_request.clone().drop_guard()),
+            stopped: stopped.clone(),
+        };
+        let barrier_task = {
+            let _context = runtime.enter();
+            node.barrier.clone().create_task()?
+        };
+        std::thread::Builder::new()
+            .name("consensus".into())
+            .spawn(move || {
+                let _stopped = stopped.drop_guard();
+                runtime.spawn(barrier_task);
+                runtime.block_on(select(
+                    Box::pin(node.clone().run()),
+                    Box::pin(stop_request.cancelled()),
+                ));
+                // Waits for the snapshot writes in progress.
+                drop(runtime);
+                node.close();
+            })?;
+        Ok(catalog)
+    }
+
+    /// Serves a `Protocol::Consensus` connection from another origin in the background.
+    pub fn serve_connection(&self, stream: ServerStream) {
+        let serving = self.node.clone().serve_connection(stream);
+        self.runtime.spawn(
+            serving.map_err(|error| tracing::debug!("consensus connection closed: {error:#}")),
+        );
+    }
+
+    /// Sets the check that the leader makes before it changes the voters: is every retained blob on
+    /// a majority of these origins? No voter changes until it is set.
+    pub fn set_blob_check(
+        &self,
+        check: impl Fn(Vec<Endpoint>) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) {
+        assert!(
+            self.node.blob_check.set(Box::new(check)).is_ok(),
+            "the blob check is already set"
+        );
+    }
+
+    /// Starts a linearizable read barrier now, not when the future is first polled. It fails after
+    /// `barrier_timeout`. Concurrent calls share messages.
+    pub fn read_barrier(
+        &self,
+    ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<> {
+        self.convert_barrier(self.node.barrier.start())
+    }
+
+    pub(super) fn convert_barrier<Barrier: Future<Output = BarrierResult> + Send + Unpin>(
+        &self,
+        barrier: Barrier,
+    ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<Barrier> {
+        let node = self.node.clone();
+        barrier.map(move |applied| {
+            let applied = applied.ok_or_else(|| Unavailable(node.describe_unavailability()))?;
+            Ok(FreshState(applied))
+        })
+    }
+
+    /// Returns how long a request is expected to wait for its read barrier: the round trip to this
+    /// origin's read group or to the nearest majority. It stays current while the origin is idle,
+    /// grows while a required peer is silent, and takes no lock.
+    pub fn get_barrier_latency(&self) -> Duration {
+        self.node.barrier.get_latency()
+    }
+
+    /// Succeeds once every read group has acknowledged the commands that were confirmed before this
+    /// call. The error names the silent groups.
+    pub async fn wait_for_read_groups(&self) -> Result<(), Unavailable> {
+        let node = self.node.clone();
+        let task = (self.runtime).spawn(async move { node.wait_for_read_groups().await });
+        let result = task.await.map_err(anyhow::Error::from).flatten();
+        result.map_err(|error| Unavailable(format!("{error:#}")))
+    }
+
+    /// Returns once `origin` has left a probe unanswered for an election timeout. The probes have
+    /// a connection and a thread of their own, so bulk transfers do not delay them.
+    pub async fn wait_until_silent(&self, origin: &Endpoint) {
+        let (node, origin) = (self.node.clone(), origin.clone());
+        let task = (self.runtime).spawn(async move { node.wait_until_silent(&origin).await });
+        let _ = AbortOnDropHandle::new(task).await;
+    }
+
+    /// Succeeds once the catalog has at least format `version`, which it gets only while every
+    /// origin answers and supports it. The error names the others.
+    pub async fn require_format(&self, version: FormatVersion) -> Result<(), ProposeError> {
+        if self.subscribe().borrow().get_format_version() >= version {
+            return Ok(());
+        }
+        let node = self.node.clone();
+        let task = (self.runtime).spawn(async move { node.require_format(version).await });
+        let result = task.await.map_err(anyhow::Error::from).flatten();
+        result.map_err(|error| ProposeError::NotCommitted(format!("{error:#}")))
+    }
+
+    /// Commits `command` through the leader, once it is durable on a majority of the voters. It
+    /// first calls [`Self::require_format`] for the command's format.
+    pub async fn propose(&self, command: Command) -> Result<Outcome, ProposeError> {
+        self.submit_proposal(command, None).await
+    }
+
+    /// Like [`Self::propose`], but only while [`ClusterView::voters_version`] is `voters_version`.
+    pub async fn propose_for_voters(
+        &self,
+        command: Command,
+        voters_version: u64,
+    ) -> Result<Outcome, ProposeError> {
+        self.submit_proposal(command, Some(voters_version)).await
+    }
+
+    async fn submit_proposal(
+        &self,
+        command: Command,
+        voters_version: Option<u64>,
+    ) -> Result<Outcome, ProposeError> {
+        self.require_format(command.get_format_version()).await?;
+        let proposal = Proposal::new(&command, voters_version);
+        let length = proposal.command.len();
+        if length > MAX_COMMAND_LENGTH {
+            let cause =
+                format!("the command has {length} bytes; the limit is {MAX_COMMAND_LENGTH}");
+            return Err(ProposeError::NotCommitted(cause));
+        }
+        let node = self.node.clone();
+        let task = (self.runtime).spawn(async move { node.propose(command, proposal).await });
+        (task.await).map_err(|error| ProposeError::Unknown(error.to_string()))?
+    }
+
+    /// The state may be stale, and is empty until the catalog has loaded.
+    pub fn subscribe(&self) -> watch::Receiver<Arc<CatalogState>> {
+        self.node.storage.state.subscribe_catalog()
+    }
+
+    pub fn subscribe_cluster(&self) -> watch::Receiver<ClusterView> {
+        self.node.view.subscribe()
+    }
+
+    /// Succeeds if this origin can serve and has regained any vote that it had before its restart,
+    /// so that another origin may be restarted.
+    pub async fn check_ready(&self) -> Result<(), Unavailable> {
+        self.node.check_ready().await
+    }
+
+    /// Hands over leadership. Call it before the process stops.
+    pub async fn drain(&self) {
+        let node = self.node.clone();
+        let _ = self
+            .runtime
+            .spawn(async move { node.transfer_leadership().await })
+            .await;
+    }
+
+    /// Ends this incarnation and unlocks the directory, so that another process can open it. Every
+    /// later barrier and proposal fails at once.
+    pub async fn stop(&self) {
+        self.stop_request.token().cancel();
+        self.stopped.cancelled().await;
+    }
+}

@@ -1,0 +1,69 @@
+//! The requests between origins. postcard encodes by position, so new variants go last.
+
+use std::collections::BTreeSet;
+
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use serde::{Deserialize, Serialize};
+use splitkey_link::Endpoint;
+
+use super::types::{LogId, NodeId, Proposal, Types, Vote};
+use crate::state::Command;
+
+/// The reply to each request is a `Result<_, String>`.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    GetPosition,
+    GetReport,
+    AppendEntries(NodeId, AppendEntriesRequest<Types>),
+    Recover(RecoveryOverride),
+    ToLeader(LeaderRequest),
+    /// Refused by every other incarnation of the origin.
+    ToIncarnation(NodeId, IncarnationRequest),
+    /// Release 0.1.0 closes the connection at this request and at all below it.
+    GetLatestFormat,
+    GetDetailedReport,
+    /// Tells a member of a read group, or its successor, that an entry is committed.
+    AcknowledgeEntry(NodeId, Option<LogId>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum IncarnationRequest {
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// Followed on the stream by a snapshot in its file format.
+    InstallSnapshot(Vote),
+    Fence(Fence),
+    DiscardStorage,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum LeaderRequest {
+    Propose(Proposal),
+    AddOrigin(Endpoint),
+    RemoveOrigin(String),
+    /// Commits `command` after every read group has acknowledged a `Prepare`. Like the next
+    /// variant, it is sent only while groups exist, which release 0.1.0 prevents.
+    PrepareAndPropose {
+        command: Command,
+        voters_version: Option<u64>,
+    },
+    /// Dissolves the read groups of these regions without their acknowledgement.
+    DeclareStopped(BTreeSet<String>),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Fence {
+    pub epoch: u64,
+    pub is_bootstrap: bool,
+}
+
+/// What an operator permits beyond automatic recovery.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveryOverride {
+    /// Origins that are stopped for good.
+    pub lost_origins: BTreeSet<String>,
+    /// Proceed even if the lost, empty and damaged disks are a majority of the voters, or if two
+    /// logs have diverged.
+    pub accept_data_loss: bool,
+}

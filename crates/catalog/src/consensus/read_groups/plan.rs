@@ -1,0 +1,58 @@
+//! Chooses the read groups. No I/O.
+
+use std::time::Duration;
+
+use splitkey_link::Endpoint;
+
+use crate::{
+    consensus::{membership::plan::Health, types::NodeId},
+    state::{GroupLayout, GroupMember},
+};
+
+/// A group of one origin would stop all publishing when that origin fails.
+const MIN_GROUP_SIZE: usize = 2;
+
+/// The newest incarnation of a member of the cluster.
+pub struct Candidate {
+    pub node_id: NodeId,
+    pub endpoint: Endpoint,
+    pub health: Health,
+    /// Known if `health` is [`Health::CaughtUp`].
+    pub region: Option<String>,
+}
+
+/// An incarnation joins its region's group once it has caught up. An origin that falls behind or
+/// restarts stays as it is until it has caught up or is lost, so that a restart takes one change.
+pub fn plan_layout(
+    current: &GroupLayout,
+    candidates: impl IntoIterator<Item = Candidate>,
+    lease: Option<Duration>,
+) -> GroupLayout {
+    let find_current = |name: &str| {
+        current.groups.iter().find_map(|(region, members)| {
+            let member = members.iter().find(|member| member.endpoint.name == name)?;
+            Some((region.clone(), member.clone()))
+        })
+    };
+    let mut next = GroupLayout::default();
+    for Candidate {
+        node_id,
+        endpoint,
+        health,
+        region,
+    } in candidates
+    {
+        let assignment = match health {
+            Health::CaughtUp => region.map(|region| (region, GroupMember { node_id, endpoint })),
+            Health::Behind => find_current(&endpoint.name),
+            Health::Lost => None,
+        };
+        if let Some((region, member)) = assignment {
+            next.groups.entry(region).or_default().push(member);
+        }
+    }
+    next.groups
+        .retain(|_, members| members.len() >= MIN_GROUP_SIZE);
+    next.lease = lease.filter(|_| !next.groups.is_empty());
+    next
+}

@@ -1,0 +1,58 @@
+//! The files of the catalog directory.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::PathBuf,
+    time::Duration,
+};
+
+use crate::consensus::metrics::METRICS;
+
+pub const LOG_FILE: &str = "log";
+pub const SNAPSHOT_FILE: &str = "snapshot";
+/// A failed write is repeated until it succeeds. Meanwhile the origin acknowledges no entry, but it
+/// still votes and serves.
+pub const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Directory {
+    pub path: PathBuf,
+    /// Holds the lock.
+    pub handle: File,
+}
+
+impl Directory {
+    /// Atomically and durably replaces the file `name` with what `write_content` writes.
+    pub fn replace_file(
+        &self,
+        name: &str,
+        write_content: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<File> {
+        let temporary_path = self.path.join(name).with_extension("tmp");
+        let file = File::create(&temporary_path)?;
+        write_content(&file)
+            .and_then(|()| file.sync_all())
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+        fs::rename(temporary_path, self.path.join(name))?;
+        self.handle.sync_all()?;
+        Ok(file)
+    }
+
+    /// Links the file `name`, if it exists, under a second name for an operator to inspect.
+    pub fn keep_copy(&self, name: &str, extension: &str) {
+        let path = self.path.join(name);
+        let _ = fs::remove_file(path.with_extension(extension));
+        let _ = fs::hard_link(&path, path.with_extension(extension));
+    }
+
+    /// A snapshot that survives a failure here is rejected again at the next start.
+    pub fn remove_snapshot(&self) {
+        let _ = fs::remove_file(self.path.join(SNAPSHOT_FILE));
+    }
+
+    pub fn report_write_error(&self, name: &str, error: &io::Error) {
+        METRICS.disk_errors.inc();
+        let path = self.path.join(name);
+        tracing::error!("cannot write {}: {error}; retrying", path.display());
+    }
+}

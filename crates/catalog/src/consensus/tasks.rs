@@ -1,0 +1,125 @@
+//! Starts a replica's background tasks, and keeps its view current and its Raft running.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+
+use super::{
+    metrics::METRICS, node::Node, storage::DiskCondition, types::generate_node_id,
+    view::ClusterView,
+};
+
+const SUPERVISION_TICK_COUNT: usize = 10;
+
+impl Node {
+    /// Loads the storage and runs the background tasks. Never returns.
+    pub async fn run(self: Arc<Self>) {
+        let node = self.clone();
+        let loading = tokio::task::spawn_blocking(move || node.storage.load());
+        loading.await.expect("loading the catalog has panicked");
+        self.position.lock().node_id = generate_node_id();
+        self.start_raft().await;
+        tokio::join!(
+            self.run_monitor(),
+            self.run_supervisor(),
+            self.run_recovery(),
+            self.run_admission(),
+            self.run_promotion(),
+            self.run_format_upgrade(),
+            self.run_read_groups(),
+            self.run_timeout_adjustment(),
+        );
+    }
+
+    /// Keeps the view and the metrics current, and reacts to applied entries.
+    async fn run_monitor(&self) {
+        let mut receiver = self.storage.state.subscribe_applied();
+        loop {
+            let applied = receiver.borrow_and_update().clone();
+            let (progress, node_id) = (&applied.progress, self.get_position().node_id);
+            let leader = self.find_leader().map(|leader| leader.name);
+            let view = ClusterView::new(progress, leader, &self.transport);
+            METRICS.has_leader.set(view.leader.is_some().into());
+            METRICS
+                .is_leader
+                .set((view.leader.as_ref() == Some(&self.endpoint.name)).into());
+            METRICS.is_voter.set(
+                progress
+                    .membership
+                    .voter_ids()
+                    .any(|id| id == node_id)
+                    .into(),
+            );
+            METRICS.term.set(view.term as i64);
+            METRICS
+                .applied_index
+                .set(progress.log_id.index().unwrap_or(0) as i64);
+            self.view.send_if_modified(|current| {
+                if current.leader != view.leader {
+                    tracing::info!(
+                        leader = view.leader.as_deref().unwrap_or("none"),
+                        "the leader changed"
+                    );
+                }
+                std::mem::replace(current, view) != *current
+            });
+            // A committed entry that names this incarnation follows all that earlier ones acknowledged.
+            if progress.membership.get_node(&node_id).is_some() {
+                self.storage
+                    .log
+                    .update_metadata(|metadata| metadata.condition = DiskCondition::Intact);
+                let members = progress.membership.nodes();
+                (self.observed_members.lock())
+                    .extend(members.map(|(_, member)| member.endpoint.name.clone()));
+            }
+            drop(applied);
+            if let Some(raft) = self.get_raft() {
+                raft.runtime_config().tick(!self.is_only_member());
+            }
+            let wait_for_leader_change = async {
+                while self.find_leader().map(|leader| leader.name) == self.view.borrow().leader {
+                    self.wait_for_tick().await;
+                }
+            };
+            tokio::select! {
+                _ = receiver.changed() => {}
+                () = wait_for_leader_change => {}
+            }
+            if self.storage.state.is_snapshot_due(&self.storage.log)
+                && let Some(raft) = self.get_raft()
+            {
+                let _ = raft.trigger().snapshot().await;
+            }
+        }
+    }
+
+    /// Replaces an incarnation whose Raft has failed, and keeps a connection open between voters,
+    /// so that an election waits for no handshake.
+    async fn run_supervisor(&self) {
+        loop {
+            for _ in 0..SUPERVISION_TICK_COUNT {
+                self.wait_for_tick().await;
+            }
+            let Some(raft) = self.get_raft() else {
+                continue;
+            };
+            let running_state = raft.metrics().borrow_watched().running_state.clone();
+            if let Err(error) = running_state {
+                tracing::error!("Raft failed: {error}; rejoining under a new node ID");
+                let _ = self.restart_incarnation(*raft.node_id(), async {}).await;
+            }
+            let membership = self.storage.state.get_applied().progress.membership.clone();
+            let voters = membership
+                .voter_ids()
+                .filter_map(|id| membership.get_node(&id));
+            let peers = voters.filter(|voter| voter.endpoint.name != self.endpoint.name);
+            join_all(peers.map(async |peer| {
+                if let Ok(stream) = self.transport.acquire_connection(&peer.endpoint).await {
+                    self.transport.release_connection(&peer.endpoint, stream);
+                }
+            }))
+            .await;
+        }
+    }
+}
