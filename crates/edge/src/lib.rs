@@ -10,3 +10,4 @@ pub mod metrics;
 pub mod node;
 mod redirect;
 pub mod relay;
+mod takedown;

@@ -47,6 +47,12 @@ impl EdgeNode {
         let cache = Cache::open(config.data_directory.join("cache"), &config.cache, upstream)
             .context("keys `data_directory` and `cache`")?;
 
+        splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
+            cache.clone(),
+            credentials.clone(),
+            control.subscribe_origins(),
+        ));
+
         let (digest_sender, digest_receiver) = mpsc::channel(DIGEST_QUEUE_LENGTH);
         let digest_drain_signal = CancellationToken::new();
         let digest_server = DigestServer {

@@ -5,4 +5,5 @@ mod clients;
 mod fill;
 mod flood;
 mod ports;
+mod publishes;
 mod routes;

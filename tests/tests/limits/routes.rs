@@ -70,6 +70,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         RenewLeases::ROUTE,
         RenewCertificate::ROUTE,
         ProbeQuorum::ROUTE,
+        splitkey_link::fill::takedown::PollTakedowns::ROUTE,
         SEGMENT_ROUTE,
     ];
     let (runtime, client) = (

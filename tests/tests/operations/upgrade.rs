@@ -62,6 +62,16 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
     run_admin("rollback 1")?;
     assert_eq!(cluster.get(0, "/index")?.get_text(), "first");
     assert!(read_filled_bytes()? > 0.0);
+    // The first release must not open the upgraded catalog.
+    let catalog_directory = cluster.origins[0].data_directory.join("catalog");
+    let has_marker = |version| {
+        catalog_directory
+            .join(format!("FORMAT-splitkey-catalog-{version}"))
+            .exists()
+    };
+    assert_eq!([1, 2].map(has_marker), [false, true]);
+    cluster.origins[0].restart()?;
+    assert!(run_admin("history")?.contains(" admin "));
     Ok(())
 }
 

@@ -179,6 +179,11 @@ impl CatalogState {
         &self.site.takedowns
     }
 
+    /// Increases with each change of the takedowns.
+    pub fn get_takedown_version(&self) -> u64 {
+        self.site.takedowns_changed_at
+    }
+
     /// Visits, at least once, each retained blob that was not retained in `earlier`. With the
     /// default state as `earlier`, that is every retained blob. Blobs that are taken down are not
     /// retained.

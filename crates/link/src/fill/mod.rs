@@ -1,6 +1,7 @@
 //! Requests for segments, which origins and edges both answer, and prefetch requests.
 
 pub mod distance;
+pub mod takedown;
 
 use std::ops::Range;
 

@@ -12,6 +12,7 @@ use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{ProposeError, Unavailable, state::Rejection};
 use splitkey_link::{
     PeerIdentity,
+    fill::takedown::{PollTakedowns, TakedownList},
     rpc::{self, Routes},
 };
 use splitkey_store::BlobRef;
@@ -110,7 +111,7 @@ impl RouteBuilder {
     }
 }
 
-/// Serves `/admin/publishing/*` and `/origin/publishing/*`. `prefetch` spreads blobs to the edges
+/// Serves `/admin/publishing/*`, `/origin/publishing/*` and `/edge/takedowns`. `prefetch` spreads blobs to the edges
 /// within a timeout.
 pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
     replicator: Replicator,
@@ -125,6 +126,15 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         replicator.create_peer_routes(),
         |routes, (route, handler)| routes.add_route(route, handler.with_state(replicator.clone())),
     );
+    let states = replicator.0.catalog.subscribe();
+    let routes = routes.add_rpc(PollTakedowns, async move |_, known_version| {
+        let state = states.borrow().clone();
+        let version = state.get_takedown_version();
+        Ok((version > known_version).then(|| TakedownList {
+            version,
+            blobs: state.get_takedowns().iter().copied().collect(),
+        }))
+    });
     RouteBuilder { replicator, routes }
         .add_handler(queries::get_generation)
         .add_handler(queries::get_capabilities)

@@ -3,14 +3,17 @@
 use std::{
     fs::{self, File},
     io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
-use crate::consensus::metrics::METRICS;
+use crate::{consensus::metrics::METRICS, state::FormatVersion};
 
 pub const LOG_FILE: &str = "log";
 pub const SNAPSHOT_FILE: &str = "snapshot";
+const FORMAT_NAME: &str = "splitkey-catalog";
+const FIRST_FORMAT_MARKER: &str = "FORMAT-splitkey-catalog-1";
+const SECOND_FORMAT_MARKER: &str = "FORMAT-splitkey-catalog-2";
 /// A failed write is repeated until it succeeds. Meanwhile the origin acknowledges no entry, but it
 /// still votes and serves.
 pub const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +24,27 @@ pub struct Directory {
     pub handle: File,
 }
 
+/// Creates `path` with the marker of format 1, or checks that it has a known marker.
+pub fn check_format_marker(path: &Path) -> io::Result<()> {
+    let version = if path.join(SECOND_FORMAT_MARKER).exists() {
+        2
+    } else {
+        1
+    };
+    splitkey_store::check_format_version(path, FORMAT_NAME, version)
+}
+
 impl Directory {
+    /// Makes release 0.1.0 refuse files of a later format, which it would take for damaged.
+    pub fn update_format_marker(&self, version: FormatVersion) -> io::Result<()> {
+        let first_marker = self.path.join(FIRST_FORMAT_MARKER);
+        if version == FormatVersion::FIRST || !first_marker.exists() {
+            return Ok(());
+        }
+        fs::rename(first_marker, self.path.join(SECOND_FORMAT_MARKER))?;
+        self.handle.sync_all()
+    }
+
     /// Atomically and durably replaces the file `name` with what `write_content` writes.
     pub fn replace_file(
         &self,

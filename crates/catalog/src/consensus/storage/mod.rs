@@ -29,7 +29,7 @@ pub struct Storage {
 impl Storage {
     /// Locks `path` and checks its format version. The storage is empty until [`Self::load`].
     pub fn open(path: &Path, position: SharedPosition) -> anyhow::Result<Self> {
-        splitkey_store::check_format_version(path, "splitkey-catalog", 1)?;
+        directory::check_format_marker(path)?;
         let handle = File::open(path)?;
         handle
             .try_lock()

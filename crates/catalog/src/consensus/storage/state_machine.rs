@@ -200,6 +200,7 @@ impl StateStore {
         loop {
             let (directory, content) = (self.directory.clone(), applied.clone());
             let write_file = move || {
+                directory.update_format_marker(content.catalog.get_format_version())?;
                 directory
                     .replace_file(SNAPSHOT_FILE, |file| content.write_to(file).map(drop))?
                     .metadata()
@@ -242,9 +243,17 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         let (entries, responders): (Vec<_>, Vec<_>) = entries.try_collect().await?;
         let mut applied = Applied::clone(&self.store.get_applied());
+        let directory = self.store.directory.clone();
         let (outcomes, applied) = spawn_blocking(move || {
+            let old_version = applied.catalog.get_format_version();
             let outcomes = entries.into_iter().map(|entry| applied.apply_entry(entry));
-            (outcomes.collect::<io::Result<Vec<_>>>(), applied)
+            let outcomes = outcomes.collect::<io::Result<Vec<_>>>();
+            let version = applied.catalog.get_format_version();
+            if version > old_version {
+                // After a failure, the next snapshot tries again.
+                let _ = directory.update_format_marker(version);
+            }
+            (outcomes, applied)
         })
         .await?;
         let outcomes = outcomes?;

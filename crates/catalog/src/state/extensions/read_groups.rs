@@ -57,6 +57,8 @@ impl Command {
             // A revocation is acknowledged after its commit, and a recovery has stopped all groups.
             Self::Revoke { .. } | Self::RecordHistoryLoss { .. } => false,
             Self::Begin { .. }
+            | Self::BeginScoped { .. }
+            | Self::Abandon { .. }
             | Self::Stage { .. }
             | Self::Abort { .. }
             | Self::ExpireGenerations { .. }

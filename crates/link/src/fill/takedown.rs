@@ -1,0 +1,33 @@
+//! How edges learn which content to delete from their caches.
+
+use serde::{Deserialize, Serialize};
+use splitkey_store::BlobRef;
+
+use crate::{
+    Rate, Role,
+    rpc::{Limits, Route, Rpc},
+};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct TakedownList {
+    /// Increases with each change of `blobs`. It is zero before the first.
+    pub version: u64,
+    pub blobs: Vec<BlobRef>,
+}
+
+/// Takes the version that the edge has, and returns the list if it is newer.
+pub struct PollTakedowns;
+
+impl Rpc for PollTakedowns {
+    const ROUTE: Route = Route {
+        path: "/edge/takedowns",
+        roles: &[Role::Edge],
+        limits: Limits {
+            rate: Rate::new(1, 5),
+            max_concurrency: 2,
+            ..Limits::CONTROL
+        },
+    };
+    type Request = u64;
+    type Reply = Option<TakedownList>;
+}
