@@ -17,16 +17,20 @@ use rustls::pki_types::ServerName;
 use splitkey_link::digest::{MANIFEST_ALPN, Manifest};
 use tokio::{io::BufReader, net::TcpStream, sync::oneshot, time::timeout};
 use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
 use url::{Position, Url};
 
-use crate::{Error, tls::create_edge_connector};
+use crate::{
+    Error,
+    tls::{create_edge_connector, get_key_fingerprint},
+};
 
 /// rustls reads at most one record per call, which would cost a system call each.
 const READ_BUFFER_SIZE: usize = 256 << 10;
 
 pub(crate) type ByteStream = BoxStream<'static, Result<Bytes, Error>>;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct SiteRequest {
     pub method: Method,
     pub url: Url,
@@ -41,9 +45,12 @@ pub(crate) struct Session {
     stall_timeout: Duration,
     site: Connection,
     edge: Option<Connection>,
+    /// The next `edge`, whose handshake overlaps with a request for a manifest.
+    opening_edge: Option<AbortOnDropHandle<Result<Connection, Error>>>,
 }
 
 struct Connection {
+    key_fingerprint: Option<[u8; 32]>,
     sender: SendRequest<Empty<Bytes>>,
     /// The error that ended the connection. A body reports some errors without their cause.
     failure: Shared<oneshot::Receiver<Arc<hyper::Error>>>,
@@ -68,6 +75,7 @@ impl Session {
             stall_timeout,
             site,
             edge: None,
+            opening_edge: None,
         })
     }
 
@@ -84,6 +92,14 @@ impl Session {
             url,
             headers,
         } = request;
+        self.edge.take_if(|edge| edge.sender.is_closed());
+        if self.is_digest
+            && method == Method::GET
+            && self.edge.is_none()
+            && self.opening_edge.is_none()
+        {
+            self.opening_edge = Some(AbortOnDropHandle::new(tokio::spawn(self.open_edge())));
+        }
         let mut builder = Request::builder()
             .method(method)
             .uri(&url[Position::BeforePath..Position::AfterQuery])
@@ -101,24 +117,43 @@ impl Session {
         exchange_messages(&mut self.site, builder, self.stall_timeout).await
     }
 
+    fn open_edge(&self) -> impl Future<Output = Result<Connection, Error>> + use<> {
+        let (server_name, address, timeout) =
+            (self.server_name.clone(), self.address, self.stall_timeout);
+        async move {
+            let connector = create_edge_connector();
+            let opening = open_connection(&connector, server_name, address);
+            Ok(run_with_timeout(timeout, opening).await?.0)
+        }
+    }
+
+    /// Returns a connection to a server that holds the key that `manifest` names.
+    async fn take_edge(&mut self, manifest: &Manifest) -> Result<Connection, Error> {
+        if let Some(task) = self.opening_edge.take() {
+            // It may have been opened for an earlier request, so only a new failure is final.
+            let was_finished = task.is_finished();
+            match task.await.map_err(Error::from_transport)? {
+                Err(error) if !was_finished => return Err(error),
+                result => self.edge = result.ok(),
+            }
+        }
+        let has_key = |edge: &Connection| edge.key_fingerprint == Some(manifest.edge_key);
+        let edge = match self.edge.take() {
+            Some(edge) if has_key(&edge) && !edge.sender.is_closed() => edge,
+            _ => self.open_edge().await?,
+        };
+        has_key(&edge).then_some(edge).ok_or_else(|| {
+            Error::Tampering("the edge's key is not the one that the origin named".into())
+        })
+    }
+
     /// Returns the encoded verified stream of `range`.
     pub async fn read_blob(
         &mut self,
         manifest: &Manifest,
         range: &Range<u64>,
     ) -> Result<ByteStream, Error> {
-        let edge = match self.edge.take().filter(|edge| !edge.sender.is_closed()) {
-            Some(edge) => edge,
-            None => {
-                let connector = create_edge_connector(manifest.edge_key);
-                run_with_timeout(
-                    self.stall_timeout,
-                    open_connection(&connector, self.server_name.clone(), self.address),
-                )
-                .await?
-                .0
-            }
-        };
+        let edge = self.take_edge(manifest).await?;
         let request = Request::get(format!(
             "/blob/{}/{}/{}/{}",
             manifest.hash,
@@ -155,11 +190,13 @@ async fn open_connection(
         )
         .await?;
     let is_digest = stream.get_ref().1.alpn_protocol() == Some(MANIFEST_ALPN.as_bytes());
+    let key_fingerprint = get_key_fingerprint(stream.get_ref().1);
     let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
     let (failure_sender, failure) = oneshot::channel();
     tokio::spawn(connection.map_err(|error| failure_sender.send(Arc::new(error))));
     Ok((
         Connection {
+            key_fingerprint,
             sender,
             failure: failure.shared(),
         },
@@ -168,7 +205,9 @@ async fn open_connection(
 }
 
 async fn exchange_messages(
-    Connection { sender, failure }: &mut Connection,
+    Connection {
+        sender, failure, ..
+    }: &mut Connection,
     request: http::request::Builder,
     stall_timeout: Duration,
 ) -> Result<Response<ByteStream>, Error> {

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    ClientConfig, ClientConnection, DigitallySignedStruct, RootCertStore, SignatureScheme,
     client::{
         Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -57,11 +57,11 @@ pub(crate) fn create_site_connector(
     Ok(Arc::new(config).into())
 }
 
-/// Trusts only the key whose `fingerprint` the origin sent in a manifest.
-pub(crate) fn create_edge_connector(fingerprint: [u8; 32]) -> TlsConnector {
+/// Accepts any key that the server holds, so that the handshake need not wait for the manifest.
+/// The caller compares [`get_key_fingerprint`] with the manifest's before it sends anything.
+pub(crate) fn create_edge_connector() -> TlsConnector {
     let provider = create_crypto_provider();
-    let verifier = PinnedKeyVerifier {
-        fingerprint,
+    let verifier = AnyKeyVerifier {
         algorithms: provider.signature_verification_algorithms,
     };
     let mut config = ClientConfig::builder_with_provider(provider)
@@ -75,27 +75,28 @@ pub(crate) fn create_edge_connector(fingerprint: [u8; 32]) -> TlsConnector {
     Arc::new(config).into()
 }
 
+pub(crate) fn get_key_fingerprint(connection: &ClientConnection) -> Option<[u8; 32]> {
+    let certificate = ParsedCertificate::try_from(connection.peer_certificates()?.first()?).ok()?;
+    Some(compute_key_fingerprint(
+        &certificate.subject_public_key_info(),
+    ))
+}
+
 #[derive(Debug)]
-struct PinnedKeyVerifier {
-    fingerprint: [u8; 32],
+struct AnyKeyVerifier {
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-impl ServerCertVerifier for PinnedKeyVerifier {
+impl ServerCertVerifier for AnyKeyVerifier {
     fn verify_server_cert(
         &self,
-        certificate: &CertificateDer<'_>,
+        _: &CertificateDer<'_>,
         _: &[CertificateDer<'_>],
         _: &ServerName<'_>,
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        let public_key = ParsedCertificate::try_from(certificate)?.subject_public_key_info();
-        if compute_key_fingerprint(&public_key) == self.fingerprint {
-            Ok(ServerCertVerified::assertion())
-        } else {
-            Err(CertificateError::ApplicationVerificationFailure.into())
-        }
+        Ok(ServerCertVerified::assertion())
     }
 
     fn verify_tls12_signature(

@@ -1,0 +1,206 @@
+//! A loopback HTTP endpoint that fetches the configured sites in digest mode.
+
+mod pipeline;
+
+use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
+
+use anyhow::ensure;
+use axum::{
+    body::Body,
+    response::{IntoResponse, Response},
+    serve::Listener,
+};
+use futures::TryStreamExt;
+use http::{HeaderName, HeaderValue, Method, StatusCode, header, request::Parts, uri::Authority};
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+};
+use url::Url;
+
+use self::pipeline::{MAX_PIPELINE_DEPTH, StartedRequest, read_requests};
+use crate::{Client, Error, client::parse_server_name, session::SiteRequest};
+
+const FORWARDED_HEADERS: [HeaderName; 9] = [
+    header::ACCEPT,
+    header::IF_MATCH,
+    header::IF_MODIFIED_SINCE,
+    header::IF_NONE_MATCH,
+    header::IF_RANGE,
+    header::IF_UNMODIFIED_SINCE,
+    header::RANGE,
+    // The origin's resume guard depends on which client will assemble the file.
+    header::USER_AGENT,
+    HeaderName::from_static("want-digest"),
+];
+const HOP_BY_HOP_HEADERS: [&str; 4] = ["connection", "keep-alive", "transfer-encoding", "upgrade"];
+/// Holds the heads of the requests that have been started and wait for their turn.
+const HEAD_BUFFER_SIZE: usize = 64 << 10;
+
+/// Serves `sites` (each `https://HOST[:PORT]`) on `listener` until the future is dropped.
+///
+/// A request names its site as `http://HOST/PATH` (the proxy form) or `/HOST/PATH`. Any other path
+/// belongs to the first site.
+pub async fn serve(
+    mut listener: TcpListener,
+    client: Client,
+    sites: Vec<Url>,
+) -> anyhow::Result<()> {
+    let address = listener.local_addr()?;
+    ensure!(
+        address.ip().is_loopback(),
+        "{address} is not a loopback address: the proxy's plain HTTP must not leave this machine"
+    );
+    for site in &sites {
+        parse_server_name(site)?;
+        ensure!(
+            site.path() == "/",
+            "site {site} has a path: expected https://HOST[:PORT]"
+        );
+    }
+    let sites: Arc<[Url]> = sites.into();
+    loop {
+        let (socket, _) = Listener::accept(&mut listener).await;
+        tokio::spawn(serve_connection(socket, client.clone(), sites.clone()));
+    }
+}
+
+async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url]>) {
+    drop(socket.set_nodelay(true));
+    let (input, output) = socket.split();
+    let (head_writer, head_reader) = tokio::io::duplex(HEAD_BUFFER_SIZE);
+    let (sender, started_requests) = mpsc::channel(MAX_PIPELINE_DEPTH);
+    let reading = read_requests(input, head_writer, sender, |head| {
+        let (request, _) = create_site_request(head, &sites).ok()?;
+        Some(StartedRequest::start(&client, request))
+    });
+    let started_requests = Mutex::new(started_requests);
+    let service = service_fn(|request: http::Request<_>| {
+        let started = started_requests.lock().try_recv().ok().flatten();
+        let response = handle_request(request.into_parts().0, started, &client, &sites);
+        async { Ok::<_, Infallible>(response.await) }
+    });
+    let stream = TokioIo::new(tokio::io::join(head_reader, output));
+    let is_failed = tokio::select! {
+        result = http1::Builder::new().serve_connection(stream, service) => result.is_err_and(|error| !error.is_parse()),
+        Err(_) = reading => true,
+    };
+    if is_failed {
+        // Some clients take an orderly close for the end of the body, but none accepts a reset.
+        drop(SockRef::from(&socket).set_linger(Some(Duration::ZERO)));
+    }
+}
+
+/// Also returns the prefix that was removed from the path.
+fn create_site_request(
+    head: &Parts,
+    sites: &[Url],
+) -> Result<(SiteRequest, String), Box<Response>> {
+    if ![Method::GET, Method::HEAD].contains(&head.method) {
+        let message = "this proxy accepts only GET and HEAD, for http:// URLs\n";
+        let headers = [(header::ALLOW, "GET, HEAD")];
+        return Err((StatusCode::METHOD_NOT_ALLOWED, headers, message)
+            .into_response()
+            .into());
+    }
+    let (url, path_prefix) = map_request(head, sites).ok_or_else(|| {
+        let message = "this proxy serves only its configured sites\n";
+        (StatusCode::FORBIDDEN, message).into_response()
+    })?;
+    let headers = (head.headers.iter())
+        .filter(|(name, _)| FORWARDED_HEADERS.contains(name))
+        .map(|(name, value)| (name.clone(), value.clone()));
+    let request = SiteRequest {
+        method: head.method.clone(),
+        url,
+        headers: headers.collect(),
+    };
+    Ok((request, path_prefix))
+}
+
+/// Returns the site's URL for the request, and the prefix that was removed from its path.
+fn map_request(head: &Parts, sites: &[Url]) -> Option<(Url, String)> {
+    let find_site = |host: &str| {
+        sites.iter().find(|site| {
+            site.host_str()
+                .is_some_and(|name| name.eq_ignore_ascii_case(host))
+        })
+    };
+    let path = head.uri.path();
+    let (site, prefix_length) = if let Some(host) = head.uri.host() {
+        (find_site(host)?, 0)
+    } else {
+        // Another host name means that a web page reached this port by DNS rebinding.
+        let authority = Authority::try_from(head.headers.get(header::HOST)?.as_bytes()).ok()?;
+        let host = authority.host().trim_matches(['[', ']']);
+        if host != "localhost"
+            && !host
+                .parse()
+                .is_ok_and(|address: IpAddr| address.is_loopback())
+        {
+            return None;
+        }
+        let first_segment = path.split('/').nth(1)?;
+        match find_site(first_segment) {
+            Some(site) => (site, 1 + first_segment.len()),
+            None => (sites.first()?, 0),
+        }
+    };
+    let mut url = site.clone();
+    url.set_path(&path[prefix_length..]);
+    url.set_query(head.uri.query());
+    Some((url, path[..prefix_length].to_owned()))
+}
+
+async fn handle_request(
+    head: Parts,
+    started: Option<StartedRequest>,
+    client: &Client,
+    sites: &[Url],
+) -> Response {
+    let (request, path_prefix) = match create_site_request(&head, sites) {
+        Ok(request) => request,
+        Err(response) => return *response,
+    };
+    let url = request.url.clone();
+    let mut response = match StartedRequest::finish(started, client, request).await {
+        Ok(response) => response,
+        Err(error) => {
+            tracing::warn!(%url, "{error}");
+            return create_error_response(&error);
+        }
+    };
+    let headers = response.headers_mut();
+    for name in HOP_BY_HOP_HEADERS {
+        headers.remove(name);
+    }
+    if let Some(location) = headers.get_mut(header::LOCATION)
+        && location.as_bytes().starts_with(b"/")
+        && let Ok(prefixed) =
+            HeaderValue::from_bytes(&[path_prefix.as_bytes(), location.as_bytes()].concat())
+    {
+        *location = prefixed;
+    }
+    response.map(|body| {
+        Body::from_stream(body.inspect_err(move |error| tracing::warn!(%url, "{error}")))
+    })
+}
+
+fn create_error_response(error: &Error) -> Response {
+    let message = format!("{error}\n");
+    match *error {
+        Error::Refused {
+            status,
+            retry_after,
+        } => {
+            let headers = retry_after.map(|delay| [(header::RETRY_AFTER, delay.as_secs())]);
+            (status, headers, message).into_response()
+        }
+        Error::InvalidUrl(_) => (StatusCode::BAD_REQUEST, message).into_response(),
+        _ => (StatusCode::BAD_GATEWAY, message).into_response(),
+    }
+}
