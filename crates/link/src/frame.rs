@@ -4,6 +4,7 @@
 
 use std::{
     net::{IpAddr, Ipv6Addr, SocketAddr},
+    num::NonZeroU8,
     time::Duration,
 };
 
@@ -25,9 +26,10 @@ pub const INPUT_WINDOW: u64 = 32 << 10;
 /// How long both sides keep a silent link that has connections. It covers an outage of two minutes
 /// and TCP's retransmission backoff, which can add as much again.
 pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
-/// A pipelined response starts only when fewer uncredited bytes than this are ahead of it. One that
-/// waits behind more takes a new barrier, so a version is never chosen long before it is delivered.
+/// The least window of a pipeline: a response starts when fewer uncredited bytes are ahead of it.
 pub const PIPELINE_WINDOW: u64 = 2 << 20;
+/// Set in the value of a `Ping` by an edge that understands `Load` frames.
+pub const LOAD_PING_FLAG: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
@@ -92,6 +94,35 @@ pub struct Splice<'a> {
     pub tags: &'a [u8],
 }
 
+/// What an edge needs to know, besides the round trip, to choose between origins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OriginLoad {
+    /// What the read barrier adds to a request. It is sent in whole milliseconds.
+    pub barrier_latency: Duration,
+    /// Equally near origins are first offered a connection in ascending order of this.
+    pub rank: u8,
+    /// The share of those offers that the origin takes.
+    pub ranked_share: u8,
+    /// The share that it takes of the offers in rotation. The rest go to further origins.
+    pub share: NonZeroU8,
+}
+
+impl OriginLoad {
+    pub const FULL_SHARE: NonZeroU8 = NonZeroU8::MAX;
+}
+
+/// The load of an origin that has sent no `Load` frame.
+impl Default for OriginLoad {
+    fn default() -> Self {
+        Self {
+            barrier_latency: Duration::ZERO,
+            rank: 0,
+            ranked_share: 0,
+            share: Self::FULL_SHARE,
+        }
+    }
+}
+
 /// Has no `Debug`, because `KeyGrant` holds a key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum OriginFrame<'a> {
@@ -121,6 +152,8 @@ pub enum OriginFrame<'a> {
     },
     /// Link frame.
     Pong(u64),
+    /// Link frame, sent only after a `Ping` with [`LOAD_PING_FLAG`].
+    Load(OriginLoad),
 }
 
 impl<'a> EdgeFrame<'a> {
@@ -233,6 +266,12 @@ impl<'a> OriginFrame<'a> {
                     payload.put_u64(value);
                     0x88
                 }
+                Self::Load(load) => {
+                    let milliseconds = load.barrier_latency.as_millis();
+                    payload.put_u16(milliseconds.try_into().unwrap_or(u16::MAX));
+                    payload.put_slice(&[load.rank, load.ranked_share, load.share.get()]);
+                    0x89
+                }
             },
         );
     }
@@ -281,6 +320,12 @@ impl<'a> OriginFrame<'a> {
                     accepting: payload.try_get_u8()? != 0,
                 },
                 0x88 => Self::Pong(payload.try_get_u64()?),
+                0x89 => Self::Load(OriginLoad {
+                    barrier_latency: Duration::from_millis(payload.try_get_u16()?.into()),
+                    rank: payload.try_get_u8()?,
+                    ranked_share: payload.try_get_u8()?,
+                    share: NonZeroU8::new(payload.try_get_u8()?).ok_or(FrameError::Malformed)?,
+                }),
                 _ => return Err(FrameError::UnknownKind(kind)),
             })
         })

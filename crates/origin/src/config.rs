@@ -32,6 +32,12 @@ pub struct OriginConfig {
     /// Longest wait for responses in progress after SIGTERM.
     #[serde(default = "get_default_drain_timeout", with = "humantime_serde")]
     pub drain_timeout: Duration,
+    /// Origins of one region prove freshness among themselves; see docs/replication.md.
+    pub region: Option<String>,
+    /// Whether edges fill equally near origins one after another, which takes a third less origin CPU
+    /// time at light load. Otherwise they rotate, so that a failure affects fewer downloads.
+    #[serde(default = "get_default_concentrate_load")]
+    pub concentrate_load: bool,
     /// Private key of the cluster CA, with which this origin renews credentials.
     pub ca_private_key: Option<PathBuf>,
     /// The cluster's origins, this one included.
@@ -55,6 +61,10 @@ pub struct OriginConfig {
 
 fn get_default_metrics_address() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 9400).into()
+}
+
+fn get_default_concentrate_load() -> bool {
+    true
 }
 
 fn get_core_count() -> NonZeroUsize {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use splitkey_catalog::Catalog;
+use splitkey_catalog::{Catalog, ConsensusConfig};
 use splitkey_link::{Credentials, NodeListener, Protocol, digest::TokenSigner, rpc};
 use splitkey_replication::Replicator;
 use splitkey_store::BlobStore;
@@ -53,7 +53,10 @@ impl OriginNode {
             BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;
         let lease_file = LeaseFile::open(&config.data_directory, store.clone());
         let catalog = Catalog::start(
-            config.consensus.clone(),
+            ConsensusConfig {
+                region: config.region.clone(),
+                ..config.consensus.clone()
+            },
             endpoint.clone(),
             config.origins.clone(),
             &config.data_directory.join("catalog"),
@@ -61,7 +64,7 @@ impl OriginNode {
         )?;
         let replicator = Replicator::start(
             config.publishing.clone(),
-            name,
+            name.clone(),
             credentials,
             store.clone(),
             catalog.clone(),
@@ -81,7 +84,13 @@ impl OriginNode {
             tagging: Tagging::start(&config.tagging, store.clone(), config.workers.get())?,
             token_signer,
         };
-        let relay = relay::start(dependencies, catalog.clone(), config.workers.get())?;
+        let load_config = relay::LoadConfig::new(config, &name);
+        let relay = relay::start(
+            dependencies,
+            catalog.clone(),
+            config.workers.get(),
+            load_config,
+        )?;
 
         let reporter = Reporter {
             catalog: catalog.clone(),

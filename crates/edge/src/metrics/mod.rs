@@ -2,7 +2,9 @@
 
 use std::sync::LazyLock;
 
-use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, core::Collector};
+use prometheus::{
+    GaugeVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, core::Collector,
+};
 
 pub static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register(IntCounter::new(
@@ -21,6 +23,14 @@ pub(crate) static OPEN_CONNECTIONS: LazyLock<IntGauge> = LazyLock::new(|| {
 pub(crate) static ORIGIN_LINKS: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     let options = Opts::new("splitkey_edge_links", "Established relay links");
     register(IntGaugeVec::new(options, &["origin"]))
+});
+
+pub(crate) static ORIGIN_LATENCIES: LazyLock<GaugeVec> = LazyLock::new(|| {
+    let options = Opts::new(
+        "splitkey_edge_origin_latency_seconds",
+        "Round trip to an origin that accepts connections, plus its read barrier's latency",
+    );
+    register(GaugeVec::new(options, &["origin"]))
 });
 
 pub(crate) static FAILOVER_CLOSES: LazyLock<IntCounter> = LazyLock::new(|| {

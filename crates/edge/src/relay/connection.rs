@@ -20,6 +20,8 @@ use super::{ClientSocket, ContentSource, RelayConfig, link::Link, queue::SendQue
 /// input would reset it, and the client would lose the end of its response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_URGENT_CREDIT: u64 = 128 << 10;
+/// From this length, a credit goes along with the client's next request.
+const MIN_PIGGYBACKED_CREDIT: u64 = 64 << 10;
 /// Time assumed from sending a credit to receiving more tags.
 const REFILL_TIME: Duration = Duration::from_millis(400);
 /// A response that has run for this long is worth waiting for, since its client may not resume.
@@ -52,6 +54,8 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     credit_time: Instant,
     /// The queue's `drained_length` when the client last sent data.
     pub drained_at_request: u64,
+    /// The client has sent data while output was queued.
+    is_pipelining: bool,
     /// When the client last sent data.
     request_time: Instant,
 }
@@ -110,6 +114,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             credited_length: 0,
             credit_time: now,
             drained_at_request: 0,
+            is_pipelining: false,
             request_time: now,
         }
     }
@@ -137,9 +142,17 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             self.received_length += data.len() as u64;
             self.drained_at_request = self.queue.drained_length;
             self.request_time = now;
+            self.is_pipelining |= !self.queue.is_empty();
+            // The origin decides by it whether the request's response can start.
+            if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
+                self.send_credit(links, now);
+            }
             match self.route {
                 Some(Route { link_index, id }) if data.is_empty() => {
-                    links[link_index].send(id, EdgeFrame::ClientEof);
+                    links[link_index].send_later(id, EdgeFrame::ClientEof);
+                }
+                Some(Route { link_index, id }) if is_single_alert(data) => {
+                    links[link_index].send_later(id, EdgeFrame::ClientData(data));
                 }
                 Some(Route { link_index, id }) => links[link_index].send_client_data(id, data, now),
                 None => {}
@@ -180,6 +193,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         };
         let link = &mut links[route.link_index];
         let client_address = self.address;
+        link.candidate.connection_count += 1;
         link.send(route.id, EdgeFrame::Open { client_address });
         link.send_client_data(route.id, input, now);
         if self.has_read_eof {
@@ -190,7 +204,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
 
     pub fn close_route(&mut self, links: &mut Slab<Link>) {
         if let Some(Route { link_index, id }) = self.route.take() {
-            links[link_index].send(id, EdgeFrame::Close);
+            links[link_index].candidate.connection_count -= 1;
+            links[link_index].send_later(id, EdgeFrame::Close);
         }
     }
 
@@ -200,9 +215,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         let unreported_length = self.queue.drained_length - self.credited_length;
         let queued_length = self.queue.get_queued_length();
         if self.queue.is_range_complete {
-            // Only a pipelined response can be waiting.
-            return queued_length < PIPELINE_WINDOW
-                && queued_length + unreported_length >= PIPELINE_WINDOW;
+            // Only a pipelined response can be waiting, and none waits below the least window.
+            if queued_length < PIPELINE_WINDOW {
+                return queued_length + unreported_length >= PIPELINE_WINDOW;
+            } else if !self.is_pipelining {
+                return false;
+            }
         }
         unreported_length >= MIN_URGENT_CREDIT.max(queued_length / 4) && {
             let ratio = queued_length as f64 / unreported_length as f64;
@@ -240,6 +258,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             Phase::Lingering => LINGER_TIMEOUT,
         }
     }
+}
+
+/// Whether `data` looks like one TLS 1.2 alert record, which usually is the client's close_notify.
+fn is_single_alert(data: &[u8]) -> bool {
+    matches!(data, [21, 3, 3, 0, length, body @ ..] if usize::from(*length) == body.len())
 }
 
 /// Feeds `data` to `parser`. Returns `None` while the ClientHello is incomplete.

@@ -1,18 +1,32 @@
-//! Keeps each worker linked to its share of the origins.
+//! Keeps each worker linked to the origins that are assigned to it.
 
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use splitkey_link::{Credentials, Endpoint, Protocol, RelayStream, Role};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
-use super::worker::{LinkState, WorkerHandle};
+use super::{
+    assignment::assign_origins,
+    worker::{LinkPreference, LinkState, WorkerHandle},
+};
 use crate::metrics;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The period at which the assignment follows the origins' latencies.
+const ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// A link is retired after it has not been assigned for this long.
+const RETIREMENT_DELAY: Duration = Duration::from_secs(60);
+
+/// The task that links one worker to one origin. It retires the link when this is dropped.
+struct LinkTask {
+    is_assigned: watch::Sender<bool>,
+    assigned_at: Instant,
+    preference: LinkPreference,
+}
 
 pub(super) async fn maintain_links(
     workers: Arc<[Arc<WorkerHandle>]>,
@@ -21,64 +35,63 @@ pub(super) async fn maintain_links(
 ) {
     // Spreads the remainder of an uneven assignment over the fleet.
     let rotation = usize::from(rand::random::<u16>());
-    let mut links = HashMap::<(usize, Endpoint), watch::Sender<bool>>::new();
+    let mut tasks = HashMap::<(usize, Endpoint), LinkTask>::new();
+    let start_task = |(worker_index, origin): &(usize, Endpoint)| {
+        let (is_assigned, receiver) = watch::channel(true);
+        let preference = LinkPreference::default();
+        let target = LinkTarget {
+            worker: Arc::clone(&workers[*worker_index]),
+            credentials: credentials.clone(),
+            origin: origin.clone(),
+            preference: preference.clone(),
+        };
+        splitkey_link::spawn_supervised(maintain_link(target, receiver));
+        LinkTask {
+            is_assigned,
+            assigned_at: Instant::now(),
+            preference,
+        }
+    };
     loop {
         let mut endpoints = origins.borrow_and_update().clone();
         endpoints.sort();
-        let assignment: Vec<_> = assign_origins(workers.len(), endpoints.len(), rotation)
-            .map(|(worker_index, origin_index)| (worker_index, endpoints[origin_index].clone()))
-            .collect();
-        for (key, is_assigned) in &links {
-            is_assigned.send_replace(assignment.contains(key));
+        let measure_origin = |endpoint: &Endpoint| {
+            let tasks = tasks.iter().filter(|((_, origin), _)| origin == endpoint);
+            let preference = tasks.filter_map(|(_, task)| *task.preference.lock()).min();
+            let gauge = metrics::ORIGIN_LATENCIES.with_label_values(&[&endpoint.name]);
+            gauge.set(preference.map_or(f64::INFINITY, |(latency, _)| latency.as_secs_f64()));
+            preference
+        };
+        let preferences: Vec<_> = endpoints.iter().map(measure_origin).collect();
+        let assignment = assign_origins(workers.len(), &preferences, rotation);
+        let now = Instant::now();
+        for (worker_index, origin_indexes) in assignment.into_iter().enumerate() {
+            for index in origin_indexes {
+                let entry = tasks.entry((worker_index, endpoints[index].clone()));
+                entry.or_insert_with_key(start_task).assigned_at = now;
+            }
         }
-        for key in assignment {
-            links
-                .entry(key)
-                .or_insert_with_key(|(worker_index, origin)| {
-                    let (sender, receiver) = watch::channel(true);
-                    let worker = Arc::clone(&workers[*worker_index]);
-                    splitkey_link::spawn_supervised(maintain_link(
-                        worker,
-                        credentials.clone(),
-                        origin.clone(),
-                        receiver,
-                    ));
-                    sender
-                });
-        }
-        if origins.changed().await.is_err() {
-            return;
+        tasks.retain(|_, task| {
+            task.is_assigned.send_replace(task.assigned_at == now);
+            now < task.assigned_at + RETIREMENT_DELAY
+        });
+        if let Ok(Err(_)) = timeout(ASSIGNMENT_INTERVAL, origins.changed()).await {
+            // The list is final.
+            sleep(ASSIGNMENT_INTERVAL).await;
         }
     }
 }
 
-/// Returns pairs of a worker index and an origin index.
-///
-/// A full mesh would cost an origin one descriptor per worker of every edge. Instead each worker gets
-/// the fewest origins that leave it an alternative and give all origins the same number of links, or
-/// at least four each.
-fn assign_origins(
-    worker_count: usize,
-    origin_count: usize,
-    rotation: usize,
-) -> impl Iterator<Item = (usize, usize)> {
-    let links_per_worker = (2..origin_count)
-        .find(|count| {
-            let link_count = count * worker_count;
-            link_count.is_multiple_of(origin_count) || link_count >= 4 * origin_count
-        })
-        .unwrap_or(origin_count);
-    (0..worker_count * links_per_worker)
-        .map(move |index| (index / links_per_worker, (index + rotation) % origin_count))
-}
-
-/// A link that is no longer assigned keeps its connections, but is not established again.
-async fn maintain_link(
+struct LinkTarget {
     worker: Arc<WorkerHandle>,
     credentials: Credentials,
     origin: Endpoint,
-    mut is_assigned: watch::Receiver<bool>,
-) {
+    preference: LinkPreference,
+}
+
+/// A link that is not assigned keeps its connections, but is not established again.
+async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool>) {
+    let origin = &target.origin;
     let gauge = metrics::ORIGIN_LINKS.with_label_values(&[&origin.name]);
     let mut retry_delay = MIN_RETRY_DELAY;
     let mut last_error = String::new();
@@ -87,12 +100,19 @@ async fn maintain_link(
         .await
         .is_ok()
     {
-        let error = match connect(&credentials, &origin).await {
+        let error = match connect(&target.credentials, origin).await {
             Ok(stream) => {
                 let start_time = Instant::now();
                 gauge.inc();
-                let error = run_link(&worker, stream, &credentials, &origin).await;
+                let error = tokio::select! {
+                    error = run_link(&target, stream) => Some(error),
+                    _ = is_assigned.wait_for(|_| false) => None,
+                };
                 gauge.dec();
+                *target.preference.lock() = None;
+                let Some(error) = error else {
+                    return target.worker.retire_links();
+                };
                 if start_time.elapsed() > MAX_RETRY_DELAY {
                     retry_delay = MIN_RETRY_DELAY;
                     last_error.clear();
@@ -111,13 +131,14 @@ async fn maintain_link(
 
 /// Replaces the link whenever it is silent and the origin accepts another. Returns why the last one
 /// was closed.
-async fn run_link(
-    worker: &WorkerHandle,
-    stream: RelayStream,
-    credentials: &Credentials,
-    origin: &Endpoint,
-) -> String {
-    let mut state = worker.add_link(stream);
+async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
+    let LinkTarget {
+        worker,
+        credentials,
+        origin,
+        preference,
+    } = target;
+    let mut state = worker.add_link(stream, preference.clone());
     loop {
         let is_silent = match &*state.borrow_and_update() {
             LinkState::Closed(error) => return error.to_string(),
@@ -136,7 +157,8 @@ async fn run_link(
             stream = reconnect, if is_silent => {
                 tracing::info!(%origin, "replacing a silent relay link");
                 drop(state);
-                state = worker.add_link(stream);
+                worker.retire_links();
+                state = worker.add_link(stream, preference.clone());
             }
             else => return "the worker has stopped".into(),
         }
@@ -149,33 +171,4 @@ async fn connect(credentials: &Credentials, origin: &Endpoint) -> io::Result<Rel
             .connect(origin, Role::Origin, Protocol::Relay)
             .await?,
     )
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn assignment_is_even_and_gives_each_worker_distinct_origins() {
-        for (worker_count, origin_count) in
-            (1..=64).flat_map(|count| [count; 16].into_iter().zip(1..))
-        {
-            let mut link_counts = vec![0; origin_count];
-            let mut worker_origins = vec![Vec::new(); worker_count];
-            for (worker_index, origin_index) in assign_origins(worker_count, origin_count, 5) {
-                assert!(!worker_origins[worker_index].contains(&origin_index));
-                worker_origins[worker_index].push(origin_index);
-                link_counts[origin_index] += 1;
-            }
-            assert!(
-                worker_origins
-                    .iter()
-                    .all(|origins| origins.len() >= origin_count.min(2))
-            );
-            link_counts.sort();
-            assert!(4 * link_counts[origin_count - 1] <= 5 * link_counts[0]);
-        }
-        assert_eq!(assign_origins(16, 8, 0).count(), 32);
-        assert_eq!(assign_origins(16, 0, 0).count(), 0);
-    }
 }

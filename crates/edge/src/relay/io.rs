@@ -31,6 +31,9 @@ pub trait ContentSource {
     /// `range` limits read-ahead.
     fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Self::Reader;
 
+    /// Starts loading the beginning of the range, which will be read after other ranges.
+    fn prefetch(_reader: &mut Self::Reader) {}
+
     /// Returns the bytes from `offset` to a later multiple of 16 KiB, or to the end of the blob.
     fn poll_read(
         reader: &mut Self::Reader,
@@ -44,6 +47,10 @@ impl ContentSource for Cache {
 
     fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Reader {
         Cache::open_reader(self, blob, range)
+    }
+
+    fn prefetch(reader: &mut Reader) {
+        reader.prefetch();
     }
 
     fn poll_read(

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use splitkey_link::frame::{ConnectionId, EdgeFrame, LINK_ID};
+use splitkey_link::frame::{ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG};
 
-use super::RelayConfig;
+use super::{RelayConfig, selection::Candidate};
 
 /// Silence after client data that triggers a ping.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(100);
@@ -16,6 +16,9 @@ const IDLE_PING_DELAY: Duration = Duration::from_secs(5);
 const USED_PING_DELAY: Duration = Duration::from_secs(2);
 /// After this long without an answer, clients no longer wait for the link even if there is no other.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A frame that arrives alone costs the origin a wake-up, which is more than serving a request.
+const MAX_FRAME_DELAY: Duration = Duration::from_millis(20);
 
 /// Suitability for new connections, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +48,12 @@ pub(super) enum Liveness {
 pub(super) struct Link {
     /// Encoded frames that the caller has not taken.
     pub output: Vec<u8>,
+    /// Encoded frames that follow `output`, and wait for another frame or for `flush_time`.
+    deferred_output: Vec<u8>,
+    flush_time: Option<Instant>,
     /// The origin has refused a connection, and is offered no other before this time.
     pub backoff_end_time: Instant,
+    pub candidate: Candidate,
     is_accepting: Option<bool>,
     pub liveness: Liveness,
     /// When the latest byte arrived.
@@ -73,7 +80,10 @@ impl Link {
     pub fn new(now: Instant) -> Self {
         let mut link = Self {
             output: Vec::new(),
+            deferred_output: Vec::new(),
+            flush_time: None,
             backoff_end_time: now,
+            candidate: Candidate::default(),
             is_accepting: None,
             liveness: Liveness::Responsive,
             input_time: now,
@@ -81,7 +91,7 @@ impl Link {
             is_retired: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
-            last_ping: (0, now),
+            last_ping: (LOAD_PING_FLAG, now),
             min_round_trip: None,
         };
         link.send_ping(now);
@@ -112,7 +122,33 @@ impl Link {
 
     #[inline]
     pub fn send(&mut self, id: ConnectionId, frame: EdgeFrame) {
+        self.flush_deferred_output();
         frame.encode(id, &mut self.output);
+    }
+
+    /// Sends a frame that no response waits for, with the next one or after [`MAX_FRAME_DELAY`].
+    pub fn send_later(&mut self, id: ConnectionId, frame: EdgeFrame) {
+        frame.encode(id, &mut self.deferred_output);
+    }
+
+    fn flush_deferred_output(&mut self) {
+        self.output.append(&mut self.deferred_output);
+        self.flush_time = None;
+    }
+
+    /// Starts the delay of deferred frames, or ends it if it is over.
+    pub fn update_deferred_output(&mut self, now: Instant) {
+        if !self.deferred_output.is_empty()
+            && *self.flush_time.get_or_insert(now + MAX_FRAME_DELAY) <= now
+        {
+            self.flush_deferred_output();
+        }
+    }
+
+    /// Returns the time of the next call of [`Self::update_deferred_output`].
+    pub fn get_flush_time(&self) -> Option<Instant> {
+        // `input_time` is in the past.
+        (!self.deferred_output.is_empty()).then(|| self.flush_time.unwrap_or(self.input_time))
     }
 
     pub fn send_client_data(&mut self, id: ConnectionId, data: &[u8], now: Instant) {
@@ -144,6 +180,10 @@ impl Link {
         if value == expected_value {
             let sample = now - sent_at;
             self.min_round_trip = Some(self.min_round_trip.map_or(sample, |min| min.min(sample)));
+            self.candidate.record_round_trip(sample);
+            if self.candidate.needs_samples() {
+                self.send_ping(now);
+            }
         }
     }
 

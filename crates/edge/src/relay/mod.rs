@@ -1,6 +1,7 @@
 //! The data path: accepts clients, relays their bytes to origins, and assembles the origins'
 //! instructions into TLS records.
 
+mod assignment;
 mod config;
 mod connection;
 mod connector;
@@ -10,6 +11,7 @@ mod limits;
 mod link;
 mod listener;
 mod queue;
+mod selection;
 mod unsent_limit;
 mod worker;
 

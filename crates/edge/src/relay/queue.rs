@@ -24,12 +24,12 @@ use super::ContentSource;
 const RETAINED_CAPACITY: usize = 1024;
 
 pub(super) struct SendQueue<Source: ContentSource> {
-    instructions: VecDeque<Instruction>,
+    instructions: VecDeque<Instruction<Source>>,
     /// The instructions' raw bytes, tags and literal plaintext, concatenated.
     data: BytesMut,
     cipher: Option<Cipher>,
-    /// The reader of the first splice, with its blob and `range_end`.
-    reader: Option<(BlobRef, u64, Source::Reader)>,
+    /// The reader of a range that was written as far as its tags go, with its read-ahead state.
+    suspended_reader: Option<Box<RangeReader<Source>>>,
     partial_record: Bytes,
     /// Total length of the raw bytes and plaintext ever pushed.
     pushed_length: u64,
@@ -44,7 +44,19 @@ struct Cipher {
     tag_length: usize,
 }
 
-enum Instruction {
+struct RangeReader<Source: ContentSource> {
+    blob: BlobRef,
+    range_end: u64,
+    reader: Source::Reader,
+}
+
+impl<Source: ContentSource> RangeReader<Source> {
+    fn is_reader_of(&self, splice: &Splice) -> bool {
+        (self.blob, self.range_end) == (splice.blob, splice.range_end)
+    }
+}
+
+enum Instruction<Source: ContentSource> {
     Raw {
         length: usize,
     },
@@ -53,9 +65,8 @@ enum Instruction {
         length: usize,
     },
     Splice {
-        blob: BlobRef,
         range: Range<u64>,
-        range_end: u64,
+        content: Box<RangeReader<Source>>,
     },
 }
 
@@ -101,7 +112,7 @@ impl<Source: ContentSource> SendQueue<Source> {
             instructions: VecDeque::new(),
             data: BytesMut::new(),
             cipher: None,
-            reader: None,
+            suspended_reader: None,
             partial_record: Bytes::new(),
             pushed_length: 0,
             is_range_complete: false,
@@ -156,7 +167,8 @@ impl<Source: ContentSource> SendQueue<Source> {
         Ok(())
     }
 
-    pub fn push_splice(&mut self, splice: Splice) -> Result<(), FrameError> {
+    /// Starts the fill of a range that has to wait behind another, so that a pipeline's misses overlap.
+    pub fn push_splice(&mut self, splice: Splice, source: &Source) -> Result<(), FrameError> {
         let cipher = self.cipher.as_ref().ok_or(FrameError::Malformed)?;
         let end = splice.offset.checked_add(splice.length.into());
         let added = splice.offset..end.ok_or(FrameError::Malformed)?;
@@ -169,23 +181,32 @@ impl<Source: ContentSource> SendQueue<Source> {
         self.data.extend_from_slice(splice.tags);
         self.pushed_length += u64::from(splice.length);
         self.is_range_complete = added.end == splice.range_end;
-        match self.instructions.back_mut() {
-            Some(Instruction::Splice {
-                blob,
-                range,
-                range_end,
-            }) if (*blob, range.end, *range_end)
-                == (splice.blob, added.start, splice.range_end)
-                && added.start.is_multiple_of(MAX_PLAINTEXT_LENGTH as u64) =>
-            {
-                range.end = added.end;
-            }
-            _ => self.instructions.push_back(Instruction::Splice {
-                blob: splice.blob,
-                range: added,
-                range_end: splice.range_end,
-            }),
+        if let Some(Instruction::Splice { range, content }) = self.instructions.back_mut()
+            && content.is_reader_of(&splice)
+            && range.end == added.start
+            && added.start.is_multiple_of(MAX_PLAINTEXT_LENGTH as u64)
+        {
+            range.end = added.end;
+            return Ok(());
         }
+        let suspended_reader = self.suspended_reader.take();
+        let content = (suspended_reader.filter(|content| content.is_reader_of(&splice)))
+            .unwrap_or_else(|| {
+                let mut reader = source.open_reader(splice.blob, added.start..splice.range_end);
+                // A single earlier instruction is this response's head.
+                if self.instructions.len() > 1 {
+                    Source::prefetch(&mut reader);
+                }
+                Box::new(RangeReader {
+                    blob: splice.blob,
+                    range_end: splice.range_end,
+                    reader,
+                })
+            });
+        self.instructions.push_back(Instruction::Splice {
+            range: added,
+            content,
+        });
         Ok(())
     }
 
@@ -218,7 +239,6 @@ impl<Source: ContentSource> SendQueue<Source> {
     /// them queued. It stops early at a cache miss, after which `context` is woken.
     pub fn plan_records(
         &mut self,
-        source: &Source,
         context: &mut Context,
         max_length: usize,
         batch: &mut Batch,
@@ -232,7 +252,7 @@ impl<Source: ContentSource> SendQueue<Source> {
             data_offset += length;
             data_offset - length..data_offset
         };
-        for instruction in &self.instructions {
+        for instruction in &mut self.instructions {
             match *instruction {
                 _ if batch.wire_length >= wire_limit => break,
                 Instruction::Raw { .. } => break,
@@ -246,19 +266,9 @@ impl<Source: ContentSource> SendQueue<Source> {
                     plaintext: take_data(length),
                 }),
                 Instruction::Splice {
-                    blob,
                     ref range,
-                    range_end,
+                    ref mut content,
                 } => {
-                    self.reader
-                        .take_if(|reader| (reader.0, reader.1) != (blob, range_end));
-                    let (.., reader) = self.reader.get_or_insert_with(|| {
-                        (
-                            blob,
-                            range_end,
-                            source.open_reader(blob, range.start..range_end),
-                        )
-                    });
                     let mut chunk_range = 0..0;
                     for record in split_into_records(range.clone()) {
                         if batch.wire_length >= wire_limit {
@@ -266,7 +276,7 @@ impl<Source: ContentSource> SendQueue<Source> {
                         }
                         if record.end > chunk_range.end {
                             let Poll::Ready(chunk) =
-                                Source::poll_read(reader, context, record.start)?
+                                Source::poll_read(&mut content.reader, context, record.start)?
                             else {
                                 return Ok(());
                             };
@@ -338,7 +348,9 @@ impl<Source: ContentSource> SendQueue<Source> {
     }
 
     fn pop_instruction(&mut self) {
-        self.instructions.pop_front();
+        if let Some(Instruction::Splice { range, content }) = self.instructions.pop_front() {
+            self.suspended_reader = (range.end < content.range_end).then_some(content);
+        }
         if self.instructions.is_empty() && self.data.try_reclaim(RETAINED_CAPACITY + 1) {
             self.data = BytesMut::new();
         }

@@ -55,9 +55,13 @@ pub(super) enum LinkState {
     Closed(io::Error),
 }
 
+/// A link's [`Engine::get_link_preference`], which its worker keeps up to date.
+pub(super) type LinkPreference = Arc<Mutex<Option<(Duration, u8)>>>;
+
 enum Message {
     Client(Client, SocketAddr),
     Link(Box<LinkSocket>),
+    RetireLinks,
     Wake(usize),
     Drain,
 }
@@ -67,6 +71,7 @@ struct LinkSocket {
     input: BytesMut,
     is_silent: bool,
     state: watch::Sender<LinkState>,
+    preference: LinkPreference,
 }
 
 impl WorkerHandle {
@@ -117,16 +122,26 @@ impl WorkerHandle {
         self.send(Message::Client(client, address));
     }
 
-    /// Uses `stream` until it fails, and retires the links whose receivers have been dropped.
-    pub fn add_link(&self, stream: RelayStream) -> watch::Receiver<LinkState> {
+    /// Uses `stream` until it fails or is retired.
+    pub fn add_link(
+        &self,
+        stream: RelayStream,
+        preference: LinkPreference,
+    ) -> watch::Receiver<LinkState> {
         let (state, receiver) = watch::channel(LinkState::Live);
         self.send(Message::Link(Box::new(LinkSocket {
             stream,
             input: BytesMut::new(),
             is_silent: false,
             state,
+            preference,
         })));
         receiver
+    }
+
+    /// Closes the links whose state receivers have been dropped, once their responses have ended.
+    pub fn retire_links(&self) {
+        self.send(Message::RetireLinks);
     }
 
     pub fn is_accepting(&self) -> bool {
@@ -220,6 +235,10 @@ impl<Source: ContentSource> Worker<Source> {
         }
         handle.health.store(health as u8, Relaxed);
         for (&link_index, link) in &mut self.links {
+            // A retired link's successor has taken over its preference.
+            if !link.state.is_closed() {
+                *link.preference.lock() = self.engine.get_link_preference(link_index);
+            }
             let is_silent = self.engine.is_link_silent(link_index);
             if std::mem::replace(&mut link.is_silent, is_silent) != is_silent {
                 link.state.send_replace(if is_silent {
@@ -244,11 +263,13 @@ impl<Source: ContentSource> Worker<Source> {
                 let waker = Arc::new(ClientWaker { handle, index });
                 self.engine.add_client(client, address, waker.into(), now);
             }
-            Message::Link(link) => {
+            Message::RetireLinks => {
                 for (&link_index, _) in self.links.iter().filter(|(_, link)| link.state.is_closed())
                 {
                     self.engine.retire_link(link_index);
                 }
+            }
+            Message::Link(link) => {
                 let link_index = self.engine.add_link(now);
                 let result = self
                     .handle

@@ -17,6 +17,7 @@ use super::{
     body::OriginBody,
     count_error,
     input::{InputWindow, RequestBuffer},
+    pipeline::PipelineWindow,
     transport::Alert,
     unread::UnreadResponses,
 };
@@ -68,6 +69,7 @@ pub(crate) struct Established {
     pub(super) phase: Phase,
     pub(super) requests: RequestBuffer,
     window: InputWindow,
+    pipeline_window: PipelineWindow,
     /// When the handshake ended, a response started or the client last made progress.
     pub(super) progressed_at: Instant,
     /// When the first request was first deferred. It takes a new barrier for each attempt.
@@ -90,6 +92,7 @@ impl Established {
             phase: Phase::IDLE,
             requests: RequestBuffer::default(),
             window,
+            pipeline_window: PipelineWindow::new(now),
             progressed_at: now,
             deferred_since: None,
         }
@@ -119,7 +122,9 @@ impl Established {
         drained_length: u64,
         context: &mut Context,
     ) -> Transition {
-        if self.transport.apply_credit(drained_length, context)? > 0 {
+        let progress = self.transport.apply_credit(drained_length, context)?;
+        if progress > 0 {
+            self.pipeline_window.record_progress(progress, context.now);
             self.unread.apply_credit(drained_length);
             self.progressed_at = context.now;
         }
@@ -171,6 +176,7 @@ impl Established {
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
+        self.pipeline_window.record_progress(0, context.now);
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
         }
@@ -211,7 +217,8 @@ impl Established {
 
     /// Whether the responses that the client has not drained leave room for another.
     pub(super) fn has_pipeline_room(&self) -> bool {
-        self.transport.get_undrained_length() < PIPELINE_WINDOW && !self.unread.is_waiting()
+        self.transport.get_undrained_length() < self.pipeline_window.get_length()
+            && !self.unread.is_waiting()
     }
 
     pub(super) fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {
@@ -232,6 +239,9 @@ impl Established {
         head_started_at: Option<Instant>,
         context: &mut Context,
     ) -> Transition<Need> {
+        // RFC 9112, section 2.2: empty lines before a request are ignored.
+        let empty_lines = (self.requests.bytes.iter()).take_while(|byte| b"\r\n".contains(byte));
+        self.requests.consume(empty_lines.count());
         let input = &self.requests.bytes;
         if input.len() < MAX_HEAD_LENGTH
             && let Some(consumed) = self.window.take_credit()

@@ -22,6 +22,8 @@ pub(super) struct Handshaking {
     ciphertext: Vec<u8>,
     window: InputWindow,
     lengths: OutputLengths,
+    /// When the handshake began. It ends one round trip to the client later.
+    started_at: Instant,
     /// When the connection opened, the handshake began or the client last made progress.
     progressed_at: Instant,
 }
@@ -41,6 +43,7 @@ impl Handshaking {
             ciphertext: Vec::new(),
             window: InputWindow::default(),
             lengths: OutputLengths::default(),
+            started_at: now,
             progressed_at: now,
         }
     }
@@ -93,7 +96,7 @@ impl Handshaking {
         context: &mut Context,
     ) -> Transition<Option<Established>> {
         let handshake = self.handshake.take().unwrap_or_else(|| {
-            self.progressed_at = context.now;
+            (self.started_at, self.progressed_at) = (context.now, context.now);
             Handshake::new(&context.environment.certificates)
         });
         let (output, progress) = handshake.advance(&mem::take(&mut self.ciphertext));
@@ -111,13 +114,20 @@ impl Handshaking {
                 self.handshake = Some(handshake);
                 Ok(None)
             }
-            HandshakeProgress::Complete(session) => Ok(Some(Established::new(
-                Transport::open(self.id, session, self.lengths, token, context),
-                self.client_address,
-                self.client.clone(),
-                self.window,
-                context.now,
-            ))),
+            HandshakeProgress::Complete(session) => {
+                let transport = Transport::open(self.id, session, self.lengths, token, context);
+                if let Some(stream) = transport.get_stream() {
+                    let round_trip = context.now - self.started_at;
+                    context.environment.port.set_round_trip(stream, round_trip);
+                }
+                Ok(Some(Established::new(
+                    transport,
+                    self.client_address,
+                    self.client.clone(),
+                    self.window,
+                    context.now,
+                )))
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod established;
 mod frame_queue;
 mod handshake;
 mod input;
+mod pipeline;
 mod requests;
 mod sha256_cache;
 mod transport;

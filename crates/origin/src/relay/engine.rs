@@ -15,7 +15,7 @@ use splitkey_catalog::FreshState;
 use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
-    frame::{ConnectionId, EdgeFrame, LINK_ID, OriginFrame},
+    frame::{ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, OriginFrame, OriginLoad},
 };
 use splitkey_store::BlobRef;
 
@@ -90,6 +90,7 @@ pub struct Engine {
     tick_at: Instant,
     date_seconds: u64,
     has_quorum: bool,
+    load: OriginLoad,
 }
 
 impl Engine {
@@ -128,6 +129,7 @@ impl Engine {
             tick_at: now,
             date_seconds: 0,
             has_quorum: true,
+            load: OriginLoad::default(),
         })
     }
 
@@ -139,6 +141,7 @@ impl Engine {
             .as_secs();
         if mem::replace(&mut self.date_seconds, seconds) != seconds {
             self.environment.date = splitkey_http::to_http_date(seconds).to_string();
+            self.environment.site.set_unix_time(seconds);
         }
     }
 
@@ -204,12 +207,17 @@ impl Engine {
             let link = &mut self.links[index];
             match (frame, link.connections.get(&id).copied()) {
                 (EdgeFrame::Ping(value), _) => {
+                    if value & LOAD_PING_FLAG != 0 {
+                        link.announced_load.get_or_insert_default();
+                    }
+                    link.announce_load(self.load);
                     link.peer
                         .output
                         .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value))
                 }
                 (EdgeFrame::Drain, _) => link.peer.is_draining = true,
                 (EdgeFrame::Open { client_address }, _) => {
+                    link.announce_load(self.load);
                     self.open_connection(index, id, client_address, now)?
                 }
                 // The frame crossed this origin's Close.
@@ -384,6 +392,11 @@ impl Engine {
         }
     }
 
+    /// Sets what edges are told with the next answer on each link.
+    pub fn set_load(&mut self, load: OriginLoad) {
+        self.load = load;
+    }
+
     pub fn has_quorum(&self) -> bool {
         self.has_quorum
     }
@@ -407,6 +420,7 @@ impl Engine {
 
     fn send_status(&mut self, index: LinkIndex) {
         let accepting = self.has_quorum && !self.environment.is_draining;
+        self.links[index].announce_load(self.load);
         let peer = &mut self.links[index].peer;
         peer.is_draining |= self.environment.is_draining;
         peer.output.push(

@@ -5,12 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_link::frame::{ConnectionId, FrameError, LINK_OUTAGE_TIMEOUT};
+use splitkey_link::frame::{
+    ConnectionId, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, OriginFrame, OriginLoad,
+};
 
 use super::engine::ConnectionKey;
 use crate::{
     admission::{EdgeIndex, Queue, Stage},
     connection::Peer,
+    metrics::SentKind,
 };
 
 /// With more unsent bytes than this, a link gets no more bulk tags or body slices, so that small
@@ -51,6 +54,8 @@ pub(super) struct Link {
     pub body_queue: VecDeque<ConnectionKey>,
     pub is_runnable: bool,
     pub is_dirty: bool,
+    /// The load that the edge assumes, or `None` if it does not understand `Load` frames.
+    pub announced_load: Option<OriginLoad>,
     pub received_at: Instant,
     /// When the backlog last was empty or shrank.
     sent_at: Instant,
@@ -72,11 +77,23 @@ impl Link {
             body_queue: VecDeque::new(),
             is_runnable: false,
             is_dirty: false,
+            announced_load: None,
             received_at: now,
             sent_at: now,
             used_at: now,
             backlog_sample: (now, 0),
             accounted_memory: 0,
+        }
+    }
+
+    /// Sends `load` if it has changed. Call it when the edge gets an answer anyway, so that a change
+    /// costs no write to each of thousands of idle links.
+    pub fn announce_load(&mut self, load: OriginLoad) {
+        if let Some(announced_load) = &mut self.announced_load
+            && std::mem::replace(announced_load, load) != load
+        {
+            let frame = OriginFrame::Load(load);
+            self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
     }
 

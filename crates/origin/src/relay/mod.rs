@@ -2,6 +2,7 @@
 
 mod engine;
 mod link;
+mod load;
 mod lookup;
 mod poller;
 mod scheduler;
@@ -24,6 +25,7 @@ use self::worker::{Command, Worker};
 pub use self::{
     engine::{BarrierBatch, Engine, LinkIndex},
     link::LinkError,
+    load::LoadConfig,
     lookup::{LookupBatch, LookupResults},
 };
 pub use crate::connection::Sha256Cache;
@@ -61,6 +63,7 @@ pub fn start(
     dependencies: Dependencies,
     catalog: Catalog,
     worker_count: usize,
+    load_config: LoadConfig,
 ) -> anyhow::Result<Relay> {
     anyhow::ensure!(worker_count > 0, "worker_count must be at least 1");
     let mut mailboxes = Vec::new();
@@ -70,7 +73,7 @@ pub fn start(
         mailboxes.push((sender, worker.get_waker()));
         std::thread::Builder::new()
             .name("origin-relay".into())
-            .spawn(|| worker.run())?;
+            .spawn(move || worker.run(load_config))?;
     }
     Ok(Relay(Arc::new(Workers {
         mailboxes,

@@ -22,7 +22,9 @@ use tokio::{
 };
 
 use super::{
-    BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, LookupResults, poller::Poller,
+    BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, LookupResults,
+    load::{LoadConfig, LoadSampler},
+    poller::Poller,
     scheduler::ReadQuotas,
 };
 
@@ -74,6 +76,7 @@ struct Socket {
 
 pub(super) struct Worker {
     engine: Engine,
+    catalog: Catalog,
     barrier_port: BarrierPort,
     catalog_state: watch::Receiver<Arc<CatalogState>>,
     poller: Poller,
@@ -110,7 +113,8 @@ impl Worker {
         Ok(Self {
             engine,
             catalog_state: catalog.subscribe(),
-            barrier_port: BarrierPort::new(catalog, poller.get_waker()),
+            barrier_port: BarrierPort::new(catalog.clone(), poller.get_waker()),
+            catalog,
             poller,
             commands,
             sockets: FxHashMap::default(),
@@ -134,15 +138,20 @@ impl Worker {
     }
 
     /// Runs until a drain is complete or the relay is dropped.
-    pub fn run(mut self) {
+    pub fn run(mut self, load_config: LoadConfig) {
         let mut events = mio::Events::with_capacity(1024);
         let waker = self.get_waker();
+        let mut load_sampler = LoadSampler::new(load_config, Instant::now());
         loop {
             let now = Instant::now();
             if !self.handle_commands(now) {
                 return;
             }
             self.engine.set_date(SystemTime::now());
+            if let Some(load) = load_sampler.sample_load(|| self.catalog.get_barrier_latency(), now)
+            {
+                self.engine.set_load(load);
+            }
             self.disconnect_revoked_edges();
             let early_barrier = self.read_links(now);
             let schedule = self.drive_barriers(early_barrier, &waker, now);

@@ -16,6 +16,10 @@ const SLOW_GROWTH_LENGTH: u64 = 16 << 20;
 const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
 const MIN_RESERVE: u64 = 512 << 10;
+/// A client may drain at this many bytes per second before a credit can tell, so the reserve and the
+/// lookahead also cover one round trip at this rate.
+const BURST_RATE: f64 = (64 << 20) as f64;
+const MAX_BURST_LENGTH: u64 = 8 << 20;
 
 /// From this age, counted from its first credit, a connection's outage reserve is built along with
 /// that of another. Most aborts happen earlier.
@@ -82,6 +86,8 @@ impl Demand {
 #[derive(Default)]
 pub(super) struct DrainMeter {
     drained: u64,
+    /// One round trip at [`BURST_RATE`].
+    burst_length: u64,
     /// Drained bytes, decaying exponentially with [`RESERVE_DURATION`] as the time constant.
     recent_bytes: f64,
     updated_at: Option<Instant>,
@@ -92,6 +98,10 @@ pub(super) struct DrainMeter {
 }
 
 impl DrainMeter {
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.burst_length = MAX_BURST_LENGTH.min((BURST_RATE * round_trip.as_secs_f64()) as u64);
+    }
+
     pub fn record_credit(&mut self, drained: u64, now: Instant) {
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
         let periods = elapsed.div_duration_f64(RESERVE_DURATION);
@@ -122,9 +132,10 @@ impl DrainMeter {
     /// Returns the thresholds as positions in the connection's plaintext stream.
     pub fn get_demand(&self, config: &TaggingConfig) -> Demand {
         let (drained, max_lookahead) = (self.drained, config.max_lookahead.as_u64());
-        let lookahead = (INITIAL_LOOKAHEAD + drained).min(max_lookahead.max(INITIAL_LOOKAHEAD));
+        let lookahead = (INITIAL_LOOKAHEAD + self.burst_length + drained)
+            .min(max_lookahead.max(INITIAL_LOOKAHEAD));
         let ideal_reserve = MIN_RESERVE + self.recent_bytes as u64;
-        let reserve = ideal_reserve.min(lookahead / 2);
+        let reserve = (ideal_reserve + self.burst_length).min(lookahead / 2);
         let shared_lookahead =
             INITIAL_SHARED_LOOKAHEAD + drained - drained.min(SLOW_GROWTH_LENGTH) / 2;
         Demand {

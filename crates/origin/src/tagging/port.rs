@@ -177,6 +177,13 @@ impl TagPort {
         id
     }
 
+    /// Lets the stream's tags run further ahead of a distant client.
+    pub fn set_round_trip(&mut self, id: StreamId, round_trip: Duration) {
+        if let Some(stream) = find_stream(&mut self.links, id) {
+            stream.meter.set_round_trip(round_trip);
+        }
+    }
+
     /// Discards the stream's key and the output that it has not emitted.
     pub fn close_stream(&mut self, id: StreamId) {
         if let Some(stream) = find_stream(&mut self.links, id) {

@@ -431,20 +431,23 @@ impl Scheduler {
             cursor.saturating_sub(demand.drained) as f64 / demand.bytes_per_second;
         let deadline = now + Duration::from_secs_f64(buffered_seconds / 2.0);
         let refill_seconds = (demand.refill.min(end) - cursor) as f64 / GUARANTEED_RATE;
+        // A reserve that is only being topped up lacks a credit interval of its length.
+        let urgent_eighths = if is_optional { 7 } else { 4 };
         let sweep = Sweep {
             is_optional,
             virtual_finish_time: deadline
                 + Duration::from_secs_f64(refill_seconds).min(MAX_REFILL_DURATION),
             deadline,
             leader_index: index,
-            is_urgent: cursor <= demand.drained.midpoint(demand.due),
+            is_urgent: cursor
+                <= demand.drained + (demand.due - demand.drained) / 8 * urgent_eighths,
             min_goal: demand.due.min(end),
             max_goal: demand.refill.max(last_cursor).min(end),
             queue: Queue::Memory,
         };
         self.end_sweep(index);
         self.insert_sweep(sweep);
-        if is_optional && sweep.is_urgent {
+        if is_optional && cursor <= demand.drained.midpoint(demand.due) {
             self.start_catch_up(sweep, cursor);
         }
     }

@@ -81,7 +81,7 @@ pub(super) struct Stream {
     state: State,
     /// Plaintext bytes emitted so far.
     position: u64,
-    meter: DrainMeter,
+    pub meter: DrainMeter,
     /// The end position and pin of each blob range whose content the edge may still have to fetch.
     undrained_pins: VecDeque<(u64, BlobPin)>,
 }

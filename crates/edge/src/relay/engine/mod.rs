@@ -20,6 +20,7 @@ use super::{
     connection::{Connection, InputEvent, Phase, Route},
     limits::WriteBacklog,
     link::{Link, LinkHealth},
+    selection::choose_origin,
 };
 use crate::metrics::Outcome;
 
@@ -39,7 +40,6 @@ pub struct Engine<Socket, Source: ContentSource> {
     write_backlog: WriteBacklog,
     input_buffer: Box<[u8]>,
     open_count: u64,
-    last_link_index: usize,
     sweep_time: Instant,
     retry_resume_time: Instant,
     is_draining: bool,
@@ -58,7 +58,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             write_backlog: WriteBacklog::default(),
             input_buffer: vec![0; INPUT_WINDOW as usize].into(),
             open_count: 0,
-            last_link_index: 0,
             sweep_time: now,
             retry_resume_time: now,
             is_draining: false,
@@ -144,6 +143,13 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         healths.max().unwrap_or(LinkHealth::Unavailable)
     }
 
+    /// Returns the latency and rank of a link's origin, if it is measured and accepts connections.
+    pub(super) fn get_link_preference(&self, link_index: usize) -> Option<(Duration, u8)> {
+        let link = &self.links[link_index];
+        let latency = link.candidate.get_latency()?;
+        (link.get_health() == LinkHealth::Accepting).then_some((latency, link.candidate.load.rank))
+    }
+
     /// Whether this worker lacks the CPU time for another connection.
     pub fn is_overloaded(&self) -> bool {
         self.write_backlog.is_overloaded
@@ -173,6 +179,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     self.links[link_index].handle_status(accepting)
                 }
                 OriginFrame::Pong(value) => self.links[link_index].handle_pong(value, now),
+                OriginFrame::Load(load) => self.links[link_index].candidate.load = load,
                 // The frame crossed this edge's `Close`.
                 _ => {}
             }
@@ -190,7 +197,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 tag,
                 plaintext,
             } => queue.push_literal(content_type, tag, plaintext)?,
-            OriginFrame::Splice(splice) => queue.push_splice(splice)?,
+            OriginFrame::Splice(splice) => queue.push_splice(splice, &self.source)?,
             OriginFrame::InputCredit { consumed } => {
                 connection.input_limit = consumed.saturating_add(INPUT_WINDOW);
             }
@@ -198,7 +205,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 self.handle_close(index, link_index, reason, now);
                 return Ok(());
             }
-            OriginFrame::Status { .. } | OriginFrame::Pong(_) => return Err(FrameError::Malformed),
+            OriginFrame::Status { .. } | OriginFrame::Pong(_) | OriginFrame::Load(_) => {
+                return Err(FrameError::Malformed);
+            }
         }
         connection.phase = Phase::Relaying;
         self.output.schedule(index, connection);
@@ -211,6 +220,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     fn handle_close(&mut self, index: usize, link_index: usize, reason: CloseReason, now: Instant) {
         let connection = &mut self.connections[index];
         connection.route = None;
+        self.links[link_index].candidate.connection_count -= 1;
         let outcome = match reason {
             CloseReason::Finished => return self.finish_connection(index, now),
             CloseReason::Aborted => Outcome::OriginAborted,
@@ -252,8 +262,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
     }
 
-    /// Opens the connection on the healthiest link, with ties broken in rotation. Returns false if
-    /// no link has `min_health`.
+    /// Opens the connection on one of the healthiest links. Returns false if no link has `min_health`.
     fn open_route(
         &mut self,
         index: usize,
@@ -261,27 +270,21 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         excluded_link: Option<usize>,
         now: Instant,
     ) -> bool {
-        let is_available = |link_index: usize| now >= self.links[link_index].backoff_end_time;
-        let best_link = self
-            .links
-            .iter()
-            .map(|(link_index, link)| (link.get_health(), link_index))
-            .filter(|&(health, link_index)| {
-                health >= min_health && Some(link_index) != excluded_link
+        let healths = (self.links.iter())
+            .filter(|&(link_index, _)| Some(link_index) != excluded_link)
+            .map(|(_, link)| link.get_health());
+        let health = healths.fold(min_health, LinkHealth::max);
+        let candidates = (self.links.iter_mut())
+            .filter(|(link_index, link)| {
+                Some(*link_index) != excluded_link
+                    && link.get_health() == health
+                    && now >= link.backoff_end_time
             })
-            .max_by_key(|&(health, link_index)| {
-                (
-                    health,
-                    is_available(link_index),
-                    link_index < self.last_link_index,
-                )
-            });
-        let Some((_, link_index)) = best_link.filter(|&(_, link_index)| is_available(link_index))
-        else {
+            .map(|(link_index, link)| (link_index, &mut link.candidate));
+        self.open_count += 1;
+        let Some(link_index) = choose_origin(candidates.collect(), self.open_count, now) else {
             return false;
         };
-        self.last_link_index = link_index;
-        self.open_count += 1;
         let id = self.open_count << INDEX_BITS | index as u64;
         self.connections[index].open_route(Route { link_index, id }, &mut self.links, now);
         true

@@ -111,7 +111,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let batch = &mut self.output.batch;
         let (first_record, wire_start) = (batch.records.len(), batch.wire_length);
         let mut context = Context::from_waker(&connection.waker);
-        let result = queue.plan_records(&self.source, &mut context, max_length, batch);
+        let result = queue.plan_records(&mut context, max_length, batch);
         connection.is_waiting_for_content = max_length > 0 && batch.wire_length == wire_start;
         if batch.wire_length > wire_start {
             self.output.writes.push(PlannedWrite {

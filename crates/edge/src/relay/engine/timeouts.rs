@@ -35,7 +35,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let links = self.links.iter().map(|(_, link)| link);
         let needs_sweep =
             !self.connections.is_empty() || links.clone().any(|link| link.is_disposable());
-        (links.map(|link| link.get_deadline(&self.config)))
+        (links.clone().map(|link| link.get_deadline(&self.config)))
+            .chain(links.filter_map(|link| link.get_flush_time()))
             .chain(needs_sweep.then_some(self.sweep_time))
             .min()
     }
@@ -47,6 +48,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.sweep_time = now + SWEEP_INTERVAL;
         }
         for (_, link) in &mut self.links {
+            link.update_deferred_output(now);
             if link.get_deadline(&self.config) <= now {
                 link.handle_timeout(now);
                 needs_sweep |= link.liveness > Liveness::Responsive;
