@@ -1,3 +1,5 @@
+mod identity;
+
 use std::{fs, io::Read, net::TcpStream, path::Path, process::Command, time::SystemTime};
 
 use anyhow::Result;

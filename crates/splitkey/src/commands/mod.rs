@@ -6,6 +6,7 @@ pub(crate) mod dev;
 mod dns;
 mod doctor;
 mod edge;
+mod edges;
 mod enroll;
 mod export;
 mod get;
@@ -21,6 +22,7 @@ mod recover;
 mod remove;
 mod revoke;
 mod rollback;
+mod rotate_ca;
 mod settings;
 mod status;
 
@@ -37,7 +39,12 @@ pub enum Command {
     Init(init::Arguments),
     /// Create the credential and configuration of an edge or another node
     Enroll(enroll::Arguments),
-    /// Disconnect an edge and refuse its credential
+    /// Change where an enrolled edge is
+    #[command(subcommand)]
+    Edges(edges::Action),
+    /// Replace the cluster CA in three steps, without an outage
+    RotateCa(rotate_ca::Arguments),
+    /// Disconnect a node or a publisher and refuse its credential
     Revoke(revoke::Arguments),
     /// Show the state of the origins and edges
     Status(status::Arguments),
@@ -88,6 +95,8 @@ impl Command {
             Self::Dev(arguments) => dev::run(arguments).await,
             Self::Init(arguments) => init::run(arguments),
             Self::Enroll(arguments) => enroll::run(arguments),
+            Self::Edges(action) => edges::run(action).await,
+            Self::RotateCa(arguments) => rotate_ca::run(arguments),
             Self::Revoke(arguments) => revoke::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,

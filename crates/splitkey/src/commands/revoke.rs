@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use futures::future::join_all;
 use splitkey_admin_api::{
     credentials::{ProbeQuorum, RevokeCredential},
@@ -83,10 +83,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// Returns the roles in which the origins, or the files beside `config_file`, know `name`.
 async fn find_roles(admin: &Admin, config_file: &Path, name: &str) -> anyhow::Result<Vec<Role>> {
     let status = collect_status(&admin.rpc, &admin.origins).await;
-    ensure!(
-        status.origins.iter().any(|origin| origin.version.is_some()),
-        "no origin is reachable; see `splitkey status`"
-    );
+    if status.origins.iter().all(|origin| origin.version.is_none()) {
+        let errors = Vec::from_iter(
+            status
+                .origins
+                .iter()
+                .filter_map(|origin| origin.error.as_deref()),
+        );
+        bail!("no origin is reachable: {}", errors.join("; "));
+    }
     let enrolled = list_credentials(config_file);
     let is_known = |role: &Role| {
         let key = role.format_revocation_key(name);

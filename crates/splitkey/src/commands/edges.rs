@@ -1,0 +1,67 @@
+//! `splitkey edges`.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use splitkey_admin_api::{credentials::AssignPlacement, status::collect_status};
+use splitkey_publisher::Session;
+
+use crate::{
+    admin::{Admin, AdminArguments},
+    enrollment::{PlacementArguments, parse_name},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Change the region or the addresses to which an edge is bound
+    Set {
+        #[command(flatten)]
+        admin: AdminArguments,
+        /// The name given to `enroll`
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[command(flatten)]
+        placement: PlacementArguments,
+    },
+}
+
+pub async fn run(
+    Action::Set {
+        admin,
+        name,
+        placement,
+    }: Action,
+) -> anyhow::Result<()> {
+    let admin = Admin::load(&admin.config).await?;
+    let status = collect_status(&admin.rpc, &admin.origins).await;
+    let current = status.edges.into_iter().find(|edge| edge.name == name);
+    let current = current.map(|edge| splitkey_link::Placement {
+        region: edge.region,
+        link_address: edge.link_address,
+        public_addresses: edge.public_addresses,
+    });
+    let is_known = current.is_some();
+    let placement = placement
+        .create_placement(current)
+        .with_context(|| match is_known {
+            true => format!("cannot change {name}"),
+            false => format!("no running origin has heard from an edge named {name}"),
+        })?;
+    let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
+    let (client, request) = (&session.client, &(name, placement));
+    session
+        .run_with_failover(|origin| async move {
+            Ok(client.invoke(AssignPlacement, origin, request).await?)
+        })
+        .await?;
+    let (name, placement) = request;
+    print_outcome!(
+        "{name} is bound to region {}, addresses {:?} and link address {}. Set the same in its edge.toml.",
+        placement.region,
+        placement.public_addresses,
+        placement.link_address
+    );
+    Ok(())
+}

@@ -1,0 +1,139 @@
+//! `splitkey rotate-ca`. It changes only the files beside the admin configuration. Each step must
+//! reach every node before the next, and may be repeated.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use splitkey_link::{Authority, PeerIdentity, Role, read_pem};
+
+use crate::{
+    files::{PUBLIC_MODE, SECRET_MODE, write_file_durably},
+    issuance::{
+        CA_CERTIFICATE_FILE, CA_PRIVATE_KEY_FILE, get_site_directory, list_credentials,
+        load_authority,
+    },
+};
+
+/// The new CA's key, from `trust` until `reissue`.
+const NEXT_KEY_FILE: &str = "cluster-ca.next.key";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The admin.toml that `init` wrote, beside the cluster CA's key and the nodes' directories
+    #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
+    config: PathBuf,
+    #[arg(value_enum)]
+    step: Step,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Step {
+    /// Create the new CA, and trust both
+    Trust,
+    /// Issue every credential again, from the new CA
+    Reissue,
+    /// Trust only the new CA
+    Finish,
+}
+
+struct Site<'a> {
+    directory: &'a Path,
+    credentials: Vec<(PathBuf, PeerIdentity)>,
+}
+
+pub fn run(Arguments { config, step }: Arguments) -> anyhow::Result<()> {
+    let site = Site {
+        directory: get_site_directory(&config),
+        credentials: list_credentials(&config),
+    };
+    let instructions = match step {
+        Step::Trust => site.trust_new_authority()?,
+        Step::Reissue => site.reissue_credentials()?,
+        Step::Finish => site.drop_old_authority()?,
+    };
+    print_outcome!(
+        "Changed the files of {} credentials:",
+        site.credentials.len()
+    );
+    for (path, identity) in &site.credentials {
+        print_outcome!("  {}  {}", identity.name, path.display());
+    }
+    print_outcome!("{instructions}");
+    Ok(())
+}
+
+impl Site<'_> {
+    fn trust_new_authority(&self) -> anyhow::Result<&'static str> {
+        let current = load_authority(self.directory)?;
+        let next_key_path = self.directory.join(NEXT_KEY_FILE);
+        let next = match self.load_next_authority() {
+            Ok(next) => next,
+            Err(_) => {
+                ensure!(
+                    current.certificate_pem() == current.get_own_certificate_pem(),
+                    "the previous rotation still needs `splitkey rotate-ca finish`"
+                );
+                Authority::generate()?
+            }
+        };
+        write_file_durably(&next_key_path, next.private_key_pem(), SECRET_MODE)?;
+        self.write_trusted_certificates(&[&current, &next])?;
+        Ok(
+            "Copy cluster-ca.pem to each of these nodes and reload it. Then run `splitkey rotate-ca reissue`.",
+        )
+    }
+
+    fn reissue_credentials(&self) -> anyhow::Result<&'static str> {
+        let next = (self.load_next_authority()).context("run `splitkey rotate-ca trust` first")?;
+        for (path, identity) in &self.credentials {
+            let mut identity = identity.clone();
+            // Digest clients expect the key that an edge's open links began with.
+            if identity.role != Role::Edge {
+                let (private_key, public_key) = Authority::generate_node_key()?;
+                write_file_durably(&path.with_extension("key"), private_key, SECRET_MODE)?;
+                identity.public_key = public_key;
+            }
+            write_file_durably(path, next.reissue_certificate(&identity)?, PUBLIC_MODE)?;
+        }
+        for path in self.list_files(CA_PRIVATE_KEY_FILE) {
+            write_file_durably(&path, next.private_key_pem(), SECRET_MODE)?;
+        }
+        std::fs::remove_file(self.directory.join(NEXT_KEY_FILE))?;
+        Ok(
+            "Copy the .pem and .key files to each of these nodes and reload it. A credential that is not \
+            listed needs a new `splitkey enroll`. Then run `splitkey rotate-ca finish`.",
+        )
+    }
+
+    fn drop_old_authority(&self) -> anyhow::Result<&'static str> {
+        ensure!(
+            !self.directory.join(NEXT_KEY_FILE).exists(),
+            "run `splitkey rotate-ca reissue` first"
+        );
+        self.write_trusted_certificates(&[&load_authority(self.directory)?])?;
+        Ok("Copy cluster-ca.pem to each of these nodes and reload it.")
+    }
+
+    fn load_next_authority(&self) -> anyhow::Result<Authority> {
+        Authority::from_pem(
+            &read_pem(&self.directory.join(CA_CERTIFICATE_FILE))?,
+            &read_pem(&self.directory.join(NEXT_KEY_FILE))?,
+        )
+    }
+
+    fn write_trusted_certificates(&self, authorities: &[&Authority]) -> anyhow::Result<()> {
+        let text = String::from_iter(authorities.iter().map(|ca| ca.get_own_certificate_pem()));
+        (self.list_files(CA_CERTIFICATE_FILE).iter())
+            .try_for_each(|path| write_file_durably(path, &text, PUBLIC_MODE))
+    }
+
+    /// Returns the existing files called `name`, in the site's directory and beside its credentials.
+    fn list_files(&self, name: &str) -> BTreeSet<PathBuf> {
+        let paths = (self.credentials.iter()).map(|(path, _)| path.with_file_name(name));
+        let paths = paths.chain([self.directory.join(name)]);
+        paths.filter(|path| path.exists()).collect()
+    }
+}
