@@ -81,6 +81,13 @@ def parse_arguments() -> argparse.Namespace:
         help="FLEET may be `all`; ROLE is `origin` or `edge`; {site} becomes the node's site",
     )
     plan.add_argument(
+        "--without-regions",
+        action="append",
+        default=[],
+        metavar="FLEET",
+        help="omit the `region` key of this fleet's origins, which layout `spread` sets",
+    )
+    plan.add_argument(
         "--package-directory",
         type=resolve_path,
         default=TARGET_DIRECTORY / "wide-area-packages",
@@ -153,12 +160,17 @@ def create_plan(
     arguments: argparse.Namespace, addresses: dict[str, str], directory: Path
 ) -> None:
     fleets = arguments.fleet or [("splitkey", TARGET_DIRECTORY / "release/splitkey")]
+    region_settings = [
+        f'{name}:origin:region = "{{site}}"'
+        for name, _ in fleets
+        if arguments.layout == "spread" and name not in arguments.without_regions
+    ]
     Plan(
         arguments.layout,
         arguments.jobs,
         arguments.nginx,
         {name: str(resolve_path(binary)) for name, binary in fleets},
-        arguments.set,
+        arguments.set + region_settings,
         addresses,
         str(arguments.package_directory),
         arguments.megabits_per_second,
