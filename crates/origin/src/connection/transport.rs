@@ -215,6 +215,9 @@ impl Transport {
             .environment
             .port
             .push_blob_range(stream, pin, offset, length);
+        if self.range_ends.len() > 1 {
+            context.environment.port.update_demand(stream, context.now);
+        }
     }
 
     pub(super) fn write_alert(&mut self, alert: Alert, context: &mut Context) {

@@ -20,6 +20,8 @@ const MIN_RESERVE: u64 = 512 << 10;
 /// lookahead also cover one round trip at this rate.
 const BURST_RATE: f64 = (64 << 20) as f64;
 const MAX_BURST_LENGTH: u64 = 8 << 20;
+/// How far ahead a range is tagged only because another waits behind it: the largest pipeline window.
+const MAX_EXTENSION: u64 = 64 << 20;
 
 /// From this age, counted from its first credit, a connection's outage reserve is built along with
 /// that of another. Most aborts happen earlier.
@@ -63,6 +65,18 @@ impl Demand {
             refill: self.refill + self.outage_reserve,
             shared_limit: self.shared_limit + self.outage_reserve,
             outage_reserve: 0,
+            ..self
+        }
+    }
+
+    /// Makes everything before `end` urgent, as far as the lookahead allows.
+    pub fn extend_to(self, end: u64) -> Self {
+        let end = end.min(self.limit).min(self.drained + MAX_EXTENSION);
+        Self {
+            urgent: self.urgent.max(end),
+            due: self.due.max(end),
+            refill: self.refill.max(end),
+            shared_limit: self.shared_limit.max(end),
             ..self
         }
     }

@@ -13,7 +13,7 @@ use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
     INLINE_LIMIT, StreamId, TagSink, TaggingState, WINDOW_SIZE,
-    demand::DrainMeter,
+    demand::{Demand, DrainMeter},
     load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
     scheduler::Download,
@@ -215,9 +215,22 @@ impl Stream {
         }
     }
 
-    fn schedule_range(&mut self, blob: BlobRef, range: Range<u64>, context: Context<'_>) {
-        let demand = self.meter.get_demand(&context.shared.config);
+    /// Returns the demand for `range`, which starts at the current position.
+    fn get_range_demand(&self, range: &Range<u64>, shared: &TaggingState) -> Demand {
+        let demand = self.meter.get_demand(&shared.config);
         let demand = demand.convert_to_offsets(self.position, range.start);
+        // The edge learns of the next range, and starts its fill, only after this one's last tag.
+        let is_followed = (self.outputs.iter())
+            .any(|output| matches!(output, Output::Blob { is_started, .. } if !is_started));
+        if is_followed {
+            demand.extend_to(range.end)
+        } else {
+            demand
+        }
+    }
+
+    fn schedule_range(&mut self, blob: BlobRef, range: Range<u64>, context: Context<'_>) {
+        let demand = self.get_range_demand(&range, context.shared);
         let recipient = Arc::new(Recipient {
             mailbox: Arc::clone(context.mailbox),
             stream_id: self.id,
@@ -251,14 +264,16 @@ impl Stream {
             .pop_front_if(|(end, _)| *end <= drained)
             .is_some()
         {}
+        self.update_demand(shared, now)
+    }
+
+    /// Returns the same as [`Self::handle_credit`].
+    pub fn update_demand(&self, shared: &TaggingState, now: Instant) -> bool {
         let State::Scheduled(scheduled) = &self.state else {
             return false;
         };
         let offset = scheduled.unemitted.start;
-        let demand = self
-            .meter
-            .get_demand(&shared.config)
-            .convert_to_offsets(self.position, offset);
+        let demand = self.get_range_demand(&scheduled.unemitted, shared);
         scheduled
             .recipient
             .urgent_offset
