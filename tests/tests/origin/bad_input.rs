@@ -122,6 +122,8 @@ fn stalled_clients_time_out() -> Result<()> {
         &["http.request_timeout=\"3s\"", "http.idle_timeout=\"4s\""],
     )?;
     let mut idle_client = cluster.connect(0, Mode::Sha256)?;
+    // An empty line is not the start of a request.
+    idle_client.send_bytes("\r\n")?;
     let mut stalled_client = cluster.connect(0, Mode::Sha256)?;
     stalled_client.send_bytes("GET / HTTP/1.1\r\nHost")?;
     let reply = exchange_raw_bytes(&cluster, &create_client_hello(3, ECDSA_AES128_SHA))?;
