@@ -1,4 +1,4 @@
-//! Kills or pauses the leader, or blocks all links between origins for a second, under load.
+//! Kills or pauses the leader, or blocks or discards all bytes between origins for a second, under load.
 //! Measures how long the origins that keep running make clients and publishers wait.
 //!
 //! `cargo build --release && cargo bench --workspace --bench failover -- RTT_MS TRIAL_COUNT [FAULT]`
@@ -21,6 +21,7 @@ enum Fault {
     Kill,
     Pause,
     Blackout,
+    Discard,
 }
 
 /// Returns the times between two successes of `attempt`, shortest first, or `None` if it ends in
@@ -105,6 +106,11 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
                 sleep(BLACKOUT_TIME);
                 set_blocked(proxies, false);
             }
+            Fault::Discard => {
+                proxies.iter().for_each(|proxy| proxy.set_discarding(true));
+                sleep(BLACKOUT_TIME);
+                proxies.iter().for_each(|proxy| proxy.set_discarding(false));
+            }
         }
         let final_count = publish_count.load(SeqCst) + 3;
         wait_until("publishing resumes", || {
@@ -126,8 +132,8 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
         );
         ensure!(!gaps.is_empty(), "no connection survived");
         println!(
-            "{fault:?} in term {term}: longest read gap {:.0?} on {} connections; publishes: \
-             median {:.0?}, longest {:.0?}; {} barrier timeouts",
+            "{fault:?} in term {term}: longest read gap {:.2?} on {} connections; publishes: \
+             median {:.2?}, longest {:.2?}; {} barrier timeouts",
             gaps.iter().max().unwrap_or(&Duration::ZERO),
             gaps.len(),
             publishes[(publishes.len() - 1) / 2],
@@ -137,7 +143,7 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
                 .sum("splitkey_consensus_barrier_timeouts_total"),
         );
         match fault {
-            Fault::Blackout => Ok(()),
+            Fault::Blackout | Fault::Discard => Ok(()),
             Fault::Kill | Fault::Pause => leader.restart(),
         }
     })
@@ -146,7 +152,7 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
 fn main() -> Result<()> {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
     let (milliseconds, trial_count) = (numbers.next().unwrap_or(0), numbers.next().unwrap_or(6));
-    let mut faults = vec![Fault::Kill, Fault::Pause, Fault::Blackout];
+    let mut faults = vec![Fault::Kill, Fault::Pause, Fault::Blackout, Fault::Discard];
     let is_named = |fault: &Fault| {
         std::env::args().any(|name| name.eq_ignore_ascii_case(&format!("{fault:?}")))
     };

@@ -1,7 +1,7 @@
 //! Requests to whichever origin works.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
 
@@ -34,6 +34,8 @@ pub struct Session {
     pub(super) timeout: Duration,
     origins: Vec<Endpoint>,
     origin_index: AtomicUsize,
+    /// How often an unresponsive origin was abandoned.
+    failover_count: AtomicU32,
 }
 
 pub(super) fn describe_absent_path(path: &CatalogPath, generation: u64) -> PublishError {
@@ -57,6 +59,7 @@ impl Session {
             timeout,
             origins,
             origin_index: AtomicUsize::new(0),
+            failover_count: AtomicU32::new(0),
         };
         if let Some(index) = session.find_responsive_origin(|_| true).await {
             session.origin_index.store(index, Ordering::Relaxed);
@@ -88,21 +91,27 @@ impl Session {
     }
 
     /// Returns once `origin` leaves a probe unanswered for much longer than another origin does.
-    /// A fixed timeout cannot tell a frozen origin from a long upload. The tolerance grows with the
-    /// time already spent, which a failover discards.
+    /// A fixed timeout cannot tell a frozen origin from a long upload. An upload that delays probes
+    /// raises the tolerance, and so does each failover, which may have discarded its progress.
     async fn wait_until_unresponsive(&self, origin: &Endpoint) {
-        let start = Instant::now();
+        let mut longest_probe = Duration::ZERO;
         while self.origins.len() > 1 {
             sleep(PROBE_INTERVAL).await;
+            let (start, failover_count) =
+                (Instant::now(), self.failover_count.load(Ordering::Relaxed));
             let other_reply = async {
-                self.find_responsive_origin(|index| self.origins[index] != *origin)
-                    .await?;
-                sleep(PROBE_INTERVAL + start.elapsed() / 2).await;
-                Some(())
+                // All probes can fail during an election.
+                let is_other = |index: usize| self.origins[index] != *origin;
+                while self.find_responsive_origin(is_other).await.is_none() {
+                    sleep(PROBE_INTERVAL / 4).await;
+                }
+                sleep((PROBE_INTERVAL + 2 * longest_probe) * (1 + failover_count)).await;
             };
             tokio::select! {
-                _ = self.probe_origin(origin) => {}
-                Some(()) = other_reply => return,
+                result = self.probe_origin(origin) => if result.is_ok() {
+                    longest_probe = longest_probe.max(start.elapsed());
+                },
+                () = other_reply => return,
             }
         }
         std::future::pending().await
@@ -121,9 +130,11 @@ impl Session {
         let mut failures = vec![String::new(); self.origins.len()];
         loop {
             let index = self.origin_index.load(Ordering::Relaxed);
+            let mut is_unresponsive = false;
             let result = tokio::select! {
                 result = attempt(&self.origins[index]) => result,
                 () = self.wait_until_unresponsive(&self.origins[index]) => {
+                    is_unresponsive = true;
                     Err(rpc::Error::Transport("the origin stopped responding".into()).into())
                 }
             };
@@ -150,10 +161,14 @@ impl Session {
             );
             let next_index =
                 (responsive.await.ok().flatten()).unwrap_or((index + 1) % self.origins.len());
-            let _ = self.origin_index.compare_exchange(
+            let switch = self.origin_index.compare_exchange(
                 index,
                 next_index,
                 Ordering::Relaxed,
+                Ordering::Relaxed,
+            );
+            (self.failover_count).fetch_add(
+                u32::from(is_unresponsive && switch.is_ok()),
                 Ordering::Relaxed,
             );
             sleep(delays.next().unwrap_or_default()).await;

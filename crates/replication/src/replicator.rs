@@ -26,7 +26,7 @@ use splitkey_link::{
 use splitkey_store::{BlobRef, BlobStore};
 use tokio::{
     sync::{Notify, Semaphore},
-    time::{sleep, timeout},
+    time::sleep,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -45,7 +45,7 @@ use super::{
 const MAX_BULK_TRANSFERS: usize = 8;
 /// A transfer that could not write lasts this much longer, so that requests do not repeat it at once.
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_DELAY: Duration = Duration::from_millis(20);
 
 pub(super) static SENT_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -249,26 +249,33 @@ impl Replicator {
     /// Returns once every origin has stored `blobs`, has failed to, or has stopped responding.
     pub(super) async fn store_on_all(&self, blobs: Arc<[BlobRef]>) {
         let view = self.get_cluster_view();
-        let requests = view.members.iter().map(|member| async {
-            let probe = FindMissing { blobs: Vec::new() };
-            let wait_until_unresponsive = async {
-                loop {
-                    sleep(PROBE_TIMEOUT / 2).await;
-                    let reply = timeout(
-                        PROBE_TIMEOUT,
-                        self.find_missing_at_peer(&member.endpoint, &probe),
-                    );
-                    if member.endpoint.name != self.0.name && reply.await.is_err() {
-                        break;
-                    }
-                }
-            };
-            tokio::select! {
-                _ = self.clone().store_on_member(member.endpoint.clone(), blobs.clone()) => {}
-                () = wait_until_unresponsive => {}
-            }
+        let members = view.members.iter().map(|member| &member.endpoint);
+        let responsive = members.filter(|member| !self.0.catalog.is_silent(&member.name));
+        let requests = responsive.map(|member| {
+            let request = self.clone().store_on_member(member.clone(), blobs.clone());
+            self.run_unless_silent(member, request)
         });
         futures::future::join_all(requests).await;
+    }
+
+    /// Gives up on `operation` once `origin` is paused or cut off. The connection's keep-alive would
+    /// take seconds longer, because it must not fail under bulk transfers.
+    async fn run_unless_silent<T>(
+        &self,
+        origin: &Endpoint,
+        operation: impl Future<Output = T>,
+    ) -> io::Result<T> {
+        let silence = async {
+            // Most operations end before a probe is worth starting.
+            sleep(PROBE_DELAY).await;
+            self.0.catalog.wait_until_silent(origin).await
+        };
+        tokio::select! {
+            output = operation => Ok(output),
+            () = silence, if origin.name != self.0.name => {
+                Err(io::Error::other(format!("{} stopped responding", origin.name)))
+            }
+        }
     }
 
     async fn find_missing_at_peer(
@@ -276,11 +283,24 @@ impl Replicator {
         peer: &Endpoint,
         request: &FindMissing,
     ) -> Option<Vec<BlobRef>> {
-        let reply = self
-            .0
-            .control_client
-            .invoke(Call::<FindMissing>::default(), peer, request);
-        reply.await.ok()?.ok()
+        let reply = (self.0.control_client).invoke(Call::<FindMissing>::default(), peer, request);
+        self.run_unless_silent(peer, reply).await.ok()?.ok()?.ok()
+    }
+
+    /// The pack ends with an error if `peer` falls silent and no more of it arrives.
+    async fn request_pack(&self, peer: &Endpoint, blobs: &[BlobRef]) -> anyhow::Result<Body> {
+        let request = pack::request_body(&self.0.pack_client, peer, PACK_ROUTE, blobs);
+        let chunks = self
+            .run_unless_silent(peer, request)
+            .await??
+            .into_data_stream();
+        let source = (self.clone(), peer.clone(), chunks);
+        let chunks = futures::stream::try_unfold(source, |(replicator, peer, mut chunks)| async {
+            let chunk = replicator.run_unless_silent(&peer, chunks.next()).await?;
+            let chunk = chunk.transpose().map_err(io::Error::other)?;
+            io::Result::Ok(chunk.map(|chunk| (chunk, (replicator, peer, chunks))))
+        });
+        Ok(Body::from_stream(chunks))
     }
 
     async fn store_on_member(self, member: Endpoint, blobs: Arc<[BlobRef]>) -> anyhow::Result<()> {
@@ -382,8 +402,7 @@ impl Replicator {
                 continue;
             }
             let transfer = async {
-                let body =
-                    pack::request_body(&self.0.pack_client, &peer, PACK_ROUTE, &available).await?;
+                let body = self.request_pack(&peer, &available).await?;
                 anyhow::Ok(self.receive_pack(body).await?)
             };
             if let Err(error) = transfer.await {

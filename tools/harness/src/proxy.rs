@@ -33,6 +33,7 @@ struct Shared {
     blocked: [watch::Sender<bool>; 2],
     forwarded_bytes: [AtomicU64; 2],
     is_corrupting: AtomicBool,
+    is_discarding: AtomicBool,
     is_record_aligned: AtomicBool,
     next_byte_limit: Mutex<Option<u64>>,
     default_byte_limit: Mutex<Option<u64>>,
@@ -94,6 +95,11 @@ impl Proxy {
     /// Models a partition: nothing moves in `direction`, and nothing is lost when it heals.
     pub fn set_blocked(&self, direction: Direction, is_blocked: bool) {
         self.shared.blocked[direction as usize].send_replace(is_blocked);
+    }
+
+    /// Discards the bytes of both directions, which unlike packet loss are never sent again.
+    pub fn set_discarding(&self, is_discarding: bool) {
+        self.shared.is_discarding.store(is_discarding, SeqCst);
     }
 
     /// Flips one bit of each chunk over 4 KiB, which leaves handshakes and requests intact.
@@ -256,6 +262,9 @@ async fn forward_bytes(
                 chunk = read_record(&mut reader).await.unwrap_or_default();
                 chunk.len()
             };
+            if length > 0 && shared.is_discarding.load(SeqCst) {
+                continue;
+            }
             if length > 4096 && shared.is_corrupting.load(SeqCst) {
                 chunk[length / 2] ^= 1;
             }

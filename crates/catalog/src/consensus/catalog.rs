@@ -144,6 +144,12 @@ impl Catalog {
         result.map_err(|error| Unavailable(format!("{error:#}")))
     }
 
+    /// Returns whether the voter `name` is known to have been silent for an election timeout. It may
+    /// have returned a moment ago.
+    pub fn is_silent(&self, name: &str) -> bool {
+        self.node.barrier.get_silence(name) > Some(self.node.get_election_timeout())
+    }
+
     /// Returns once `origin` has left a probe unanswered for an election timeout. The probes have
     /// a connection and a thread of their own, so bulk transfers do not delay them.
     pub async fn wait_until_silent(&self, origin: &Endpoint) {

@@ -174,7 +174,7 @@ impl Node {
             sleep(self.config.get_heartbeat_interval()).await;
             let (transport, limit) = (&self.transport, self.get_election_timeout());
             let request = transport.call::<Position>(origin, &Request::GetPosition, limit);
-            if !matches!(timeout(limit, request).await, Ok(Ok(_))) {
+            if request.await.is_err() {
                 return;
             }
         }

@@ -246,6 +246,11 @@ impl<Waiter> Driver<Waiter> {
             .max()
     }
 
+    pub fn get_silence(&self, name: &str, now: Instant) -> Option<Duration> {
+        let mut peers = self.peers.iter();
+        peers.find(|peer| peer.name == name)?.get_silence(now)
+    }
+
     fn has_queued_waiters(&self) -> bool {
         self.queued.iter().any(|batch| !batch.waiters.is_empty())
     }

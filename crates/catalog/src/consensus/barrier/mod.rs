@@ -153,6 +153,11 @@ impl Barrier {
         self.state.lock().driver.get_longest_round_trip()
     }
 
+    /// Returns for how long the origin `name` has left a probe unanswered.
+    pub fn get_silence(&self, name: &str) -> Option<Duration> {
+        self.state.lock().driver.get_silence(name, Instant::now())
+    }
+
     fn sample_local_state<'a>(&self, applied: &'a Applied) -> LocalState<'a> {
         LocalState {
             applied: applied.progress.log_id,

@@ -81,9 +81,15 @@ impl Peer {
         minimum.filter(|_| self.recent_samples.len() == SUSTAINED_SAMPLE_COUNT)
     }
 
+    /// Returns for how long a probe has been unanswered.
+    pub fn get_silence(&self, now: Instant) -> Option<Duration> {
+        self.timed_probe.map(|(_, probe_time)| now - probe_time)
+    }
+
     /// Grows while the peer does not answer.
     pub fn estimate_latency(&self, now: Instant) -> Duration {
-        let silence = self.timed_probe.map(|(_, probe_time)| now - probe_time);
-        self.round_trip_time.max(silence).unwrap_or_default()
+        self.round_trip_time
+            .max(self.get_silence(now))
+            .unwrap_or_default()
     }
 }
