@@ -29,15 +29,17 @@ use crate::{
 /// The idle timeout during a drain. It lets a request that is already in flight arrive.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Bounds the barriers that a client causes by sending its input in small pieces.
+const MAX_PENDING_BARRIER_COUNT: u8 = 32;
+
 /// What the first unanswered request waits for.
 pub(super) enum Phase {
     /// For its last byte. `head_started_at` is when its first byte was seen.
-    Reading {
-        head_started_at: Option<Instant>,
-    },
+    Reading { head_started_at: Option<Instant> },
     /// For earlier responses to drain and then for a turn, so that an edge cannot release thousands
     /// of requests at once.
     Backlogged,
+    /// Input that arrives meanwhile starts a barrier of its own, so that it waits for only one.
     AwaitingBarrier,
     /// For the answer whether the store has `blob`. The requests before `end` keep their barrier.
     AwaitingLookup {
@@ -68,6 +70,10 @@ pub(crate) struct Established {
     pub(super) unread: UnreadResponses,
     pub(super) phase: Phase,
     pub(super) requests: RequestBuffer,
+    /// The barriers that were asked for and have not completed. They complete in order.
+    pub(super) pending_barrier_count: u8,
+    /// The end of the input that the last of them covers.
+    barrier_end: InputOffset,
     window: InputWindow,
     pipeline_window: PipelineWindow,
     /// When the handshake ended, a response started or the client last made progress.
@@ -91,6 +97,8 @@ impl Established {
             client,
             phase: Phase::IDLE,
             requests: RequestBuffer::default(),
+            pending_barrier_count: 0,
+            barrier_end: InputOffset::default(),
             window,
             pipeline_window: PipelineWindow::new(now),
             progressed_at: now,
@@ -230,8 +238,19 @@ impl Established {
             Phase::Measuring(_) => Need::BodyTurn,
             Phase::Sending(body) if body.is_ready(&self.transport) => Need::BodyTurn,
             Phase::Closing => self.poll_close(context)?,
-            Phase::Backlogged | Phase::AwaitingBarrier | Phase::Sending(_) => Need::Event,
+            Phase::AwaitingBarrier => self.request_barrier(),
+            Phase::Backlogged | Phase::Sending(_) => Need::Event,
         })
+    }
+
+    /// Asks for a barrier, unless a pending one covers all input.
+    fn request_barrier(&mut self) -> Need {
+        let (end, count) = (self.requests.get_end(), self.pending_barrier_count);
+        if count > 0 && (end == self.barrier_end || count == MAX_PENDING_BARRIER_COUNT) {
+            return Need::Event;
+        }
+        (self.barrier_end, self.pending_barrier_count) = (end, count + 1);
+        Need::Barrier(end)
     }
 
     fn poll_request(
@@ -259,7 +278,7 @@ impl Established {
             let ends_with_head = input.ends_with(b"\r\n\r\n") && input[0].is_ascii_alphabetic();
             if ends_with_head || Request::parse(input).is_some() {
                 self.phase = Phase::AwaitingBarrier;
-                return Ok(Need::Barrier(self.requests.get_end()));
+                return Ok(self.request_barrier());
             }
             self.phase = Phase::Reading {
                 head_started_at: head_started_at.or(Some(context.now)),

@@ -62,6 +62,8 @@ impl Established {
         state: Option<&Arc<FreshState>>,
         context: &mut Context,
     ) -> Transition {
+        self.pending_barrier_count -= 1;
+        // In any other phase, the requests take a new barrier when their turn comes.
         if matches!(self.phase, Phase::AwaitingBarrier) {
             self.answer_requests(end, state, None, context);
         }
