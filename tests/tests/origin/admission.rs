@@ -194,6 +194,25 @@ fn fill_and_passthrough_together_stay_under_the_uplink_cap_in_every_second() -> 
 }
 
 #[test]
+fn paced_passthrough_download_causes_no_refused_connection() -> Result<()> {
+    let cluster = start_cluster(1, &["admission.uplink_megabits_per_second=10"])?;
+    cluster.publish_seeded_file("/image", 1, 1_000_000)?;
+    thread::scope(|scope| {
+        let download = scope.spawn(|| cluster.connect(0, Mode::Tls13)?.get("/image", &[]));
+        // The download takes half of the cap, and these connections a tenth.
+        while !download.is_finished() {
+            cluster.connect(0, Mode::Sha1)?;
+            thread::sleep(Duration::from_millis(10));
+        }
+        assert_eq!(
+            identify_version("/image", 0, &download.join().unwrap()?.body)?,
+            1
+        );
+        Ok(())
+    })
+}
+
+#[test]
 fn overloaded_uplink_leaves_no_backlog() -> Result<()> {
     let cluster = start_cluster(4, &["admission.uplink_megabits_per_second=1"])?;
     // The cap supports about 130 of these requests per second.

@@ -26,6 +26,9 @@ const HANDSHAKE_RESERVATION: usize = 1200;
 
 /// Passthrough bodies and listings are paced to this fraction of the cap.
 const BODY_FRACTION: f64 = 0.5;
+/// Their burst, in seconds of the cap. With one slice it must stay below `CONNECTION_EXCESS`, or one
+/// download would make an idle origin refuse connections.
+const BODY_BURST_FRACTION: f64 = 0.008;
 
 /// The shortest part of a longer write that is granted. Each write pays for a TLS record, so links
 /// that took the tokens as they accrued would spend them all on overhead.
@@ -42,11 +45,11 @@ struct TokenBucket {
 }
 
 impl TokenBucket {
-    fn new(cap: f64) -> Self {
+    fn new(cap: f64, burst: f64) -> Self {
         Self {
             rate: cap * RATE_FRACTION,
-            burst: cap * BURST_FRACTION,
-            tokens: cap * BURST_FRACTION,
+            burst,
+            tokens: burst,
             refilled_at: None,
         }
     }
@@ -94,9 +97,12 @@ pub(super) struct Uplink {
 impl Uplink {
     pub fn new(bytes_per_second: f64) -> Self {
         Self {
-            bucket: TokenBucket::new(bytes_per_second),
+            bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
             max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
-            body_bucket: TokenBucket::new(bytes_per_second * BODY_FRACTION),
+            body_bucket: TokenBucket::new(
+                bytes_per_second * BODY_FRACTION,
+                bytes_per_second * BODY_BURST_FRACTION,
+            ),
             relay_budget: Budget::new(
                 bytes_per_second * MAX_EXCESS,
                 bytes_per_second * RELAY_FRACTION,

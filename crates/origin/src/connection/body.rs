@@ -14,7 +14,9 @@ use super::{
 };
 use crate::{admission::BodyPermit, tagging::TagPort};
 
-const SLICE_LENGTH: u64 = 64 * 1024;
+/// Under a low uplink cap, a slice is as short as a piece of fill.
+const MIN_SLICE_LENGTH: u64 = 1024;
+const MAX_SLICE_LENGTH: u64 = 64 * 1024;
 
 /// The undrained bytes that an edge may have to buffer. The window grows with the client's progress.
 const MIN_WINDOW: u64 = 512 << 10;
@@ -136,11 +138,13 @@ impl Established {
     fn send_slice(&mut self, mut body: Box<OriginBody>, token: u64, context: &mut Context) {
         let allowance =
             (body.permit.as_mut()).map_or(u64::MAX, |permit| permit.get_allowance(context.now));
+        let slice_length = (context.peer.share.get_max_fill_length() as u64)
+            .clamp(MIN_SLICE_LENGTH, MAX_SLICE_LENGTH);
         let mut length = 0;
         if allowance == 0 {
             body.is_waiting_for_budget = true;
         } else if let Some(slice) = body.take_slice(
-            allowance.min(SLICE_LENGTH),
+            allowance.min(slice_length),
             token,
             &mut context.environment.port,
         ) {
