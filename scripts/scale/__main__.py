@@ -14,6 +14,8 @@ import time
 from pathlib import Path
 
 import nodes
+import outages
+import package_managers
 from inventory import Inventory
 from monitor import run_monitor
 from recording import record_history
@@ -73,13 +75,24 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser(
         "record", help="record and check a history; restart all nodes before its end"
     ).add_argument("seconds", type=int, help="SIGTERM to record.pid ends it earlier")
+    commands.add_parser("warm", help="load the corpus into every edge's cache")
+    commands.add_parser(
+        "jobs", help="repeat apt and dnf downloads, and small publishes"
+    ).add_argument("seconds", type=int)
     kill = commands.add_parser("kill", help="send SIGKILL to nodes")
-    kill.add_argument("target", help="a node, region or role, or `leader`")
+    pause = commands.add_parser("pause", help="stop nodes for a time")
+    restart = commands.add_parser("restart", help="restart nodes in place")
+    for command in (kill, pause, restart):
+        command.add_argument("target", help="a node, region or role, or `leader`")
+    pause.add_argument("seconds", type=float)
     kill.add_argument("--erase", action="store_true", help="also delete their data")
     report = commands.add_parser("report", help="print a scenario's results")
     report.add_argument("scenario", choices=SCENARIOS)
     report.add_argument("--timeline", action="store_true")
     report.add_argument("--kill-time", type=float, help="Unix time of edge-0's death")
+    commands.add_parser(
+        "events", help="print what clients saw after each fault of `outages`"
+    ).add_argument("events", nargs="+", metavar="NAME=UNIX_TIME")
     return parser.parse_args()
 
 
@@ -97,7 +110,7 @@ def main() -> None:
     roles = {
         machine.role for machine in inventory.machines if machine.host == arguments.host
     }
-    if arguments.command not in ("prepare", "report"):
+    if arguments.command not in ("prepare", "report", "events"):
         if not roles:
             sys.exit(f"--host {arguments.host} is not in {arguments.inventory}")
         data.mkdir(parents=True, exist_ok=True)
@@ -108,9 +121,12 @@ def main() -> None:
         if node.machine.host == arguments.host
     ]
     time.sleep(max(0, arguments.start_time - time.time()))
+    target = getattr(arguments, "target", "")
+    selected_nodes = [node for node in own_nodes if nodes.is_selected(node, target)]
     match arguments.command:
         case "prepare":
             nodes.create_credentials(inventory, credentials)
+            package_managers.write_repositories(credentials / package_managers.PREFIX)
         case "start":
             for node in own_nodes:
                 settings = arguments.edge_set if node.region else arguments.origin_set
@@ -137,18 +153,26 @@ def main() -> None:
         case "record" if "recorder" in roles:
             seconds = arguments.seconds
             sys.exit(not record_history(inventory, credentials, data, output, seconds))
-        case "kill":
+        case "warm":
             for node in own_nodes:
-                is_leader = arguments.target == "leader" and nodes.fetch_metrics(
-                    node
-                ).get("consensus_is_leader")
-                if is_leader or arguments.target in (
-                    node.name,
-                    node.region,
-                    node.machine.role,
-                ):
-                    print(f"killing {node.name} at {time.time():.3f}")
-                    nodes.kill_node(node, data, arguments.erase)
+                if node.region:
+                    workload.warm_edge(f"127.0.0.1:{node.https_port}", credentials)
+        case "jobs" if "publisher" in roles:
+            edge = inventory.edges[0]
+            address = f"{edge.machine.host}:{edge.https_port}"
+            outages.run_jobs(address, credentials, data, output, arguments.seconds)
+        case "kill":
+            for node in selected_nodes:
+                print(f"killing {node.name} at {time.time():.3f}")
+                nodes.kill_node(node, data, arguments.erase)
+        case "pause":
+            for node in selected_nodes:
+                nodes.pause_node(node, data, arguments.seconds)
+        case "restart":
+            for node in selected_nodes:
+                nodes.restart_node(node, data)
+        case "events":
+            outages.print_events(output, arguments.events)
         case "report":
             sys.exit(
                 not print_report(

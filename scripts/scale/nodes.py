@@ -30,7 +30,9 @@ def create_credentials(inventory: Inventory, directory: Path) -> None:
         ]
         for edge in inventory.edges
     ]
-    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=localhost -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
+    # Package managers connect to the first edge by its host name.
+    names = f"DNS:localhost,DNS:{inventory.edges[0].machine.host}"
+    request = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=localhost -addext subjectAltName={names} -addext basicConstraints=CA:FALSE"
     commands.append(
         [
             *request.split(),
@@ -105,6 +107,35 @@ def kill_node(node: Node, data_directory: Path, erase_data: bool) -> None:
         time.sleep(0.1)
     if erase_data:
         shutil.rmtree(data_directory / node.name, ignore_errors=True)
+
+
+def restart_node(node: Node, data_directory: Path) -> None:
+    """Restarts the node in place, with the binary that is now on PATH."""
+    start_time = time.time()
+    command = ["splitkey", "restart", f"--config={data_directory}/{node.name}.toml"]
+    reply = subprocess.run(
+        command, check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
+    (data_directory / f"{node.name}.pid").write_text(reply.split()[1])
+    print(
+        f"{node.name} at {start_time:.3f}, after {time.time() - start_time:.2f} s: {reply}",
+        end="",
+    )
+
+
+def pause_node(node: Node, data_directory: Path, seconds: float) -> None:
+    if pid := find_pid(node, data_directory):
+        print(f"pausing {node.name} at {time.time():.3f}")
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(seconds)
+        os.kill(pid, signal.SIGCONT)
+
+
+def is_selected(node: Node, target: str) -> bool:
+    """`target` is a node, a region, a role or `leader`."""
+    if target == "leader":
+        return bool(fetch_metrics(node).get("consensus_is_leader"))
+    return target in (node.name, node.region, node.machine.role)
 
 
 def fetch_metrics(node: Node) -> dict[str, float]:

@@ -30,6 +30,8 @@ def print_report(
     for file in directory.rglob(f"{scenario}.*.report"):
         for second, totals in json.loads(file.read_text())["timeline"].items():
             verified_bytes[int(second)] += totals["verified_bytes"]
+    if not verified_bytes:
+        raise SystemExit(f"{directory} has no report of scenario {scenario}")
     start_time, end_time = min(verified_bytes), max(verified_bytes) + 2
     print_origin_costs(directory, start_time, end_time, verified_bytes.total())
     for role in ("edge", "client"):
@@ -43,9 +45,13 @@ def read_samples(file: Path, start_time: int, end_time: int) -> list[Sample]:
 
 
 def compute_increases(samples: list[Sample]) -> list[Sample]:
+    """Samples omit zeros, so every increase gets a `cpu_seconds`."""
     return [
-        {name: max(0, value - earlier.get(name, 0)) for name, value in later.items()}
+        {"cpu_seconds": 0.0}
+        | {name: max(0, value - earlier.get(name, 0)) for name, value in later.items()}
         for earlier, later in pairwise(samples)
+        # Two monitors can share a file, and a clock can step back.
+        if later["time"] > earlier["time"]
     ]
 
 
@@ -126,12 +132,12 @@ def print_origin_costs(
     sent_bytes = sum(
         value for name, value in totals.items() if name.startswith(SENT_BYTES)
     )
-    print(
-        f"origin share: {sent_bytes / verified_bytes:.3%} of {verified_bytes / 1e9:.1f} GB"
-    )
-    print(
-        f"GB per origin CPU-second: {verified_bytes / 1e9 / totals['cpu_seconds']:.2f}"
-    )
+    if verified_bytes:
+        share = sent_bytes / verified_bytes
+        print(f"origin share: {share:.3%} of {verified_bytes / 1e9:.1f} GB")
+    if totals["cpu_seconds"]:
+        efficiency = verified_bytes / 1e9 / totals["cpu_seconds"]
+        print(f"GB per origin CPU-second: {efficiency:.2f}")
 
 
 def check_histories(scenario: str, directory: Path, kill_time: float | None) -> bool:

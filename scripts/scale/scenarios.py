@@ -11,6 +11,7 @@ from pathlib import Path
 
 from inventory import Inventory
 from latency import write_small_package_times
+from outages import write_requests
 
 PUBLISH_INTERVAL_SECONDS = 10
 PACKAGES = "--mix package --rate {500}"
@@ -46,6 +47,11 @@ SCENARIOS = {
     "cold-tail": {
         "images": "--mix image --random-offsets --slow 1 --drain 0s --clients {2000} --ramp 5s --duration 40s",
         "packages": "--mix package --rate {600} --duration 40s",
+    },
+    # Cause faults meanwhile, and name their times to `events`. Run `warm` first.
+    "outages": {
+        "images": "--mix image --random-offsets --slow 1 --slow-spread 0 --clients {2200} --ramp 20s --duration 400s --drain 0s --retries 0",
+        "packages": f"{PACKAGES} --duration 400s --drain 0s --retries 0",
     },
     "requests": {
         "indexes": "--mix index --conditional 0.5 --rate {52000} --new-connections 0.2 --warmup 10s --duration 20s"
@@ -113,6 +119,24 @@ class Workload:
             options = f"--config={credentials}/admin.toml --prefix=/updates"
             subprocess.run(["splitkey", "publish", *options.split(), tree], check=True)
 
+    def warm_edge(self, address: str, credentials: Path) -> None:
+        """Downloads the whole corpus through one edge."""
+        options = (
+            f"--cacert={credentials}/site.pem --sequential --clients=64 --duration=10m"
+        )
+        options += f" --downloads={self.package_count + 101}"
+        subprocess.run(
+            [
+                "splitkey-load",
+                "run",
+                address,
+                *options.split(),
+                *self.get_corpus_arguments(),
+            ],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
+
     def run_scenario(
         self,
         scenario: str,
@@ -162,6 +186,12 @@ class Workload:
             f"{socket.gethostbyname(victim.machine.host)}:{victim.https_port}"
         )
         for name in processes:
+            if scenario == "outages":
+                write_requests(
+                    data_directory / f"{name}.history",
+                    name.split(".")[1],
+                    output_directory / f"{name}.requests",
+                )
             write_small_package_times(
                 data_directory / f"{name}.history", output_directory / f"{name}.times"
             )
