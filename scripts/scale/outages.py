@@ -34,11 +34,14 @@ def write_requests(history: Path, kind: str, output: Path) -> None:
             start, end = entry["start_time"] / 1e6, entry["end_time"] / 1e6
             is_good = entry["outcome"] in ("complete", "unfinished")
             answer_time = (entry["head_time"] or entry["end_time"]) / 1e6
+            # Real clients repeat such a request on a new connection.
+            is_stale = entry["request_index"] > 0 and not entry["head_time"]
+            error = "closed when reused" if is_stale else entry["error"]
             request = {
                 "kind": kind,
                 "start": round(start, 3),
                 "end": round(end, 3),
-                "error": None if is_good else entry["error"] or entry["outcome"],
+                "error": None if is_good else error or entry["outcome"],
                 "wait": round(
                     answer_time - (entry["request_time"] or entry["start_time"]) / 1e6,
                     3,

@@ -23,7 +23,7 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new edge polls the membership at this interval for [`START_UP_TIME`], so that edges started
@@ -59,6 +59,7 @@ struct Shared {
     /// Each key with the time at which it had its stated age.
     token_keys: watch::Sender<HashMap<TokenKeyId, (TokenKey, Instant)>>,
     membership: Mutex<Membership>,
+    stop_signal: CancellationToken,
 }
 
 #[derive(Default)]
@@ -77,6 +78,7 @@ impl Control {
             members: watch::Sender::default(),
             token_keys: watch::Sender::default(),
             membership: Mutex::default(),
+            stop_signal: CancellationToken::new(),
         }))
     }
 
@@ -135,7 +137,8 @@ impl Control {
         });
         let mut origins = self.subscribe_origins();
         origins.mark_changed();
-        splitkey_link::spawn_supervised(async move {
+        let stop_signal = self.0.stop_signal.clone();
+        let run_tasks = async move {
             let mut tasks = HashMap::new();
             while origins.changed().await.is_ok() {
                 let mut current = origins.borrow_and_update().clone();
@@ -149,7 +152,15 @@ impl Control {
                     });
                 }
             }
+        };
+        splitkey_link::spawn_supervised(async move {
+            stop_signal.run_until_cancelled(run_tasks).await;
         });
+    }
+
+    /// The membership and the token keys then stay as they are.
+    pub fn stop_heartbeats(&self) {
+        self.0.stop_signal.cancel();
     }
 }
 

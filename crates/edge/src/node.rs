@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use splitkey_link::{Credentials, NodeListener, fleet::EdgeLoad};
+use splitkey_link::{Credentials, Listeners, NodeListener, fleet::EdgeLoad};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -25,6 +25,8 @@ const DIGEST_QUEUE_LENGTH: usize = 4096;
 pub struct EdgeNode {
     relay: Relay,
     control: Control,
+    cache: Cache,
+    handover_signal: CancellationToken,
     drain_signal: CancellationToken,
     digest_drain_signal: CancellationToken,
     drain_delay: Duration,
@@ -32,9 +34,15 @@ pub struct EdgeNode {
 
 impl EdgeNode {
     /// Must be called on the control runtime.
-    pub fn start(config: &EdgeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
-        let listener = NodeListener::bind(config.link_address, credentials.clone())
+    pub fn start(
+        config: &EdgeConfig,
+        credentials: &Credentials,
+        listeners: &Listeners,
+    ) -> anyhow::Result<Self> {
+        let listener = listeners
+            .bind(config.link_address)
             .context("key `link_address`")?;
+        let listener = NodeListener::new(listener, credentials.clone());
         let control = Control::new(config.origins.clone());
         let upstream = Upstream::new(
             &config.fill,
@@ -70,10 +78,10 @@ impl EdgeNode {
             cache: cache.clone(),
             digest_clients: digest_sender,
         };
-        let relay = relay::start(config.relay.clone(), inputs)
+        let relay = relay::start(config.relay.clone(), inputs, listeners)
             .context("keys `https_address` and `relay`")?;
         if let Some(address) = config.http_address {
-            let listener = redirect::bind_listener(address).context("key `http_address`")?;
+            let listener = listeners.bind(address).context("key `http_address`")?;
             let https_address = config
                 .public_addresses
                 .first()
@@ -107,6 +115,8 @@ impl EdgeNode {
         let node = Self {
             relay: relay.clone(),
             control,
+            cache: cache.clone(),
+            handover_signal: CancellationToken::new(),
             drain_signal: drain_signal.clone(),
             digest_drain_signal,
             drain_delay: config.drain_delay,
@@ -138,11 +148,18 @@ impl EdgeNode {
         Ok(())
     }
 
+    /// Leaves the cache's directory and the edge's place in the fleet to a successor.
+    pub fn hand_over(&self) {
+        self.control.stop_heartbeats();
+        self.cache.stop_writing();
+        self.handover_signal.cancel();
+    }
+
     /// Leaves DNS, closes the listener after `drain_delay`, and returns when the responses in
     /// progress have finished.
     pub async fn drain(&self) {
         self.drain_signal.cancel();
-        tokio::time::sleep(self.drain_delay).await;
+        let _ = tokio::time::timeout(self.drain_delay, self.handover_signal.cancelled()).await;
         self.digest_drain_signal.cancel();
         self.relay.drain().await;
     }

@@ -1,42 +1,30 @@
 //! Redirects plain HTTP to HTTPS. It serves no content and never involves an origin.
 
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     body::Body,
     response::{IntoResponse, Response},
-    serve::Listener,
 };
 use http::{Request, StatusCode, header, uri::Authority};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    sync::Semaphore,
-};
+use splitkey_link::Listener;
+use tokio::sync::Semaphore;
 
 /// Further clients wait in the backlog, so that this port cannot take the descriptors of HTTPS.
 const MAX_CONNECTION_COUNT: usize = 4096;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEAD_LENGTH: usize = 32 << 10;
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4(),
-        SocketAddr::V6(_) => TcpSocket::new_v6(),
-    }?;
-    // A draining edge and its successor listen at the same time.
-    socket.set_reuseport(true)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(i32::MAX as u32)
-}
-
 /// `https_port` is the port at which clients reach this edge's HTTPS listener.
-pub(crate) async fn serve_redirects(mut listener: TcpListener, https_port: u16) {
+pub(crate) async fn serve_redirects(listener: Listener, https_port: u16) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     while let Ok(permit) = permits.clone().acquire_owned().await {
-        let (socket, _) = Listener::accept(&mut listener).await;
+        let (socket, _) = tokio::select! {
+            connection = listener.accept() => connection,
+            () = listener.wait_for_release() => return,
+        };
         let service = service_fn(move |request| async move {
             Ok::<_, Infallible>(create_redirect(&request, https_port))
         });

@@ -23,6 +23,8 @@ pub const MAX_EDGE_PAYLOAD: usize = 32 << 10;
 pub const MAX_ORIGIN_PAYLOAD: usize = 1 << 20;
 /// `ClientData` bytes that an edge may send beyond the last `InputCredit`, per connection.
 pub const INPUT_WINDOW: u64 = 32 << 10;
+/// An origin sends a `Pong` with this value, unasked, when another process has taken over its port.
+pub const SUCCESSOR_PONG: u64 = u64::MAX;
 /// How long both sides keep a silent link that has connections. It covers an outage of two minutes
 /// and TCP's retransmission backoff, which can add as much again.
 pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);

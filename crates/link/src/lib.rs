@@ -14,6 +14,7 @@ pub mod frame;
 mod grant;
 mod identity;
 mod listener;
+mod listener_set;
 mod rate;
 mod relay_stream;
 pub mod rpc;
@@ -28,6 +29,7 @@ pub use credentials::{
 pub use grant::{Grant, Placement};
 pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
 pub use listener::NodeListener;
+pub use listener_set::{Listener, Listeners};
 pub use rate::{Rate, RateLimiter};
 pub use relay_stream::RelayStream;
 pub use supervision::spawn_supervised;

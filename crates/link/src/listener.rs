@@ -4,17 +4,18 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::TcpStream,
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
 use crate::{
-    Credentials, PeerIdentity, Protocol, Rate, RateLimiter, Role, ServerStream,
+    Credentials, Listener, Listeners, PeerIdentity, Protocol, Rate, RateLimiter, Role,
+    ServerStream,
     rpc::{Routes, RpcServer},
 };
 
@@ -25,34 +26,29 @@ const HANDSHAKE_RATE: Rate = Rate::new(500, 16_384);
 const MAX_ADDRESS_COUNT: usize = 16_384;
 
 pub struct NodeListener {
-    listener: TcpListener,
+    listener: Listener,
     credentials: Credentials,
 }
 
 impl NodeListener {
-    /// Must be called on a tokio runtime.
-    pub fn bind(address: SocketAddr, credentials: Credentials) -> anyhow::Result<Self> {
-        let listen = || {
-            let socket = if address.is_ipv4() {
-                TcpSocket::new_v4()?
-            } else {
-                TcpSocket::new_v6()?
-            };
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(4096)
-        };
-        Ok(Self {
-            listener: listen().with_context(|| format!("cannot listen on {address}"))?,
+    pub fn new(listener: Listener, credentials: Credentials) -> Self {
+        Self {
+            listener,
             credentials,
-        })
+        }
+    }
+
+    /// For a process that has no successor. Must be called on a tokio runtime.
+    pub fn bind(address: SocketAddr, credentials: Credentials) -> anyhow::Result<Self> {
+        Ok(Self::new(Listeners::default().bind(address)?, credentials))
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.listener.local_addr()
     }
 
-    /// Accepts connections until the future is dropped.
+    /// Accepts connections until the future is dropped, or until a successor takes over the
+    /// listener. That also closes the HTTP connections, so that peers move to the successor.
     ///
     /// `routes` serve [`Protocol::Http`]. `handle_stream` takes [`Protocol::Relay`] streams from
     /// edges and [`Protocol::Consensus`] streams from origins. `is_revoked` is asked for each
@@ -72,24 +68,30 @@ impl NodeListener {
             handle_stream: Box::new(handle_stream),
         });
         let mut handshakes = HandshakeLimiter(quick_cache::unsync::Cache::new(MAX_ADDRESS_COUNT));
-        loop {
-            match self.listener.accept().await {
-                Ok((socket, address)) => {
-                    let Some(permit) = handshakes.try_acquire(address.ip()) else {
-                        continue;
-                    };
-                    let server = server.clone();
-                    tokio::spawn(async move {
-                        if let Err(error) = server.serve_connection(socket, permit).await {
+        let listener = &self.listener;
+        let accept_connections = async {
+            loop {
+                let (socket, address) = listener.accept().await;
+                let Some(permit) = handshakes.try_acquire(address.ip()) else {
+                    continue;
+                };
+                let (serving, release) = (
+                    server.clone().serve_connection(socket, permit),
+                    listener.wait_for_release(),
+                );
+                tokio::spawn(async move {
+                    tokio::select! {
+                        result = serving => if let Err(error) = result {
                             tracing::info!(%address, "link connection refused: {error:#}");
-                        }
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!("cannot accept a link connection: {error}");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
+                        },
+                        () = release => {}
+                    }
+                });
             }
+        };
+        tokio::select! {
+            () = accept_connections => {}
+            () = listener.wait_for_release() => {}
         }
     }
 }

@@ -230,10 +230,23 @@ impl BlobStore {
         self.0.pins.is_pinned(blob)
     }
 
+    /// Lets another process open the store. Until the result is closed, neither removes any blob,
+    /// because the other one does not know this one's pins.
+    pub fn hand_over(&self) -> io::Result<File> {
+        let reader_lock = File::open(self.get_shard_directory(0))?;
+        reader_lock.lock_shared()?;
+        self.0.directory_file.unlock()?;
+        Ok(reader_lock)
+    }
+
+    fn has_earlier_reader(&self) -> io::Result<bool> {
+        Ok(File::open(self.get_shard_directory(0))?.try_lock().is_err())
+    }
+
     /// Deletes `blob` and returns true, or returns false if it is pinned. The caller decides again
     /// later, because the blob may be published anew before its last pin is dropped.
     pub fn remove(&self, blob: BlobRef) -> io::Result<bool> {
-        if self.is_pinned(blob) {
+        if self.is_pinned(blob) || self.has_earlier_reader()? {
             return Ok(false);
         }
         ignore_not_found(fs::remove_file(self.get_path(blob)))?;

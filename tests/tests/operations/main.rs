@@ -4,6 +4,7 @@ mod configuration;
 mod credentials;
 mod dev;
 mod doctor;
+mod handover;
 mod monitoring;
 mod restarts;
 mod upgrade;

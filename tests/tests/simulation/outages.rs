@@ -169,3 +169,22 @@ fn pauses_of_one_second_close_no_connection() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn stalled_download_survives_a_link_whose_directions_recover_at_different_times() -> Result<()> {
+    run_seeds(2, |site, seed| {
+        let mut world = World::start(site, seed, &[1000; 2])?;
+        for _ in 0..2 {
+            add_slow_download(&mut world, Mode::Tls13)?;
+        }
+        world.run_for(5 * SECOND)?;
+        (0..2).for_each(|index| world.partition_origin(index, 20 * SECOND));
+        // The origins' retransmissions arrive 20 s before the edge's.
+        (world.origins.iter_mut()).for_each(|origin| origin.delay_input(20 * SECOND));
+        world.run_for(70 * SECOND)?;
+        (world.clients.iter_mut()).for_each(|client| client.max_rate = 1e6);
+        world.run_until_disconnected(30 * SECOND)?;
+        ensure!(world.clients.iter().all(Client::is_complete));
+        Ok(())
+    })
+}

@@ -69,6 +69,15 @@ struct Link {
     to_edge: Channel,
     /// Until this time, the link delivers nothing.
     resume_time: Instant,
+    /// How much longer it delivers nothing to the origin.
+    input_delay: Duration,
+}
+
+impl Origin {
+    /// Makes the links recover toward the origin `delay` later than toward the edge.
+    pub fn delay_input(&mut self, delay: Duration) {
+        (self.links.iter_mut()).for_each(|link| link.input_delay = delay);
+    }
 }
 
 #[derive(Default)]
@@ -359,7 +368,7 @@ impl<'a> World<'a> {
         }
         let silent_link = links
             .last()
-            .filter(|link| self.edge.is_link_silent(link.edge_index) && now < link.resume_time);
+            .filter(|link| self.edge.needs_replacement(link.edge_index) && now < link.resume_time);
         if now >= *partition_end_time && (links.is_empty() || silent_link.is_some()) {
             silent_link.inspect(|link| self.edge.retire_link(link.edge_index));
             links.push(Link {
@@ -368,10 +377,12 @@ impl<'a> World<'a> {
                 to_origin: Channel::default(),
                 to_edge: Channel::default(),
                 resume_time: now,
+                input_delay: Duration::ZERO,
             });
         }
         for link in links.iter_mut() {
-            if now >= link.resume_time && engine.accepts_input(link.origin_index) {
+            if now >= link.resume_time + link.input_delay && engine.accepts_input(link.origin_index)
+            {
                 link.to_origin.deliver(draw_length(random), |bytes| {
                     Ok(engine.receive(link.origin_index, bytes, now)?)
                 })?;

@@ -91,7 +91,7 @@ impl FaultyEdge {
             cache: cache.clone(),
             digest_clients: digest_sender,
         };
-        let relay = relay::start(config.relay.clone(), inputs)?;
+        let relay = relay::start(config.relay.clone(), inputs, &Default::default())?;
         let peer_listener = NodeListener::bind(config.link_address, credentials.clone())?;
         let router = stream_server::create_router(cache.clone());
         let routes = Routes::from(router.clone()).declare_route(SEGMENT_ROUTE);

@@ -58,6 +58,8 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     is_pipelining: bool,
     /// When the client last sent data.
     request_time: Instant,
+    /// The response to that data has outlasted a silence of the link.
+    is_established: bool,
 }
 
 pub(super) enum Phase {
@@ -116,6 +118,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             drained_at_request: 0,
             is_pipelining: false,
             request_time: now,
+            is_established: false,
         }
     }
 
@@ -141,7 +144,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             self.has_read_eof = data.is_empty();
             self.received_length += data.len() as u64;
             self.drained_at_request = self.queue.drained_length;
-            self.request_time = now;
+            (self.request_time, self.is_established) = (now, false);
             self.is_pipelining |= !self.queue.is_empty();
             // The origin decides by it whether the request's response can start.
             if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
@@ -240,10 +243,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     }
 
     /// Whether a response was in progress, and not new, when its link fell silent at `silence_time`.
-    pub fn has_established_download(&self, silence_time: Instant) -> bool {
-        !self.queue.is_range_complete
-            && self.request_time + ESTABLISHED_AGE <= silence_time
-            && self.progress_time + COMPLETION_DELAY >= silence_time
+    /// That then holds through later silences, since a link's two directions recover separately.
+    pub fn check_established_download(&mut self, silence_time: Instant) -> bool {
+        self.is_established |= self.request_time + ESTABLISHED_AGE <= silence_time
+            && self.progress_time + COMPLETION_DELAY >= silence_time;
+        self.is_established && !self.queue.is_range_complete
     }
 
     /// Returns how long the connection may stay without progress. The origin ends idle connections.

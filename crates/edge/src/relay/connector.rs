@@ -129,7 +129,7 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
     }
 }
 
-/// Replaces the link whenever it is silent and the origin accepts another. Returns why the last one
+/// Replaces the link whenever it needs that and the origin accepts another. Returns why the last one
 /// was closed.
 async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
     let LinkTarget {
@@ -140,9 +140,9 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
     } = target;
     let mut state = worker.add_link(stream, preference.clone());
     loop {
-        let is_silent = match &*state.borrow_and_update() {
+        let needs_replacement = match &*state.borrow_and_update() {
             LinkState::Closed(error) => return error.to_string(),
-            state => matches!(state, LinkState::Silent),
+            state => matches!(state, LinkState::NeedsReplacement),
         };
         let reconnect = async {
             loop {
@@ -154,8 +154,8 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
         };
         tokio::select! {
             Ok(()) = state.changed() => {}
-            stream = reconnect, if is_silent => {
-                tracing::info!(%origin, "replacing a silent relay link");
+            stream = reconnect, if needs_replacement => {
+                tracing::info!(%origin, "replacing a relay link");
                 drop(state);
                 worker.retire_links();
                 state = worker.add_link(stream, preference.clone());

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use splitkey_link::frame::{ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG};
+use splitkey_link::frame::{ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, SUCCESSOR_PONG};
 
 use super::{RelayConfig, selection::Candidate};
 
@@ -62,6 +62,8 @@ pub(super) struct Link {
     pub has_connections: bool,
     /// Another link to the same origin has replaced this one.
     is_retired: bool,
+    /// A new link would reach another process of the origin.
+    pub has_successor: bool,
     /// Whether client data was sent after the latest ping.
     has_unconfirmed_data: bool,
     probe: Probe,
@@ -89,6 +91,7 @@ impl Link {
             input_time: now,
             has_connections: false,
             is_retired: false,
+            has_successor: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
             last_ping: (LOAD_PING_FLAG, now),
@@ -176,6 +179,7 @@ impl Link {
     }
 
     pub fn handle_pong(&mut self, value: u64, now: Instant) {
+        self.has_successor |= value == SUCCESSOR_PONG;
         let (expected_value, sent_at) = self.last_ping;
         if value == expected_value {
             let sample = now - sent_at;

@@ -22,7 +22,7 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
-use splitkey_link::{Credentials, Endpoint, fleet::EdgeLoad};
+use splitkey_link::{Credentials, Endpoint, Listeners, fleet::EdgeLoad};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -65,10 +65,10 @@ pub struct Relay {
 pub fn start(
     config: RelayConfig,
     inputs: RelayInputs<impl ContentSource + Clone + Send + 'static>,
+    listeners: &Listeners,
 ) -> anyhow::Result<Relay> {
     metrics::initialize();
-    let listener = listener::bind_listener(inputs.listen_address)
-        .with_context(|| format!("cannot listen for clients on {}", inputs.listen_address))?;
+    let listener = listeners.bind_with(inputs.listen_address, listener::set_client_options)?;
     let accepting_count = Arc::default();
     let workers = (0..config.workers.get()).map(|index| {
         WorkerHandle::spawn(

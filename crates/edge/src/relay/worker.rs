@@ -51,7 +51,8 @@ pub(super) struct WorkerHandle {
 /// What a worker reports about a link.
 pub(super) enum LinkState {
     Live,
-    Silent,
+    /// It is silent, or its origin has a successor.
+    NeedsReplacement,
     Closed(io::Error),
 }
 
@@ -69,7 +70,7 @@ enum Message {
 struct LinkSocket {
     stream: RelayStream,
     input: BytesMut,
-    is_silent: bool,
+    needs_replacement: bool,
     state: watch::Sender<LinkState>,
     preference: LinkPreference,
 }
@@ -132,7 +133,7 @@ impl WorkerHandle {
         self.send(Message::Link(Box::new(LinkSocket {
             stream,
             input: BytesMut::new(),
-            is_silent: false,
+            needs_replacement: false,
             state,
             preference,
         })));
@@ -239,10 +240,12 @@ impl<Source: ContentSource> Worker<Source> {
             if !link.state.is_closed() {
                 *link.preference.lock() = self.engine.get_link_preference(link_index);
             }
-            let is_silent = self.engine.is_link_silent(link_index);
-            if std::mem::replace(&mut link.is_silent, is_silent) != is_silent {
-                link.state.send_replace(if is_silent {
-                    LinkState::Silent
+            let needs_replacement = self.engine.needs_replacement(link_index);
+            if std::mem::replace(&mut link.needs_replacement, needs_replacement)
+                != needs_replacement
+            {
+                link.state.send_replace(if needs_replacement {
+                    LinkState::NeedsReplacement
                 } else {
                     LinkState::Live
                 });

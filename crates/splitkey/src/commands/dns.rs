@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use splitkey_dns::{DnsConfig, DnsServer};
-use splitkey_link::{Credentials, Role};
+use splitkey_link::{Credentials, Listeners, Role};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, validate_origins},
@@ -43,7 +43,7 @@ impl Daemon for DnsServer {
         }
     }
 
-    fn start(config: &DnsConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+    fn start(config: &DnsConfig, credentials: &Credentials, _: &Listeners) -> anyhow::Result<Self> {
         Self::start(config, credentials.clone())
     }
 

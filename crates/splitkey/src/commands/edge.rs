@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
-use splitkey_link::{Credentials, Role, validate_name};
+use splitkey_link::{Credentials, Listeners, Role, validate_name};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, validate_address, validate_origins},
-    daemon::{CommonKeys, Daemon},
+    daemon::{CommonKeys, Daemon, HandoverOrder},
 };
 
 impl ConfigFile for EdgeConfig {
@@ -28,6 +28,7 @@ impl ConfigFile for EdgeConfig {
 impl Daemon for EdgeNode {
     type Config = EdgeConfig;
     const ROLE: Role = Role::Edge;
+    const HANDOVER_ORDER: HandoverOrder = HandoverOrder::AfterReady;
 
     fn get_common_keys(config: &EdgeConfig) -> CommonKeys<'_> {
         CommonKeys {
@@ -38,12 +39,20 @@ impl Daemon for EdgeNode {
         }
     }
 
-    fn start(config: &EdgeConfig, credentials: &Credentials) -> anyhow::Result<Self> {
-        Self::start(config, credentials)
+    fn start(
+        config: &EdgeConfig,
+        credentials: &Credentials,
+        listeners: &Listeners,
+    ) -> anyhow::Result<Self> {
+        Self::start(config, credentials, listeners)
     }
 
     async fn check_ready(&self) -> anyhow::Result<()> {
         self.check_ready()
+    }
+
+    async fn hand_over(&self) {
+        self.hand_over();
     }
 
     async fn drain(&self) {

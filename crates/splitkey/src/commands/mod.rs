@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod completions;
+mod control;
 pub(crate) mod dev;
 mod dns;
 mod doctor;
@@ -54,6 +55,10 @@ pub enum Command {
     Origin(daemon::Arguments),
     /// Run an edge in the foreground
     Edge(daemon::Arguments),
+    /// Have a node on this machine reload its certificates, and report the outcome
+    Reload(control::Arguments),
+    /// Replace an edge or origin on this machine with a new process, without closing its ports
+    Restart(control::Arguments),
     /// Add and replace paths from a directory, in one generation
     Publish(publish::Arguments),
     /// Withdraw paths in one generation
@@ -102,6 +107,8 @@ impl Command {
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Origin(arguments) => daemon::run::<OriginNode>(arguments).await,
             Self::Edge(arguments) => daemon::run::<EdgeNode>(arguments).await,
+            Self::Reload(arguments) => control::run(arguments, daemon::Request::Reload).await,
+            Self::Restart(arguments) => control::run(arguments, daemon::Request::Restart).await,
             Self::Publish(arguments) => publish::run(arguments).await,
             Self::Remove(arguments) => remove::run(arguments).await,
             Self::Rollback(arguments) => rollback::run(arguments).await,

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use splitkey_link::{Credentials, Role};
+use splitkey_link::{Credentials, Listeners, Role};
 use splitkey_origin::{config::OriginConfig, node::OriginNode};
 
 use crate::{
@@ -41,7 +41,11 @@ impl Daemon for OriginNode {
         }
     }
 
-    fn start(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+    fn start(
+        config: &OriginConfig,
+        credentials: &Credentials,
+        _: &Listeners,
+    ) -> anyhow::Result<Self> {
         Self::start(config, credentials)
     }
 

@@ -1,33 +1,45 @@
-//! What all node processes share: signals, monitoring endpoints and credential renewal.
+//! What all node processes share: signals, commands, monitoring endpoints and credential renewal.
 
+mod control;
+mod handover;
 mod monitoring;
+mod process;
 
-use std::{
-    collections::BTreeSet,
-    net::SocketAddr,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use anyhow::{Context, ensure};
-use splitkey_link::{CredentialFiles, Credentials, Endpoint, Role};
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
+use futures::future::OptionFuture;
+use sd_notify::NotifyState;
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, Listeners, Role};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    config::{ConfigFile, load_config},
-    renewal,
+use self::{
+    control::create_reply,
+    handover::Predecessor,
+    process::{Process, notify_service_manager},
 };
+pub use self::{
+    control::{Request, send_request},
+    handover::HandoverOrder,
+};
+use crate::config::ConfigFile;
+
+/// A successor that is not ready by then exits, and its predecessor carries on.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A successor that already has the node's disk reports a failure after this time, but keeps running.
+const REJOIN_TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Replace the process that is running with this file, which then finishes its responses
+    #[arg(long)]
+    take_over: bool,
+    /// Start a process with --take-over, and exit
+    #[arg(long, hide = true)]
+    detach: bool,
 }
 
 /// The keys that every node's configuration has.
@@ -43,10 +55,20 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     const ROLE: Role;
     /// The top-level keys that [`Self::reload`] applies.
     const RELOADABLE_KEYS: &[&str] = &[];
+    const HANDOVER_ORDER: HandoverOrder = HandoverOrder::Unsupported;
 
     fn get_common_keys(config: &Self::Config) -> CommonKeys<'_>;
 
-    fn start(config: &Self::Config, credentials: &Credentials) -> anyhow::Result<Self>;
+    /// Finds what would fail [`Self::start`], while a predecessor can still carry on.
+    fn check_files(_config: &Self::Config, _credentials: &Credentials) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn start(
+        config: &Self::Config,
+        credentials: &Credentials,
+        listeners: &Listeners,
+    ) -> anyhow::Result<Self>;
 
     /// Routes to serve on `metrics_address` beside the common ones.
     fn create_monitoring_router(&self) -> axum::Router {
@@ -55,13 +77,18 @@ pub trait Daemon: Sized + Send + Sync + 'static {
 
     fn check_ready(&self) -> impl Future<Output = anyhow::Result<()>> + Send;
 
-    /// Runs on SIGHUP, even if the configuration has become invalid.
+    /// Runs on a reload, even if the configuration has become invalid.
     fn reopen_logs(&self) -> anyhow::Result<()> {
         Ok(())
     }
 
     fn reload(&self, _config: &Self::Config) -> anyhow::Result<()> {
         Ok(())
+    }
+
+    /// Gives up everything but the responses in progress to a successor. [`Self::drain`] follows.
+    fn hand_over(&self) -> impl Future<Output = ()> {
+        async {}
     }
 
     /// Returns when the responses in progress have finished.
@@ -73,8 +100,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     }
 }
 
-/// Runs a node until SIGINT, or until SIGTERM and the drain that follows.
+/// Runs a node until SIGINT, or until SIGTERM or a successor and the drain that follows.
 pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.detach {
+        return handover::run_intermediate();
+    }
     // Registered first: the default action of SIGHUP would end a node that is still starting.
     let mut hangups = signal(SignalKind::hangup())?;
     let mut terminations = signal(SignalKind::terminate())?;
@@ -82,126 +112,82 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
     abort_on_data_path_panic();
 
     let file = &arguments.config;
-    let config: D::Config = load_config(file)?;
-    let initial_table: toml::Table = load_config(file)?;
-    let keys = D::get_common_keys(&config);
-    let start = async {
-        let credentials = load_credentials(keys.credentials, D::ROLE)?;
-        let listener = TcpListener::bind(keys.metrics_address)
-            .await
-            .with_context(|| {
-                format!(
-                    "key `metrics_address`: cannot listen on {}",
-                    keys.metrics_address
-                )
-            })?;
-        anyhow::Ok((
-            Arc::new(D::start(&config, &credentials)?),
-            credentials,
-            listener,
-        ))
-    };
-    let (node, credentials, listener) = start.await.with_context(|| file.display().to_string())?;
-    let drain_signal = CancellationToken::new();
-    monitoring::start_server(
-        listener,
-        node.clone(),
-        credentials.clone(),
-        drain_signal.clone(),
-    )?;
-    tracing::info!(
-        name = %credentials.identity().name,
-        version = env!("CARGO_PKG_VERSION"),
-        metrics_address = %keys.metrics_address,
-        "{} started", D::ROLE
-    );
-
-    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
-        tracing::warn!("cannot write to NOTIFY_SOCKET: {error}");
-    }
-
-    let handle_hangups = async {
-        let mut current_config = config.clone();
-        loop {
-            let keys = D::get_common_keys(&current_config);
-            tokio::select! {
-                _ = renewal::renew_periodically(keys.credentials, keys.origins, &credentials) => {}
-                _ = hangups.recv() => {}
-            }
-            let result =
-                node.reopen_logs()
-                    .and(reload_config(&*node, file, &initial_table, &credentials));
-            monitoring::LAST_RELOAD_SUCCESSFUL.set(result.is_ok().into());
-            match result {
-                Ok(config) => {
-                    current_config = config;
-                    tracing::info!("reloaded");
-                }
-                Err(error) => tracing::error!("reload failed: {error:#}"),
-            }
-        }
-    };
-    let handle_termination = async {
-        terminations.recv().await;
-        tracing::info!(drain_timeout = ?keys.drain_timeout, "draining; SIGINT exits at once");
-        drain_signal.cancel();
-        if tokio::time::timeout(keys.drain_timeout, node.drain())
-            .await
-            .is_err()
+    let mut predecessor = (arguments.take_over)
+        .then(|| Predecessor::connect(file))
+        .transpose()?;
+    let mut started = Process::<D>::start(file, predecessor.as_mut()).await;
+    if let Some(predecessor) = &predecessor {
+        if let Ok((process, _)) = &started
+            && D::HANDOVER_ORDER == HandoverOrder::AfterReady
         {
-            tracing::warn!("drain_timeout has passed; closing the remaining connections");
+            started = process.wait_until_ready(STANDBY_TIMEOUT).await.and(started);
         }
-        node.prepare_exit().await;
+        if let Err(error) = &started {
+            predecessor.report_outcome(Err(format!("{error:#}"))).await;
+        }
+    }
+    let (process, control) = started?;
+    process.listeners.activate();
+
+    let report_start = async {
+        match &predecessor {
+            Some(predecessor) => {
+                let result = process.wait_until_ready(REJOIN_TIMEOUT).await;
+                let (id, version) = (std::process::id(), env!("CARGO_PKG_VERSION"));
+                let message = format!("process {id} (version {version}) has taken over");
+                predecessor
+                    .report_outcome(create_reply(result.map(|()| message)))
+                    .await;
+            }
+            None => notify_service_manager(NotifyState::Ready),
+        }
+        std::future::pending().await
+    };
+    let (termination_signal, stop_signal) = (CancellationToken::new(), CancellationToken::new());
+    let wait_for_termination = async {
+        terminations.recv().await;
+        termination_signal.cancel();
+        stop_signal.cancel();
+        std::future::pending().await
+    };
+    // After a successor's crash, the service manager starts nothing until this process has exited.
+    let wait_for_abandonment = async {
+        let successor = process.serve_commands(control, &mut hangups).await;
+        stop_signal.cancel();
+        tokio::join!(successor.wait_for_close(), termination_signal.cancelled());
+    };
+    let drain = async {
+        stop_signal.cancelled().await;
+        let drain_timeout = D::get_common_keys(&process.config).drain_timeout;
+        tracing::info!(?drain_timeout, "draining; SIGINT exits at once");
+        process.drain_signal.cancel();
+        // The predecessor would take this process's exit for a crash.
+        let predecessor_exit =
+            OptionFuture::from(predecessor.as_ref().map(Predecessor::wait_for_exit));
+        let drain_node = async {
+            if tokio::time::timeout(drain_timeout, process.node.drain())
+                .await
+                .is_err()
+            {
+                tracing::warn!("drain_timeout has passed; closing the remaining connections");
+            }
+            process.node.prepare_exit().await;
+        };
+        tokio::join!(
+            drain_node,
+            tokio::time::timeout(drain_timeout, predecessor_exit)
+        )
+        .0
     };
     tokio::select! {
-        () = handle_hangups => {}
-        () = handle_termination => {}
+        () = report_start => {}
+        () = wait_for_termination => {}
+        () = wait_for_abandonment => {}
+        () = drain => {}
         _ = interrupts.recv() => {}
     }
     tracing::info!("stopped");
     Ok(())
-}
-
-/// Loads the `[credentials]` table and checks that it has `role`.
-fn load_credentials(files: &CredentialFiles, role: Role) -> anyhow::Result<Credentials> {
-    let credentials = renewal::load_credentials(files)?;
-    let actual_role = credentials.identity().role;
-    ensure!(
-        actual_role == role,
-        "key `credentials.certificate`: {} has the role {actual_role}, expected {role}",
-        files.certificate.display()
-    );
-    Ok(credentials)
-}
-
-fn reload_config<D: Daemon>(
-    node: &D,
-    file: &Path,
-    initial_table: &toml::Table,
-    credentials: &Credentials,
-) -> anyhow::Result<D::Config> {
-    let config: D::Config = load_config(file)?;
-    let files = D::get_common_keys(&config).credentials;
-    let (name, new_name) = (
-        credentials.identity().name,
-        load_credentials(files, D::ROLE)?.identity().name,
-    );
-    ensure!(
-        name == new_name,
-        "key `credentials.certificate`: a change of name from {name} to {new_name} needs a restart"
-    );
-    node.reload(&config)?;
-    credentials.reload(files)?;
-
-    let table: toml::Table = load_config(file)?;
-    let unapplied_keys: BTreeSet<_> = (table.keys().chain(initial_table.keys()))
-        .filter(|key| *key != "credentials" && !D::RELOADABLE_KEYS.contains(&key.as_str()))
-        .filter(|key| table.get(*key) != initial_table.get(*key))
-        .collect();
-    if !unapplied_keys.is_empty() {
-        tracing::warn!("changes to the keys {unapplied_keys:?} need a restart");
-    }
-    Ok(config)
 }
 
 impl ConfigFile for toml::Table {

@@ -12,8 +12,7 @@ use axum::{
     routing::get,
 };
 use prometheus::{IntGauge, TextEncoder, register_int_gauge, register_int_gauge_vec};
-use splitkey_link::Credentials;
-use tokio::net::TcpListener;
+use splitkey_link::{Credentials, Listener};
 use tokio_util::sync::CancellationToken;
 
 use super::Daemon;
@@ -27,7 +26,7 @@ pub static LAST_RELOAD_SUCCESSFUL: LazyLock<IntGauge> = LazyLock::new(|| {
 });
 
 pub fn start_server<D: Daemon>(
-    listener: TcpListener,
+    listener: Listener,
     node: Arc<D>,
     credentials: Credentials,
     drain_signal: CancellationToken,

@@ -21,8 +21,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Whether the caller should open another link to the same origin. After an outage, this one
     /// stays silent until TCP's next retransmission, which can take as long again.
-    pub fn is_link_silent(&self, link_index: usize) -> bool {
-        self.links[link_index].liveness >= Liveness::Silent
+    pub fn needs_replacement(&self, link_index: usize) -> bool {
+        let link = &self.links[link_index];
+        link.liveness >= Liveness::Silent || link.has_successor
     }
 
     /// Keeps a link that has been replaced until its connections have ended.
@@ -100,9 +101,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 {
                     self.close_connection(index, Outcome::Refused);
                 }
-            } else if is_closing
+            } else if link.liveness >= Liveness::Silent
+                && !connection.check_established_download(link.input_time)
+                && is_closing
                 && connection.queue.is_empty()
-                && !connection.has_established_download(link.input_time)
             {
                 metrics::FAILOVER_CLOSES.inc();
                 connection.close_route(&mut self.links);

@@ -16,7 +16,7 @@ use anyhow::{Context, ensure};
 use splitkey_admin_api::status::collect_status;
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::processes::exit_with_parent;
+pub use self::processes::{exit_with_parent, is_supervised_by_dev};
 use self::{layout::Cluster, processes::Processes, setting::Setting};
 use super::publish::publish_directory;
 use crate::{

@@ -27,6 +27,10 @@ pub fn exit_with_parent() -> anyhow::Result<()> {
     Ok(())
 }
 
+pub fn is_supervised_by_dev() -> bool {
+    std::env::var_os(PARENT_VARIABLE).is_some()
+}
+
 #[derive(Default)]
 pub struct Processes {
     supervisors: TaskTracker,

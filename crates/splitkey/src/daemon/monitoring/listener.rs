@@ -8,25 +8,23 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use tokio::{net::TcpListener, task::JoinHandle};
+use splitkey_link::Listener;
+use tokio::task::JoinHandle;
 
 const MAX_CONNECTION_COUNT: usize = 128;
 /// Applies to a request's head and to an idle connection.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const LAST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BUFFER_SIZE: usize = 64 << 10;
 
 /// At the limit, a new connection replaces the oldest one of the address that has the most, so idle
 /// connections cannot lock a scraper or a health check out.
-pub(super) async fn serve_metrics_port(listener: TcpListener, router: Router) {
+pub(super) async fn serve_metrics_port(listener: Listener, router: Router) {
     let mut connections = Vec::<(IpAddr, JoinHandle<_>)>::new();
     loop {
-        let (socket, address) = match listener.accept().await {
-            Ok(connection) => connection,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a metrics connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                continue;
-            }
+        let (socket, address) = tokio::select! {
+            connection = listener.accept() => connection,
+            () = listener.wait_for_release() => break,
         };
         connections.retain(|(_, task)| !task.is_finished());
         let count_connections = |address| {
@@ -54,4 +52,8 @@ pub(super) async fn serve_metrics_port(listener: TcpListener, router: Router) {
             );
         connections.push((address.ip(), tokio::spawn(connection)));
     }
+    // A successor has taken over, and scrapers must reach it instead.
+    drop(listener);
+    tokio::time::sleep(LAST_RESPONSE_TIMEOUT).await;
+    connections.iter().for_each(|(_, task)| task.abort());
 }

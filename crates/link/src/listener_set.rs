@@ -1,0 +1,163 @@
+//! A process's listening sockets, which it can hand over to its successor.
+//!
+//! Both processes then hold the same sockets, so the backlog survives and no connection is refused.
+
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::{AsFd, OwnedFd},
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use socket2::{Domain, Socket, Type};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
+
+/// Pause after a failed `accept`, which usually means that no descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    /// The predecessor still accepts the connections.
+    Standby,
+    #[default]
+    Active,
+    /// The successor accepts the connections.
+    Released,
+}
+
+/// The default has no predecessor.
+#[derive(Default)]
+pub struct Listeners {
+    inherited: Mutex<Vec<Socket>>,
+    open: Mutex<Vec<Weak<TcpListener>>>,
+    phase: watch::Sender<Phase>,
+}
+
+impl Listeners {
+    /// Nothing is accepted until [`Self::activate`].
+    pub fn inherit(sockets: Vec<OwnedFd>) -> Self {
+        Self {
+            inherited: Mutex::new(sockets.into_iter().map(Socket::from).collect()),
+            open: Mutex::default(),
+            phase: watch::Sender::new(Phase::Standby),
+        }
+    }
+
+    /// Returns the inherited listener on `address`, or else a new one. Must be called on a tokio runtime.
+    pub fn bind(&self, address: SocketAddr) -> anyhow::Result<Listener> {
+        self.bind_with(address, |_| Ok(()))
+    }
+
+    /// Like [`Self::bind`]. `configure` sets the options that accepted sockets inherit.
+    pub fn bind_with(
+        &self,
+        address: SocketAddr,
+        configure: impl FnOnce(&Socket) -> io::Result<()>,
+    ) -> anyhow::Result<Listener> {
+        let listen = || -> io::Result<Listener> {
+            let socket = match self.take_inherited(address) {
+                Some(socket) => socket,
+                None => {
+                    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+                    socket.set_reuse_address(true)?;
+                    socket.bind(&address.into())?;
+                    socket
+                }
+            };
+            configure(&socket)?;
+            socket.set_nonblocking(true)?;
+            // The kernel lowers the backlog to net.core.somaxconn.
+            socket.listen(i32::MAX)?;
+            let socket = Arc::new(TcpListener::from_std(socket.into())?);
+            self.open.lock().push(Arc::downgrade(&socket));
+            Ok(Listener {
+                socket,
+                phase: self.phase.subscribe(),
+            })
+        };
+        listen().with_context(|| format!("cannot listen on {address}"))
+    }
+
+    fn take_inherited(&self, address: SocketAddr) -> Option<Socket> {
+        let mut inherited = self.inherited.lock();
+        let has_address = |socket: &Socket| {
+            socket
+                .local_addr()
+                .is_ok_and(|local| local.as_socket() == Some(address))
+        };
+        let index = inherited.iter().position(has_address)?;
+        Some(inherited.swap_remove(index))
+    }
+
+    /// Starts accepting, and closes the inherited listeners that the configuration no longer names.
+    pub fn activate(&self) {
+        self.inherited.lock().clear();
+        self.phase
+            .send_modify(|phase| *phase = Phase::Active.max(*phase));
+    }
+
+    /// Returns descriptors for a successor's [`Self::inherit`].
+    pub fn duplicate_sockets(&self) -> io::Result<Vec<OwnedFd>> {
+        let open = self.open.lock();
+        let sockets = open.iter().filter_map(Weak::upgrade);
+        sockets
+            .map(|socket| socket.as_fd().try_clone_to_owned())
+            .collect()
+    }
+
+    /// Stops accepting for good.
+    pub fn release(&self) {
+        self.phase.send_replace(Phase::Released);
+    }
+}
+
+pub struct Listener {
+    socket: Arc<TcpListener>,
+    phase: watch::Receiver<Phase>,
+}
+
+impl Listener {
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Waits while another process accepts the connections, and retries after errors.
+    pub async fn accept(&self) -> (TcpStream, SocketAddr) {
+        let mut phase = self.phase.clone();
+        loop {
+            let is_active = *phase.borrow_and_update() == Phase::Active;
+            tokio::select! {
+                biased;
+                Ok(()) = phase.changed() => {}
+                result = self.socket.accept(), if is_active => match result {
+                    Ok(connection) => return connection,
+                    Err(error) => {
+                        tracing::warn!(%error, address = ?self.local_addr().ok(), "cannot accept a connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Completes once a successor has taken over. The owner then drops the listener.
+    pub fn wait_for_release(&self) -> impl Future<Output = ()> + Send + use<> {
+        let mut phase = self.phase.clone();
+        async move {
+            if phase
+                .wait_for(|phase| *phase == Phase::Released)
+                .await
+                .is_err()
+            {
+                std::future::pending().await
+            }
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! A running node: its start, its commands and its end.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use sd_notify::NotifyState;
+use splitkey_link::{CredentialFiles, Credentials, Listeners, Role};
+use tokio::{
+    signal::unix::Signal,
+    time::{Instant, sleep},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Daemon,
+    control::{ControlListener, ControlStream, Reply, Request, create_reply},
+    handover::{self, HandoverOrder, Predecessor},
+    monitoring,
+};
+use crate::{config::load_config, renewal};
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub struct Process<D: Daemon> {
+    pub node: Arc<D>,
+    pub config: D::Config,
+    /// Makes `/ready` fail.
+    pub drain_signal: CancellationToken,
+    pub listeners: Listeners,
+    file: PathBuf,
+    initial_table: toml::Table,
+    credentials: Credentials,
+}
+
+impl<D: Daemon> Process<D> {
+    /// The configuration and the credential are checked before `predecessor` is asked for anything.
+    pub async fn start(
+        file: &Path,
+        predecessor: Option<&mut Predecessor>,
+    ) -> anyhow::Result<(Self, ControlListener)> {
+        let config: D::Config = load_config(file)?;
+        let initial_table = load_config(file)?;
+        let start = async {
+            let keys = D::get_common_keys(&config);
+            let credentials = load_credentials(keys.credentials, D::ROLE)?;
+            D::check_files(&config, &credentials)?;
+            let (control, listeners) = match predecessor {
+                Some(predecessor) => {
+                    predecessor
+                        .take_sockets(&credentials.identity().name)
+                        .await?
+                }
+                None => (ControlListener::bind(file)?, Listeners::default()),
+            };
+            let listener = listeners
+                .bind(keys.metrics_address)
+                .context("key `metrics_address`")?;
+            let node = Arc::new(D::start(&config, &credentials, &listeners)?);
+            let drain_signal = CancellationToken::new();
+            monitoring::start_server(
+                listener,
+                node.clone(),
+                credentials.clone(),
+                drain_signal.clone(),
+            )?;
+            tracing::info!(
+                name = %credentials.identity().name,
+                version = env!("CARGO_PKG_VERSION"),
+                metrics_address = %keys.metrics_address,
+                "{} started", D::ROLE
+            );
+            let process = Self {
+                node,
+                config: config.clone(),
+                drain_signal,
+                listeners,
+                file: file.into(),
+                initial_table,
+                credentials,
+            };
+            anyhow::Ok((process, control))
+        };
+        start.await.with_context(|| file.display().to_string())
+    }
+
+    pub async fn wait_until_ready(&self, timeout: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        while let Err(error) = self.node.check_ready().await {
+            ensure!(
+                Instant::now() < deadline,
+                "the new process is not ready after {timeout:?}: {error:#}"
+            );
+            sleep(READINESS_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Renews the credential and handles SIGHUP and the control socket, until a successor has taken
+    /// over. Returns the connection to it.
+    pub async fn serve_commands(
+        &self,
+        control: ControlListener,
+        hangups: &mut Signal,
+    ) -> ControlStream {
+        let mut config = self.config.clone();
+        loop {
+            let keys = D::get_common_keys(&config);
+            let (stream, request) = tokio::select! {
+                _ = renewal::renew_periodically(keys.credentials, keys.origins, &self.credentials) => continue,
+                _ = hangups.recv() => (None, Request::Reload),
+                (stream, request) = control.receive_request() => (Some(stream), request),
+            };
+            let (requester, successor) = match request {
+                Request::Reload => {
+                    let reply = self.reload(&mut config);
+                    if let Some(stream) = stream {
+                        stream.send_reply(reply).await;
+                    }
+                    continue;
+                }
+                Request::ReportFailure { error } => (None, Err(anyhow::Error::msg(error))),
+                Request::TakeOver { name } => (
+                    None,
+                    stream.context("no connection").map(|stream| (stream, name)),
+                ),
+                Request::Restart if D::HANDOVER_ORDER == HandoverOrder::Unsupported => {
+                    (stream, Err(create_unsupported_error::<D>()))
+                }
+                Request::Restart => (stream, handover::start_successor(&control).await),
+            };
+            let (reply, successor) = match successor {
+                Ok((successor, name)) => {
+                    let (result, has_released) = self.hand_over(&control, &successor, &name).await;
+                    (create_reply(result), has_released.then_some(successor))
+                }
+                Err(error) => (create_reply(Err(error)), None),
+            };
+            match &reply {
+                Ok(message) => tracing::info!("{message}"),
+                Err(error) => tracing::error!("restart failed: {error}"),
+            }
+            if let Some(requester) = requester {
+                requester.send_reply(reply).await;
+            }
+            if let Some(successor) = successor {
+                return successor;
+            }
+        }
+    }
+
+    /// Returns the successor's report, and whether this process has stopped taking connections.
+    async fn hand_over(
+        &self,
+        control: &ControlListener,
+        successor: &ControlStream,
+        successor_name: &str,
+    ) -> (anyhow::Result<String>, bool) {
+        let sockets = match self
+            .check_successor(successor_name)
+            .and_then(|()| handover::duplicate_sockets(control, &self.listeners))
+        {
+            Ok(sockets) => sockets,
+            Err(error) => {
+                successor.send_reply(Err(format!("{error:#}"))).await;
+                return (Err(error), false);
+            }
+        };
+        let releases_first = D::HANDOVER_ORDER == HandoverOrder::BeforeStart;
+        if releases_first {
+            self.release_to(successor).await;
+        }
+        let exchange = async move {
+            successor.send(&Reply::Ok(String::new()), &sockets).await?;
+            drop(sockets);
+            Ok(successor.receive_reply().await?.0)
+        };
+        let result = exchange.await;
+        if result.is_ok() && !releases_first {
+            self.release_to(successor).await;
+        }
+        let has_released = releases_first || result.is_ok();
+        (result, has_released)
+    }
+
+    fn check_successor(&self, successor_name: &str) -> anyhow::Result<()> {
+        ensure!(
+            D::HANDOVER_ORDER != HandoverOrder::Unsupported,
+            create_unsupported_error::<D>()
+        );
+        let name = self.credentials.identity().name;
+        ensure!(
+            *name == *successor_name,
+            "node {successor_name} cannot take over from node {name}"
+        );
+        Ok(())
+    }
+
+    async fn release_to(&self, successor: &ControlStream) {
+        notify_service_manager(NotifyState::MainPid(
+            successor.peer.pid.as_raw_nonzero().get() as u32,
+        ));
+        self.listeners.release();
+        self.node.hand_over().await;
+    }
+
+    /// Updates `config` if it succeeds.
+    fn reload(&self, config: &mut D::Config) -> Reply {
+        let result = self.node.reopen_logs().and(self.reload_config(config));
+        monitoring::LAST_RELOAD_SUCCESSFUL.set(result.is_ok().into());
+        let reply = create_reply(result);
+        match &reply {
+            Ok(message) => tracing::info!("{message}"),
+            Err(error) => tracing::error!("reload failed: {error}"),
+        }
+        reply
+    }
+
+    fn reload_config(&self, current_config: &mut D::Config) -> anyhow::Result<String> {
+        let config: D::Config = load_config(&self.file)?;
+        let files = D::get_common_keys(&config).credentials;
+        let (name, new_name) = (
+            self.credentials.identity().name,
+            load_credentials(files, D::ROLE)?.identity().name,
+        );
+        ensure!(
+            name == new_name,
+            "key `credentials.certificate`: a change of name from {name} to {new_name} needs a restart"
+        );
+        self.node.reload(&config)?;
+        self.credentials.reload(files)?;
+        *current_config = config;
+
+        let table: toml::Table = load_config(&self.file)?;
+        let unapplied_keys: BTreeSet<_> = (table.keys().chain(self.initial_table.keys()))
+            .filter(|key| *key != "credentials" && !D::RELOADABLE_KEYS.contains(&key.as_str()))
+            .filter(|key| table.get(*key) != self.initial_table.get(*key))
+            .collect();
+        if unapplied_keys.is_empty() {
+            return Ok("reloaded".into());
+        }
+        Ok(format!(
+            "reloaded; changes to the keys {unapplied_keys:?} need a restart"
+        ))
+    }
+}
+
+fn create_unsupported_error<D: Daemon>() -> anyhow::Error {
+    anyhow::anyhow!(
+        "a node with the role {} cannot restart in place; stop it and start it",
+        D::ROLE
+    )
+}
+
+pub fn notify_service_manager(state: NotifyState) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!("cannot write to NOTIFY_SOCKET: {error}");
+    }
+}
+
+/// Loads the `[credentials]` table and checks that it has `role`.
+fn load_credentials(files: &CredentialFiles, role: Role) -> anyhow::Result<Credentials> {
+    let credentials = renewal::load_credentials(files)?;
+    let actual_role = credentials.identity().role;
+    ensure!(
+        actual_role == role,
+        "key `credentials.certificate`: {} has the role {actual_role}, expected {role}",
+        files.certificate.display()
+    );
+    Ok(credentials)
+}

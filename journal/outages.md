@@ -1,0 +1,63 @@
+# Riding out link outages
+
+## Problem
+
+One of three origins was cut off for 30 s. curl lost 7 of 18 image downloads, 10 s after the cut, although the edge had every
+byte. Requests in flight to that origin hung for the same 10 s. One timeout served two opposite needs: a download wants its link
+kept for minutes, and a request wants it given up in a second.
+
+## The reserve
+
+The edge held 1.5 to 3 s of tags. Two minutes at 10 Mbit/s are 150 MB, which a download must have after 5 s, when it has read 6 MB.
+
+| Option | Result |
+|---|---|
+| Raise the existing reserve to 120 s | Not built. Its sweeps are late from the start, so a release day's arrivals would count as overload and be refused |
+| Move the connection to another origin | Ruled out: it needs the MAC key |
+| *Optional* sweeps, which run only while no other waits and are never late | Chosen. With twice the capacity that 500 arriving clients need, the simulation has no stall and no overload |
+
+The scheduler's simulation gave the cost. Clients start at offset 0, for 300 s. Cells give connections per scanned window.
+
+| Arrivals per second, file, rate | No reserve | Reserve grows with age, each download by itself | Reserve at 2.75 s, and younger downloads catch up first |
+|---|---|---|---|
+| 1, 4 GiB, 1.25 MB/s | 7.9 | 2.4 | 3.2 |
+| 10, 4 GiB, 1.25 MB/s | 19.2 | 2.4 | 5.2 |
+| 50, 4 GiB, 1.25 MB/s | 28.5 | 4.1 | 7.2 |
+| 10, 100 MiB, 1.25 MB/s | 10.6 | 1.2 | 5.2 |
+| 5, 1 GiB, 25 MB/s | 5.3 | 1.1 | 4.4 |
+
+The first guess was that downloads would pick each other up as they do later. They did not: the oldest is ahead of the others, and
+a sweep only moves forward. The catch-up sweep fixes that. What remains comes from the bound of 32 times the drained bytes, which
+stops young followers early. In these runs half of all tags belong to reserves; over a whole 4 GB image they are 4%.
+
+A benchmark that cuts paced clients off pays for reserves that are never used: 1.85 to 2.3 tagged bytes per byte after 300 s,
+against 1.05 to 1.4.
+
+## Two timeouts
+
+| Option | Result |
+|---|---|
+| Close everything after 1.2 s | Loses the downloads that the reserve exists for |
+| Keep everything for 5 minutes | Requests hang |
+| Have the origin mark the end of each response | Not built: it needs a new frame, and release 0.1.0 closes the link at an unknown one |
+| The edge judges from what it already sees: the age of the client's last data, and whether the last splice ended its range | Chosen |
+
+The threshold has to be under 2 s with a round trip of 180 ms, and above two consecutive losses of one packet (0.38 + 0.76 s at that
+round trip). It was 1 s at first. The random simulation then failed where pauses of one origin overlapped; it now has a separate case
+for pauses of 1 s, which must close nothing.
+
+TCP's backoff makes the old link useless for new connections for up to as long as the outage lasted, so the edge opens a second link and
+retires the first. `TCP_RTO_MAX_MS` would bound the backoff, but needs Linux 6.15. TCP keepalive ended a silent link after 105 s on the
+side that had nothing to send, so relay links set a user timeout.
+
+## The first run on separate machines
+
+8 origins 20 to 150 ms from 24 edges, 2,200 downloads at 10 Mbit/s. Cutting off one origin or the leader lost no download. Cutting
+off all of them lost 203 of 2,169, from two causes that the simulation had missed:
+
+- 72 stalled 25 to 65 s into the outage. Their whole remainder fitted in the reserve, but a range's last partial window is tagged by the
+  worker, under a limit that did not include the reserve. They lacked their last few kilobytes.
+- 131 were closed after the outage, at the times of TCP's retransmissions. A link's two directions recover separately, so it fell silent a
+  second time, and a download that was stalled by then no longer looked established. That judgement now holds until the client's next request.
+
+Both have a simulation case.
