@@ -161,9 +161,10 @@ fn failed_reload_or_restart_is_reported_and_changes_nothing() -> Result<()> {
         check()?;
         anyhow::Ok(fs::write(path, original)?)
     };
-    for (node, path, content, expected_text) in
-        [(edge, &edge.config, "unknown_key = 1", "unknown_key")]
-    {
+    for (node, path, content, expected_text) in [
+        (edge, &edge.config, "unknown_key = 1", "unknown_key"),
+        (edge, &edge.config, "", "region"),
+    ] {
         with_content(path, content, &|| {
             for command in ["reload", "restart"] {
                 assert_failure(send_command(&cluster, command, node)?, expected_text);

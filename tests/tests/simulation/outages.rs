@@ -188,3 +188,17 @@ fn stalled_download_survives_a_link_whose_directions_recover_at_different_times(
         Ok(())
     })
 }
+
+#[test]
+fn download_that_fits_in_its_reserve_completes_during_the_outage() -> Result<()> {
+    run_seeds(2, |site, seed| {
+        let mut world = World::start(site, seed, &[1000])?;
+        add_slow_download(&mut world, Mode::Sha256)?;
+        world.clients[0].max_rate = 100e3;
+        world.run_for(5 * SECOND)?;
+        world.partition_origin(0, 120 * SECOND);
+        world.run_until("the download is complete", 70 * SECOND, |world| {
+            world.clients[0].is_complete()
+        })
+    })
+}

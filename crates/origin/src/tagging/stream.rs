@@ -158,7 +158,9 @@ impl Stream {
                 range,
                 is_started,
             } => {
-                if self.position >= self.meter.get_demand(&context.shared.config).limit
+                // The end of a long range is inline too, and belongs to its outage reserve.
+                let demand = self.meter.get_demand(&context.shared.config);
+                if self.position >= demand.limit + demand.outage_reserve
                     || self.undrained_pins.len() >= MAX_UNDRAINED_RANGE_COUNT
                 {
                     return None;
