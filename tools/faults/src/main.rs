@@ -64,6 +64,8 @@ fn main() -> Result<()> {
                 faults.origins,
                 faults.edges + 1,
                 faults.regions,
+                // By default light load goes to one origin, which would hide the others' answers.
+                options.seed % 2 == 1 && faults.previous_binary.is_none(),
                 faults.previous_binary.as_deref(),
                 &options.output_directory,
             )?;

@@ -72,6 +72,7 @@ impl Machines {
         origin_count: usize,
         edge_count: usize,
         has_regions: bool,
+        spreads_load: bool,
         previous_binary: Option<&Path>,
         log_directory: &Path,
     ) -> Result<Self> {
@@ -89,7 +90,7 @@ impl Machines {
             ..MAX_VOTER_COUNT => MAX_VOTER_COUNT - origin_count,
             _ => (MAX_VOTER_COUNT + MAX_LEARNER_COUNT).saturating_sub(origin_count),
         };
-        let options = ClusterOptions {
+        let mut options = ClusterOptions {
             origin_set: ORIGIN_SETTINGS.map(Into::into).into(),
             edge_set: EDGE_SETTINGS.map(Into::into).into(),
             ..ClusterOptions::new(origin_count + spare_count, edge_count)
@@ -98,6 +99,9 @@ impl Machines {
         .with_origin_setting(&format!(
             "admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}"
         ));
+        if spreads_load {
+            options = options.with_origin_setting("concentrate_load=false");
+        }
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let empty_tree = tempfile::tempdir_in(&group.directory)?;
         let binary = find_binary("splitkey")?;

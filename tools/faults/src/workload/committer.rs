@@ -271,7 +271,7 @@ fn create_admin_command(workload: &Workload, arguments: &[&str]) -> Command {
     if matches!(arguments[0], "publish" | "remove" | "rollback") {
         command.arg("--timeout=2s");
     }
-    if matches!(arguments[0], "publish" | "export") {
+    if matches!(arguments[0], "publish" | "rollback" | "export") {
         command.arg(format!("--prefix={}", workload.site.resolve_path("")));
     }
     command.env("XDG_CACHE_HOME", &workload.group.directory);
