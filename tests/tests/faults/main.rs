@@ -44,3 +44,15 @@ fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
     assert!(report.contains(" 34  faults\n"), "{report}");
     Ok(())
 }
+
+#[test]
+fn regional_barriers_give_no_stale_answer_while_regions_fail() -> Result<()> {
+    let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/regional-faults");
+    let report = Command::new(find_binary("splitkey-faults")?)
+        .args("run --seed 1 --faults 12 --origins 6 --regions --edges 2 --clients 24".split(' '))
+        .arg("--kinds=partition-region,suspend-region,kill-region,partition-origin,suspend-origin,kill-origin")
+        .args(["--output-directory", output_directory])
+        .run_checked()?;
+    assert!(report.contains(" 12  faults\n"), "{report}");
+    Ok(())
+}

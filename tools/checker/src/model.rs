@@ -99,6 +99,17 @@ impl<'a> Model<'a> {
             .max()
     }
 
+    /// Whether `path` had one content, apart from removals, in both generations and between them.
+    pub fn has_same_content(&self, path: &str, earlier: Option<u64>, later: Option<u64>) -> bool {
+        let (Some(changes), Some(earlier), Some(later)) = (self.changes.get(path), earlier, later)
+        else {
+            return false;
+        };
+        let mut files = changes.range(earlier..=later).filter_map(|(_, file)| *file);
+        let first_file = files.next();
+        files.all(|file| Some(file) == first_file)
+    }
+
     /// Whether an origin at `generation` may give `response` to the request of `exchange`.
     pub fn allows_response(
         &self,

@@ -164,9 +164,20 @@ pub fn check_responses<'a>(
 
     report.add_count("distinct Last-Modified values", dates.len() as u64);
     for (earlier, later) in dates.iter().zip(dates.iter().skip(1)) {
-        if earlier.0 == later.0 && (earlier.1 == later.1 || earlier.2 >= later.2) {
+        if earlier.0 != later.0 {
+            continue;
+        }
+        let is_valid = if earlier.1 == later.1 {
+            false
+        } else if model.has_same_content(earlier.0, earlier.1, later.1) {
+            // Release 0.1.0 gives a restored path a new date.
+            earlier.2 == later.2 || model.has_previous_release && earlier.2 < later.2
+        } else {
+            earlier.2 < later.2
+        };
+        if !is_valid {
             let description = format!(
-                "expected one, increasing Last-Modified per change; (path, generation, date) are {earlier:?} and {later:?}"
+                "expected one, increasing Last-Modified per change of content; (path, generation, date) are {earlier:?} and {later:?}"
             );
             report.add_violation(Guarantee::Validators, description);
         }

@@ -328,6 +328,22 @@ fn multipart_and_unsatisfiable_ranges_are_checked() {
 }
 
 #[test]
+fn restored_path_keeps_its_date() {
+    let create_history = |date| {
+        [
+            create_read(250, 2),
+            create_plan(3, None),
+            create_write(300..310, 3, WriteOutcome::Confirmed(3)),
+            create_plan(4, Some(2)),
+            create_write(320..330, 4, WriteOutcome::Confirmed(4)),
+            create_edited_read(350, 2, |_, response| response.last_modified = Some(date)),
+        ]
+    };
+    assert_violations(create_history(2), &[]);
+    assert_violations(create_history(3), &[Validators]);
+}
+
+#[test]
 fn immutable_path_is_cacheable_and_never_replaced() {
     let prefix = Event::ImmutablePrefix("pool/".into());
     let cacheable = create_edited_read(50, 1, |_, response| {
