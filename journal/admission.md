@@ -12,7 +12,7 @@ budget instead uses a dynamic threshold: an edge may hold 8 times what is unused
 memory) and rates (handshakes, passthrough, uplink). In the unit test an edge that asks for 25% of a rate is never refused
 beside an unlimited flood. The price is that one edge alone gets 8/9 of a gauge.
 
-Passthrough bodies are charged in full at their start. Charging as they are sent would admit any number of images at once.
+Passthrough bodies were charged in full at their start (for the present rule, see [resource limits](resource-limits.md#passthrough)). Charging as they are sent would admit any number of images at once.
 
 That made a body above 8/9 of the burst (5.3 GiB) inadmissible for ever, behind a retryable 503. A plain negative balance
 would admit it, but a 20 GiB body would then block all passthrough for 4 hours at the base rate. So the part above 3/4 of
@@ -23,6 +23,30 @@ Budgets were per edge, but worker turns and reads were per link, and links were 
 permit when it handed a relay stream over. Each link now holds one of its edge's 256 permits. Turns rotate over edges and
 then over an edge's links, so an edge with one link beside one with 256 gets half the turns instead of 1/257. An edge's
 links share one read quota per loop iteration. Writes are still per link, and workers do not coordinate their shares.
+
+## One controller
+
+Five detectors had their own thresholds and their own idea of fairness: the handshake queue, the tag backlog, the lateness of
+sweeps, a link's backlog and delayed fill. Each now reports a delay, and one function compares the delays with one table.
+
+One common threshold was not tried. The limits span 5 ms to 3 s for reasons that this file and [overload](overload.md)
+measured, so the table keeps them. The tag backlog was a count with a dynamic threshold. It is now 1 ms for each response that a
+round robin over the edges would serve first, which gives the same three limits for one edge.
+
+Budgets also have a share for each client prefix within an edge. Nesting the rule (8/9 of the edge's 8/9) would cut a site
+behind one proxy to 79% of its limits. Instead the prefix keeps the factor 8 and the edge gets 16. A refill used to visit every
+party; with 100,000 prefixes it accumulates one decay factor instead.
+
+For queues, a table of prefixes per link would cost memory that edges control. Eight Misra-Gries counters find the prefixes that
+dominate a link's recent work, and the others see the delay that a round robin would give them, but at least a quarter. With
+evenly spread clients, or with one prefix, the decisions are as before.
+
+Responses without a body had bypassed admission, so a flood of `HEAD` got only other clients refused. They now count, and close
+their connection when the link is over its limit.
+
+A test of the cap failed once on a busy machine with a reset. One passthrough download could send 1.5% of the cap plus a 64 KiB
+slice at once, and connections are refused at an excess of 1.8%. At 10 Mbit/s every slice did that, also in 0.1.0. The burst is now
+0.8% and a slice 0.3%.
 
 ## The cap
 
