@@ -26,8 +26,11 @@ use zeroize::Zeroizing;
 
 use super::{
     CertificateFiles, Mode, TlsConfig,
-    client_hello::{CIPHER_LIST, ClientOffer, GROUP_LIST, HostKey, iterate_protocols},
+    client_hello::{
+        CIPHER_LIST, ClientOffer, GROUP_LIST, HTTP_PROTOCOLS, HostKey, iterate_protocols,
+    },
     ffi, provider,
+    rustls_handshake::{self, RustlsHandshake},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +67,17 @@ impl SiteCertificates {
 
     pub fn describe(&self) -> Vec<CertificateSummary> {
         self.0.load().summaries.clone()
+    }
+
+    /// Returns `None` unless `input` is a ClientHello that rustls answers.
+    pub(super) fn start_rustls_handshake(&self, input: &[u8]) -> Option<RustlsHandshake> {
+        let (offer, acceptor) = (ClientOffer::from_record(input)?, self.0.load());
+        let host = acceptor.hosts.select_host(&offer);
+        let config = host.rustls_config.as_ref().filter(|_| {
+            offer.select_mode(&host.keys) == Mode::Split
+                && offer.select_split_key_type(&host.keys) == Some(KeyType::Ecdsa)
+        })?;
+        RustlsHandshake::start(config, input)
     }
 
     pub(super) fn create_ssl(&self) -> Result<Ssl, ErrorStack> {
@@ -129,6 +143,8 @@ fn get_matching_names(host_name: &str) -> impl Iterator<Item = String> {
 /// A context with at most one certificate of each key type.
 struct Host {
     context: SslContext,
+    /// For the ECDSA certificate, if rustls supports its curve.
+    rustls_config: Option<rustls::ServerConfig>,
     keys: Vec<HostKey>,
 }
 
@@ -136,7 +152,7 @@ impl Host {
     /// Builds the host `host_name`. `None` selects the certificates without a DNS name.
     fn build(certificates: &[Certificate], host_name: Option<&String>) -> anyhow::Result<Self> {
         let mut builder = create_context_builder()?;
-        let mut keys = Vec::new();
+        let (mut keys, mut rustls_config) = (Vec::new(), None);
         for key_type in [KeyType::Ecdsa, KeyType::Rsa] {
             let find_certificate = |matches: &dyn Fn(&[String]) -> bool| {
                 certificates.iter().find(|Certificate { summary, .. }| {
@@ -161,6 +177,15 @@ impl Host {
             for intermediate in &certificate.chain[1..] {
                 ffi::add_chain_certificate(&mut builder, intermediate)?;
             }
+            if key_type == KeyType::Ecdsa {
+                let chain = certificate
+                    .chain
+                    .iter()
+                    .map(|link| link.to_der().map(Into::into));
+                let private_key = certificate.private_key.private_key_to_pkcs8()?.into();
+                let chain = chain.collect::<Result<_, _>>()?;
+                rustls_config = rustls_handshake::build_config(chain, private_key).ok();
+            }
             let curve = certificate
                 .private_key
                 .ec_key()
@@ -177,14 +202,29 @@ impl Host {
         }
         Ok(Self {
             context: builder.build(),
+            rustls_config,
             keys,
         })
     }
 }
 
-/// The context in which every handshake starts, and which moves it to its host's context.
+struct Hosts {
+    by_name: HashMap<String, Host>,
+    default_host: Host,
+}
+
+impl Hosts {
+    fn select_host(&self, offer: &ClientOffer) -> &Host {
+        let find_host =
+            |name: String| get_matching_names(&name).find_map(|name| self.by_name.get(&name));
+        (offer.get_host_name().and_then(find_host)).unwrap_or(&self.default_host)
+    }
+}
+
+/// The context in which every handshake of OpenSSL starts, and which moves it to its host's context.
 struct Acceptor {
     context: SslContext,
+    hosts: Arc<Hosts>,
     summaries: Vec<CertificateSummary>,
 }
 
@@ -198,26 +238,28 @@ impl Acceptor {
             .collect();
         let first_summary = summaries.first().context("tls.certificates is empty")?;
         let default_host = Host::build(&certificates, first_summary.host_names.first())?;
-        let mut hosts = HashMap::new();
+        let mut by_name = HashMap::new();
         for name in summaries.iter().flat_map(|summary| &summary.host_names) {
-            hosts.insert(name.clone(), Host::build(&certificates, Some(name))?);
+            by_name.insert(name.clone(), Host::build(&certificates, Some(name))?);
         }
         let mut builder = create_context_builder()?;
+        let hosts = Arc::new(Hosts {
+            by_name,
+            default_host,
+        });
+        let callback_hosts = hosts.clone();
         builder.set_client_hello_callback(move |ssl, _alert| {
-            configure_handshake(ssl, &hosts, &default_host).map(|()| ClientHelloResponse::SUCCESS)
+            configure_handshake(ssl, &callback_hosts).map(|()| ClientHelloResponse::SUCCESS)
         });
         Ok(Self {
             context: builder.build(),
+            hosts,
             summaries,
         })
     }
 }
 
-fn configure_handshake(
-    ssl: &mut SslRef,
-    hosts: &HashMap<String, Host>,
-    default_host: &Host,
-) -> Result<(), ErrorStack> {
+fn configure_handshake(ssl: &mut SslRef, hosts: &Hosts) -> Result<(), ErrorStack> {
     let offer = ClientOffer {
         cipher_suites: ssl.client_hello_ciphers().unwrap_or_default(),
         server_name: ffi::get_extension(ssl, ffi::SERVER_NAME),
@@ -226,9 +268,7 @@ fn configure_handshake(
         supported_groups: ffi::get_extension(ssl, ffi::SUPPORTED_GROUPS),
         signature_algorithms: ffi::get_extension(ssl, ffi::SIGNATURE_ALGORITHMS),
     };
-    let host = (offer.get_host_name())
-        .and_then(|host_name| get_matching_names(&host_name).find_map(|name| hosts.get(&name)))
-        .unwrap_or(default_host);
+    let host = hosts.select_host(&offer);
     let mode = offer.select_mode(&host.keys);
     ssl.set_ssl_context(&host.context)?;
     match mode {
@@ -260,8 +300,8 @@ fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
         "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256",
     )?;
     builder.set_alpn_select_callback(|_, offered| {
-        [MANIFEST_ALPN.as_bytes(), b"http/1.1", b"http/1.0"]
-            .into_iter()
+        std::iter::once(MANIFEST_ALPN.as_bytes())
+            .chain(HTTP_PROTOCOLS)
             .find(|name| iterate_protocols(offered).any(|offered_name| offered_name == *name))
             .ok_or(AlpnError::ALERT_FATAL)
     });

@@ -3,7 +3,7 @@
 use splitkey_link::digest::MANIFEST_ALPN;
 use splitkey_record::MacAlgorithm;
 
-use super::{KeyType, Mode};
+use super::{KeyType, Mode, ffi};
 
 /// TLS 1.2 suites in the server's order of preference: those of `SPLIT_SUITES`, then those of
 /// `passthrough`. RSA key exchange is absent: a padding oracle in it would let an edge sign as the site.
@@ -39,6 +39,10 @@ const SPLIT_SUITES: [([u8; 2], KeyType, MacAlgorithm); 4] = [
     ([0xc0, 0x13], KeyType::Rsa, MacAlgorithm::Sha1),
 ];
 
+/// The application protocols beside that of `digest` mode, in the server's order of preference.
+pub(super) const HTTP_PROTOCOLS: [&[u8]; 2] = [b"http/1.1", b"http/1.0"];
+
+const MAX_FRAGMENT_LENGTH: u32 = 1;
 const TLS_1_2: [u8; 2] = [3, 3];
 
 /// Returns the MAC algorithm of a suite that `split` mode supports.
@@ -59,7 +63,56 @@ pub(super) struct ClientOffer<'a> {
     pub signature_algorithms: Option<&'a [u8]>,
 }
 
-impl ClientOffer<'_> {
+/// Removes a vector whose length has `PREFIX_LENGTH` bytes from `input`, and returns its content.
+fn split_vector<'a, const PREFIX_LENGTH: usize>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let prefix = input.split_off(..PREFIX_LENGTH)?;
+    input.split_off(
+        ..prefix
+            .iter()
+            .fold(0, |length, byte| length << 8 | usize::from(*byte)),
+    )
+}
+
+impl<'a> ClientOffer<'a> {
+    /// Finds the fields if `input` is exactly one record that holds a whole ClientHello. Returns `None`
+    /// otherwise, and for a client that asks for short records, which only OpenSSL supports.
+    pub fn from_record(input: &'a [u8]) -> Option<Self> {
+        let mut record = input.strip_prefix(&[22, 3])?.get(1..)?;
+        let mut message = split_vector::<2>(&mut record)?.strip_prefix(&[1])?;
+        // The version and the random precede the session ID.
+        let mut body = split_vector::<3>(&mut message)?.get(2 + 32..)?;
+        let _session_id = split_vector::<1>(&mut body)?;
+        let mut offer = Self {
+            cipher_suites: split_vector::<2>(&mut body)?,
+            ..Self::default()
+        };
+        let _compression_methods = split_vector::<1>(&mut body)?;
+        let mut extensions = split_vector::<2>(&mut body)?;
+        while let Some(&[high, low]) = extensions.split_off(..2) {
+            let extension = Some(split_vector::<2>(&mut extensions)?);
+            match u32::from(u16::from_be_bytes([high, low])) {
+                MAX_FRAGMENT_LENGTH => return None,
+                ffi::SERVER_NAME => offer.server_name = extension,
+                ffi::ALPN => offer.alpn = extension,
+                ffi::SUPPORTED_VERSIONS => offer.supported_versions = extension,
+                ffi::SUPPORTED_GROUPS => offer.supported_groups = extension,
+                ffi::SIGNATURE_ALGORITHMS => offer.signature_algorithms = extension,
+                _ => {}
+            }
+        }
+        (record.is_empty() && message.is_empty()).then_some(offer)
+    }
+
+    /// Returns the key type of the server's preferred suite of `split` mode, among those that the
+    /// client can use with `keys`.
+    pub fn select_split_key_type(&self, keys: &[HostKey]) -> Option<KeyType> {
+        let (_, key_type, _) = SPLIT_SUITES.iter().find(|(id, key_type, _)| {
+            self.cipher_suites.as_chunks().0.contains(id)
+                && (keys.iter()).any(|key| key.key_type == *key_type && self.accepts_key(key))
+        })?;
+        Some(*key_type)
+    }
+
     pub fn get_host_name(&self) -> Option<String> {
         // The list length (2 bytes), name type (1) and name length (2) precede the only name.
         let name = str::from_utf8(self.server_name?.get(5..)?).ok()?;
@@ -78,12 +131,7 @@ impl ClientOffer<'_> {
             let versions = extension.get(1..).unwrap_or_default();
             versions.as_chunks().0.contains(&TLS_1_2)
         });
-        let offers_split_suite = SPLIT_SUITES.iter().any(|(id, key_type, _)| {
-            self.cipher_suites.as_chunks().0.contains(id)
-                && keys
-                    .iter()
-                    .any(|key| key.key_type == *key_type && self.accepts_key(key))
-        });
+        let offers_split_suite = self.select_split_key_type(keys).is_some();
         if offers_tls_1_2 && offers_split_suite && allows_any(self.supported_groups, &ECDHE_GROUPS)
         {
             Mode::Split

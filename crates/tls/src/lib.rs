@@ -1,10 +1,11 @@
-//! The client-facing TLS library, behind a sans-I/O interface. No other module names the library.
+//! The client-facing TLS libraries, behind a sans-I/O interface.
 
 mod certificates;
 mod client_hello;
 mod ffi;
 mod provider;
 mod reader;
+mod rustls_handshake;
 mod session;
 #[cfg(test)]
 mod tests;

@@ -13,11 +13,12 @@ use std::{
 use openssl::ssl::{ErrorCode, SslStream};
 use splitkey_crypto::MasterSecret;
 use splitkey_link::digest::MANIFEST_ALPN;
-use splitkey_record::{EncryptionKey, RecordTagger, derive_server_keys};
+use splitkey_record::{EncryptionKey, MacAlgorithm, RecordTagger, derive_server_keys};
 use zeroize::Zeroizing;
 
 use super::{
     Mode, ReadError, RecordReader, SiteCertificates, client_hello::get_mac_algorithm, ffi,
+    rustls_handshake::RustlsHandshake,
 };
 
 /// The library's reason code for a received `bad_record_mac` alert.
@@ -65,6 +66,16 @@ impl RecordCounter {
     }
 }
 
+impl Buffers {
+    /// Returns the unread length of the current record's header or, after that, of its fragment.
+    pub fn get_record_part_length(&self) -> usize {
+        match self.counter.unread_fragment_length {
+            0 => self.counter.header.len() - self.counter.header_length,
+            length => length,
+        }
+    }
+}
+
 impl Read for Buffers {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.input.is_empty() {
@@ -89,7 +100,36 @@ impl Write for Buffers {
     }
 }
 
-pub struct Handshake(SslStream<Buffers>);
+pub struct Handshake(HandshakeState);
+
+enum HandshakeState {
+    New(SiteCertificates),
+    OpenSsl(SslStream<Buffers>),
+    Rustls(Box<RustlsHandshake>),
+}
+
+/// What a library has negotiated for `split` mode, after it has verified the client's Finished.
+pub(super) struct SplitSecrets {
+    pub algorithm: MacAlgorithm,
+    pub master_secret: Zeroizing<[u8; 48]>,
+    pub client_random: [u8; 32],
+    pub server_random: [u8; 32],
+}
+
+impl SplitSecrets {
+    /// The library does not read ahead, so the input in `buffers` resumes at a record boundary.
+    fn into_established(self, buffers: Buffers) -> Established {
+        let (tagger, key, opening_key) = derive_server_keys(
+            MasterSecret::new(&self.master_secret),
+            &self.client_random,
+            &self.server_random,
+            self.algorithm,
+        );
+        let Buffers { input, counter, .. } = buffers;
+        let reader = RecordReader::new(opening_key, counter.record_count, input.into());
+        Established::Split(reader, tagger, key)
+    }
+}
 
 pub enum HandshakeProgress {
     Incomplete(Handshake),
@@ -104,55 +144,84 @@ pub enum Established {
 
 impl Handshake {
     pub fn new(certificates: &SiteCertificates) -> Self {
-        let stream =
-            (certificates.create_ssl()).and_then(|ssl| SslStream::new(ssl, Buffers::default()));
-        Self(stream.expect("creating a TLS session fails only when memory is exhausted"))
+        Self(HandshakeState::New(certificates.clone()))
     }
 
     /// Consumes client bytes and returns the bytes to send, which end with an alert on failure.
-    pub fn advance(mut self, ciphertext: &[u8]) -> (Vec<u8>, HandshakeProgress) {
-        self.0.get_mut().input.extend(ciphertext);
-        let result = self.0.accept();
-        let output = mem::take(&mut self.0.get_mut().output);
-        let progress = match result {
-            Ok(()) => HandshakeProgress::Complete(self.into_established()),
-            Err(error) if error.code() == ErrorCode::WANT_READ => {
-                HandshakeProgress::Incomplete(self)
+    pub fn advance(self, ciphertext: &[u8]) -> (Vec<u8>, HandshakeProgress) {
+        match self.0 {
+            HandshakeState::New(certificates) => {
+                if let Some(handshake) = certificates.start_rustls_handshake(ciphertext) {
+                    return advance_rustls(Box::new(handshake), &[]);
+                }
+                let stream = (certificates.create_ssl())
+                    .and_then(|ssl| SslStream::new(ssl, Buffers::default()))
+                    .expect("creating a TLS session fails only when memory is exhausted");
+                advance_openssl(stream, ciphertext)
             }
-            Err(error) => HandshakeProgress::Failed(error.to_string()),
-        };
-        (output, progress)
+            HandshakeState::OpenSsl(stream) => advance_openssl(stream, ciphertext),
+            HandshakeState::Rustls(handshake) => advance_rustls(handshake, ciphertext),
+        }
     }
+}
 
-    fn into_established(mut self) -> Established {
-        let ssl = self.0.ssl();
-        let cipher = ssl.current_cipher().expect("the handshake is complete");
-        let session = ssl.session().expect("the handshake is complete");
-        // What was negotiated decides whether a key is granted. Split records are always 16 KiB.
-        let algorithm = get_mac_algorithm(cipher.protocol_id());
-        let Some(algorithm) = algorithm.filter(|_| !ffi::has_max_fragment_length(session)) else {
-            let mode = match ssl.selected_alpn_protocol() {
-                Some(name) if name == MANIFEST_ALPN.as_bytes() => Mode::Digest,
-                _ => Mode::Passthrough,
-            };
-            return Established::Ordinary(OrdinarySession(self.0), mode);
+fn advance_rustls(
+    mut handshake: Box<RustlsHandshake>,
+    ciphertext: &[u8],
+) -> (Vec<u8>, HandshakeProgress) {
+    handshake.buffers.input.extend(ciphertext);
+    let result = handshake.read_records();
+    let output = mem::take(&mut handshake.buffers.output);
+    let progress = match result {
+        Ok(Some(secrets)) => {
+            HandshakeProgress::Complete(secrets.into_established(handshake.buffers))
+        }
+        Ok(None) => HandshakeProgress::Incomplete(Handshake(HandshakeState::Rustls(handshake))),
+        Err(error) => HandshakeProgress::Failed(error),
+    };
+    (output, progress)
+}
+
+fn advance_openssl(
+    mut stream: SslStream<Buffers>,
+    ciphertext: &[u8],
+) -> (Vec<u8>, HandshakeProgress) {
+    stream.get_mut().input.extend(ciphertext);
+    let result = stream.accept();
+    let output = mem::take(&mut stream.get_mut().output);
+    let progress = match result {
+        Ok(()) => HandshakeProgress::Complete(finish_openssl_handshake(stream)),
+        Err(error) if error.code() == ErrorCode::WANT_READ => {
+            HandshakeProgress::Incomplete(Handshake(HandshakeState::OpenSsl(stream)))
+        }
+        Err(error) => HandshakeProgress::Failed(error.to_string()),
+    };
+    (output, progress)
+}
+
+fn finish_openssl_handshake(mut stream: SslStream<Buffers>) -> Established {
+    let ssl = stream.ssl();
+    let cipher = ssl.current_cipher().expect("the handshake is complete");
+    let session = ssl.session().expect("the handshake is complete");
+    // What was negotiated decides whether a key is granted. Split records are always 16 KiB.
+    let algorithm = get_mac_algorithm(cipher.protocol_id());
+    let Some(algorithm) = algorithm.filter(|_| !ffi::has_max_fragment_length(session)) else {
+        let mode = match ssl.selected_alpn_protocol() {
+            Some(name) if name == MANIFEST_ALPN.as_bytes() => Mode::Digest,
+            _ => Mode::Passthrough,
         };
-        let mut master_secret = Zeroizing::new([0; 48]);
-        let (mut client_random, mut server_random) = ([0; 32], [0; 32]);
-        session.master_key(&mut *master_secret);
-        ssl.client_random(&mut client_random);
-        ssl.server_random(&mut server_random);
-        let (tagger, key, opening_key) = derive_server_keys(
-            MasterSecret::new(&master_secret),
-            &client_random,
-            &server_random,
-            algorithm,
-        );
-        // The library does not read ahead, so the input resumes at a record boundary.
-        let Buffers { input, counter, .. } = mem::take(self.0.get_mut());
-        let reader = RecordReader::new(opening_key, counter.record_count, input.into());
-        Established::Split(reader, tagger, key)
-    }
+        return Established::Ordinary(OrdinarySession(stream), mode);
+    };
+    let mut secrets = SplitSecrets {
+        algorithm,
+        master_secret: Zeroizing::new([0; 48]),
+        client_random: [0; 32],
+        server_random: [0; 32],
+    };
+    session.master_key(&mut *secrets.master_secret);
+    ssl.client_random(&mut secrets.client_random);
+    ssl.server_random(&mut secrets.server_random);
+    secrets.into_established(mem::take(stream.get_mut()))
 }
 
 /// A session in which the library reads and writes all records. It never yields a key.

@@ -273,9 +273,13 @@ fn reader_rejects_a_modified_or_replayed_request() {
 #[test]
 fn reader_receives_the_input_that_follows_a_whole_or_fragmented_finished() {
     let authority = Authority::new();
-    let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
-    for (late_length, fragment_length) in [(0, 16), (1, 16), (50, 16), (0, 1), (50, 9)] {
-        let mut client = authority.create_client("a.test", offer_suites("ECDHE-ECDSA-AES128-SHA"));
+    let files = [KeyType::Ecdsa, KeyType::Rsa].map(|key_type| authority.issue("a.test", key_type));
+    let certificates = load(&files).unwrap();
+    // The first suite runs on rustls and the second on OpenSSL.
+    let cases = ["ECDHE-ECDSA-AES128-SHA", "ECDHE-RSA-AES128-SHA"]
+        .map(|suite| [(0, 16), (1, 16), (50, 16), (0, 1), (50, 9)].map(|lengths| (suite, lengths)));
+    for (suite, (late_length, fragment_length)) in cases.concat() {
+        let mut client = authority.create_client("a.test", offer_suites(suite));
         let handshake = exchange_hellos(&mut client, &certificates);
         client.connect().unwrap_err();
         let (mut secret, mut client_random, mut server_random) = ([0; 48], [0; 32], [0; 32]);
@@ -375,6 +379,70 @@ fn x25519_share_of_small_order_or_wrong_length_is_rejected() {
         let key_exchange_header = [22, 3, 3, 0, length + 5, 16, 0, 0, length + 1, length];
         let (output, _) = handshake.advance(&[&key_exchange_header, share].concat());
         assert_eq!(output, expected, "{share:?}");
+    }
+}
+
+#[test]
+fn rustls_answers_only_whole_hellos_that_select_split_mode_with_ecdsa() {
+    let authority = Authority::new();
+    let files = [KeyType::Ecdsa, KeyType::Rsa].map(|key_type| authority.issue("a.test", key_type));
+    let certificates = load(&files).unwrap();
+    for (suites, groups, is_expected) in [
+        ("DEFAULT", "X25519MLKEM768:X25519:P-256", true),
+        (
+            "ECDHE-RSA-AES128-SHA:ECDHE-ECDSA-AES128-SHA",
+            "P-256:X25519",
+            true,
+        ),
+        (
+            "ECDHE-ECDSA-AES128-SHA:ECDHE-RSA-AES128-SHA256",
+            "P-256:X25519",
+            false,
+        ),
+        ("ECDHE-ECDSA-AES128-GCM-SHA256", "P-256:X25519", false),
+        ("DEFAULT", "X25519", false),
+        ("DEFAULT", "P-256", false),
+    ] {
+        let configure = |builder: &mut SslConnectorBuilder| {
+            builder.set_cipher_list(suites).unwrap();
+            builder.set_groups_list(groups).unwrap();
+        };
+        let mut client = authority.create_client("a.test", configure);
+        client.connect().unwrap_err();
+        let hello = take_output(&mut client);
+        let is_answered = |input: &[u8]| certificates.start_rustls_handshake(input).is_some();
+        assert_eq!(is_answered(&hello), is_expected, "{suites} {groups}");
+        assert!((0..hello.len()).all(|length| !is_answered(&hello[..length])));
+        assert!(!is_answered(&[&hello[..], &[22]].concat()));
+        let (client, _) = authority
+            .connect(&certificates, "a.test", configure)
+            .unwrap();
+        let session = client.ssl().session().unwrap();
+        assert!(!is_expected || (session.id().is_empty() && client.ssl().extms_support().unwrap()));
+    }
+}
+
+#[test]
+fn no_key_is_derived_after_any_altered_byte_of_the_second_flight() {
+    let authority = Authority::new();
+    let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
+    for index in 0.. {
+        let mut client = authority.create_client("a.test", |_| {});
+        let handshake = exchange_hellos(&mut client, &certificates);
+        client.connect().unwrap_err();
+        let mut flight = take_output(&mut client);
+        // The version in a record's header is not authenticated.
+        let is_version = [1, 2, 43, 44, 49, 50].contains(&index);
+        match flight.get_mut(index) {
+            Some(_) if is_version => continue,
+            Some(byte) => *byte ^= 1,
+            None => break,
+        }
+        let (_, progress) = handshake.advance(&flight);
+        assert!(
+            !matches!(progress, HandshakeProgress::Complete(_)),
+            "{index}"
+        );
     }
 }
 
