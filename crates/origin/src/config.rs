@@ -29,6 +29,10 @@ pub struct OriginConfig {
     /// Number of data-path threads. The default is the number of cores.
     #[serde(default = "get_core_count")]
     pub workers: NonZeroUsize,
+    /// While several connections are active, a worker that is not saturated reads its links once per
+    /// interval. More saves CPU time and adds latency; 0 reads them at once.
+    #[serde(default = "get_default_input_interval", with = "humantime_serde")]
+    pub input_interval: Duration,
     /// Longest wait for responses in progress after SIGTERM.
     #[serde(default = "get_default_drain_timeout", with = "humantime_serde")]
     pub drain_timeout: Duration,
@@ -69,6 +73,10 @@ fn get_default_concentrate_load() -> bool {
 
 fn get_core_count() -> NonZeroUsize {
     std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+fn get_default_input_interval() -> Duration {
+    Duration::from_millis(2)
 }
 
 fn get_default_drain_timeout() -> Duration {

@@ -90,6 +90,7 @@ impl OriginNode {
             catalog.clone(),
             config.workers.get(),
             load_config,
+            config.input_interval,
         )?;
 
         let reporter = Reporter {

@@ -90,6 +90,9 @@ pub struct Engine {
     tick_at: Instant,
     date_seconds: u64,
     has_quorum: bool,
+    /// The connection of the last frame, and how often that has changed.
+    last_input: (LinkIndex, ConnectionId),
+    input_count: u32,
     load: OriginLoad,
 }
 
@@ -129,6 +132,8 @@ impl Engine {
             tick_at: now,
             date_seconds: 0,
             has_quorum: true,
+            last_input: (0, LINK_ID),
+            input_count: 0,
             load: OriginLoad::default(),
         })
     }
@@ -204,6 +209,9 @@ impl Engine {
         self.mark_dirty(index);
         let mut rest = input;
         while let Some((id, frame)) = EdgeFrame::decode(&mut rest)? {
+            if id != LINK_ID && mem::replace(&mut self.last_input, (index, id)) != (index, id) {
+                self.input_count = self.input_count.saturating_add(1);
+            }
             let link = &mut self.links[index];
             match (frame, link.connections.get(&id).copied()) {
                 (EdgeFrame::Ping(value), _) => {
@@ -240,6 +248,11 @@ impl Engine {
         }
         self.links[index].peer.output.insert_refusals();
         Ok(input.len() - rest.len())
+    }
+
+    /// Returns how often, since the last call, a frame belonged to another connection than the one before.
+    pub(super) fn take_input_count(&mut self) -> u32 {
+        mem::take(&mut self.input_count)
     }
 
     fn open_connection(

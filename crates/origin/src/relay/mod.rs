@@ -4,6 +4,7 @@ mod engine;
 mod link;
 mod load;
 mod lookup;
+mod moderation;
 mod poller;
 mod scheduler;
 mod sink;
@@ -12,6 +13,7 @@ mod worker;
 use std::{
     sync::{Arc, mpsc},
     task::Waker,
+    time::Duration,
 };
 
 use splitkey_catalog::Catalog;
@@ -64,12 +66,13 @@ pub fn start(
     catalog: Catalog,
     worker_count: usize,
     load_config: LoadConfig,
+    input_interval: Duration,
 ) -> anyhow::Result<Relay> {
     anyhow::ensure!(worker_count > 0, "worker_count must be at least 1");
     let mut mailboxes = Vec::new();
     for _ in 0..worker_count {
         let (sender, receiver) = mpsc::channel();
-        let worker = Worker::new(&dependencies, catalog.clone(), receiver)?;
+        let worker = Worker::new(&dependencies, catalog.clone(), receiver, input_interval)?;
         mailboxes.push((sender, worker.get_waker()));
         std::thread::Builder::new()
             .name("origin-relay".into())

@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, LookupResults,
     load::{LoadConfig, LoadSampler},
+    moderation::Moderation,
     poller::Poller,
     scheduler::ReadQuotas,
 };
@@ -89,6 +90,9 @@ pub(super) struct Worker {
     /// In the order in which they began. A barrier without a batch only tests the quorum.
     barriers: VecDeque<(Barrier, Option<BarrierBatch>)>,
     last_batch_size: usize,
+    /// When the oldest of `barriers` began.
+    barrier_start_time: Instant,
+    moderation: Moderation,
     /// Runs `lookups` on its blocking threads.
     runtime: Handle,
     lookups: FuturesUnordered<JoinHandle<LookupResults>>,
@@ -105,6 +109,7 @@ impl Worker {
         dependencies: &Dependencies,
         catalog: Catalog,
         commands: mpsc::Receiver<Command>,
+        input_interval: Duration,
     ) -> anyhow::Result<Self> {
         let poller = Poller::create()?;
         let now = Instant::now();
@@ -123,6 +128,8 @@ impl Worker {
             read_quotas: ReadQuotas::default(),
             barriers: VecDeque::new(),
             last_batch_size: 0,
+            barrier_start_time: now,
+            moderation: Moderation::new(input_interval, now),
             runtime: Handle::current(),
             lookups: FuturesUnordered::new(),
             probe_at: now,
@@ -160,7 +167,10 @@ impl Worker {
                 self.remove_link(index, &error);
             }
             let has_tag_work = self.engine.run(now);
-            let mut timeout = self.write_links(now).min(self.engine.get_deadline() - now);
+            let write_time = (self.moderation.get_write_time(self.barrier_start_time, now))
+                .filter(|_| !self.barriers.is_empty());
+            let write_delay = write_time.map_or_else(|| self.write_links(now), |time| time - now);
+            let mut timeout = write_delay.min(self.engine.get_deadline() - now);
             if has_tag_work || self.engine.has_ready_work() {
                 timeout = Duration::ZERO;
             } else if !self.engine.has_quorum() && self.barriers.is_empty() {
@@ -194,7 +204,9 @@ impl Worker {
         let timeout = (schedule.wake_time).map_or(timeout, |time| timeout.min(time - now));
         // A wake-up costs as much as several requests (journal/small-requests.md).
         let link_poll_time = (schedule.submission_time)
-            .filter(|time| !timeout.is_zero() && (now..now + MAX_INPUT_DELAY).contains(time));
+            .filter(|time| (now..now + MAX_INPUT_DELAY).contains(time))
+            .max(self.moderation.get_next_read_time(now))
+            .filter(|_| !timeout.is_zero());
         let replies = schedule.awaits_replies.then(|| self.barrier_port.as_fd());
         self.poller.wait(events, replies, link_poll_time, timeout);
         for event in events.iter() {
@@ -295,12 +307,13 @@ impl Worker {
             .extend(links.map(|index| (self.sockets[index].read_at, *index)));
         self.read_order
             .sort_unstable_by(|left, right| right.cmp(left));
-        let mut early_barrier = None;
+        let (mut early_barrier, mut has_read) = (None, false);
         while let Some((_, index)) = self.read_order.pop() {
             let result = self.read_socket(index, now).and_then(|is_read| {
                 if !is_read {
                     return Ok(());
                 }
+                has_read = true;
                 let is_last_read = self.read_order.is_empty();
                 if is_last_read && self.last_batch_size >= MIN_EARLY_BARRIER_BATCH_SIZE {
                     early_barrier = Some(self.start_barrier());
@@ -311,6 +324,9 @@ impl Worker {
             if let Err(error) = result {
                 self.remove_link(index, &error);
             }
+        }
+        if has_read {
+            (self.moderation).record_read(self.engine.take_input_count(), now);
         }
         early_barrier
     }
@@ -370,6 +386,9 @@ impl Worker {
             self.probe_at = now + PROBE_INTERVAL;
             self.last_batch_size = batch.as_ref().map_or(0, BarrierBatch::get_connection_count);
             let barrier = early_barrier.unwrap_or_else(|| self.start_barrier());
+            if self.barriers.is_empty() {
+                self.barrier_start_time = now;
+            }
             self.barriers.push_back((barrier, batch));
         }
         let schedule = self.barrier_port.run();
@@ -379,6 +398,7 @@ impl Worker {
             self.engine.set_has_quorum(state.is_some());
             let batch = batch.take();
             self.barriers.pop_front();
+            (self.moderation).record_barrier_latency(now - self.barrier_start_time);
             self.disconnect_revoked_edges();
             if let Some(batch) = batch {
                 self.engine

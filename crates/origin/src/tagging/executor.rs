@@ -76,7 +76,8 @@ impl BulkExecutor {
         for (index, offset) in task.range.clone().step_by(WINDOW_LENGTH).enumerate() {
             let cached;
             let content = if !cache.contains_window(task.blob, offset)
- && !cache.record_miss(task.blob, offset, task.members.len()) {
+                && !cache.record_miss(task.blob, offset, task.members.len())
+            {
                 cache.read_window(task.blob, offset, &mut self.scan_buffer)?
             } else {
                 cached = cache.load_content(task.blob, offset)?;

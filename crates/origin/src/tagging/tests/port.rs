@@ -18,7 +18,8 @@ use splitkey_store::{BlobRef, BlobStore};
 use super::create_tagger;
 use crate::tagging::{
     ContentError, LinkId, StreamId, TagPort, TagSink, Tagging, TaggingConfig, WINDOW_SIZE,
-    cache::{ADMISSION_MISS_COUNT, WindowCache}, scheduler::Queue,
+    cache::{ADMISSION_MISS_COUNT, WindowCache},
+    scheduler::Queue,
 };
 
 const MIB: u64 = 1 << 20;
@@ -350,7 +351,10 @@ fn a_window_is_admitted_after_several_misses_or_one_shared_miss() {
     let blob = fixture.get_first_blob();
     let cache = WindowCache::new(fixture.store.clone(), 8 * MIB);
     for miss_count in 1..=ADMISSION_MISS_COUNT {
-        assert_eq!(cache.record_miss(blob, 0, 1), miss_count == ADMISSION_MISS_COUNT);
+        assert_eq!(
+            cache.record_miss(blob, 0, 1),
+            miss_count == ADMISSION_MISS_COUNT
+        );
     }
     assert!(!cache.record_miss(blob, 0, 1));
     assert!(cache.record_miss(blob, WINDOW_SIZE, ADMISSION_MISS_COUNT.into()));
