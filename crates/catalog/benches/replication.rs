@@ -2,7 +2,11 @@
 //!
 //! `cargo bench --workspace --bench replication -- barrier ORIGINS RTT_MS INTERVAL_US RATE...`
 //! `cargo bench --workspace --bench replication -- catalog PATH_COUNT`
+//! `cargo bench --workspace --bench replication -- regions 0|1 SECONDS`
 
+#[allow(dead_code)]
+#[path = "../tests/consensus/clients.rs"]
+mod clients;
 #[allow(dead_code)]
 #[path = "../tests/consensus/cluster.rs"]
 mod cluster;
@@ -93,6 +97,65 @@ async fn measure_barrier(
             describe_latencies(&latencies)
         );
     }
+}
+
+/// Runs 8 origins in 4 regions, with a publish every 10 s. Each region's first origin gets requests.
+async fn measure_regions(has_groups: bool, duration: Duration) {
+    const REGIONS: [&str; 4] = ["eu", "us-east", "us-west", "asia"];
+    const ROUND_TRIP_MILLISECONDS: [[u64; 4]; 4] = [
+        [2, 90, 140, 180],
+        [90, 2, 60, 180],
+        [140, 60, 2, 140],
+        [180, 180, 140, 2],
+    ];
+    const READERS_PER_REGION: usize = 8;
+    let get_round_trip_time = |source: usize, target: usize| {
+        Some(Duration::from_millis(
+            ROUND_TRIP_MILLISECONDS[source % 4][target % 4],
+        ))
+    };
+    let mut cluster = Cluster::create_with_delays(8, get_round_trip_time).await;
+    cluster.regions.extend(
+        (0..8)
+            .filter(|_| has_groups)
+            .map(|index| (index, REGIONS[index % 4])),
+    );
+    cluster.start_origins(0..8).await;
+    cluster.bootstrap().await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let get_term = || cluster.get_catalog(0).subscribe_cluster().borrow().term;
+    let (first_term, end_time) = (get_term(), Instant::now() + duration);
+    let readers = Vec::from_iter((0..4 * READERS_PER_REGION).map(|index| {
+        let mut event_loop =
+            clients::EventLoop::new(cluster.get_catalog(index / READERS_PER_REGION));
+        tokio::task::spawn_blocking(move || {
+            let (mut latencies, mut due_time) = (Vec::new(), Instant::now());
+            while due_time < end_time {
+                // A fixed schedule, so that a slow barrier does not reduce the number of slow samples.
+                due_time += Duration::from_millis(rand::random_range(300..500));
+                std::thread::sleep(due_time - Instant::now());
+                event_loop.read_state(1).unwrap();
+                latencies.push(due_time.elapsed());
+            }
+            latencies
+        })
+    }));
+    let mut publishes = Vec::new();
+    while Instant::now() < end_time {
+        let start_time = Instant::now();
+        clients::publish(cluster.get_catalog(0)).await.unwrap();
+        publishes.push(start_time.elapsed());
+        tokio::time::sleep_until((start_time + Duration::from_secs(10)).into()).await;
+    }
+    let latencies = futures::future::try_join_all(readers).await.unwrap();
+    for (region, latencies) in REGIONS.iter().zip(latencies.chunks(READERS_PER_REGION)) {
+        let mut latencies = latencies.concat();
+        latencies.sort();
+        println!("barriers in {region}: {}", describe_latencies(&latencies));
+    }
+    publishes.sort();
+    println!("publishes: {}", describe_latencies(&publishes));
+    println!("elections: {}", get_term() - first_term);
 }
 
 async fn publish_paths(catalog: &Catalog, path_count: usize) {
@@ -224,6 +287,11 @@ async fn main() {
             .await
         }
         (Some("catalog"), [path_count]) => measure_catalog(*path_count as usize).await,
-        _ => eprintln!("usage: barrier ORIGINS RTT_MS INTERVAL_US RATE... | catalog PATH_COUNT"),
+        (Some("regions"), [has_groups, seconds]) => {
+            measure_regions(*has_groups == 1, Duration::from_secs((*seconds).into())).await
+        }
+        _ => eprintln!(
+            "usage: barrier ORIGINS RTT_MS INTERVAL_US RATE... | catalog PATH_COUNT | regions 0|1 SECONDS"
+        ),
     }
 }

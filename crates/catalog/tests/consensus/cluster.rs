@@ -89,6 +89,14 @@ impl Drop for Cluster {
 impl Cluster {
     /// Starts no origin. Without `round_trip_time`, origins connect to each other directly.
     pub async fn create(count: usize, round_trip_time: Option<Duration>) -> Self {
+        Self::create_with_delays(count, |_, _| round_trip_time).await
+    }
+
+    /// `get_round_trip_time` takes the indexes of two origins.
+    pub async fn create_with_delays(
+        count: usize,
+        get_round_trip_time: impl Fn(usize, usize) -> Option<Duration>,
+    ) -> Self {
         let _ = tracing_subscriber::fmt()
             .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
             .with_test_writer()
@@ -113,7 +121,7 @@ impl Cluster {
                 .enumerate()
                 .filter(|(target, _)| *target != source)
             {
-                if let Some(time) = round_trip_time {
+                if let Some(time) = get_round_trip_time(source, target) {
                     let link = Link {
                         source,
                         target,

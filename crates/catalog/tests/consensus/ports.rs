@@ -1,65 +1,21 @@
 //! Read barriers that event loops run on their own threads.
 
 use std::{
-    os::fd::OwnedFd,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
-    task::{Context, Poll, Wake, Waker},
-    time::{Duration, Instant},
+    task::Waker,
+    time::Duration,
 };
 
-use futures::FutureExt;
-use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
-use splitkey_catalog::{BarrierPort, Catalog, FreshState, Unavailable};
+use splitkey_catalog::BarrierPort;
 use tokio::{task::spawn_blocking, time::timeout};
 
-use crate::cluster::{Cluster, TIMEOUT, wait_until};
-
-struct EventWaker(OwnedFd);
-
-impl Wake for EventWaker {
-    fn wake(self: Arc<Self>) {
-        rustix::io::write(&self.0, &1u64.to_ne_bytes()).unwrap();
-    }
-}
-
-/// Waits only for what the port's schedule names, so that a lost wake-up fails the test.
-pub struct EventLoop {
-    port: BarrierPort,
-    event: Arc<EventWaker>,
-}
-
-impl EventLoop {
-    pub fn new(catalog: &Catalog) -> Self {
-        let event = Arc::new(EventWaker(eventfd(0, EventfdFlags::NONBLOCK).unwrap()));
-        let port = BarrierPort::new(catalog.clone(), event.clone().into());
-        Self { port, event }
-    }
-
-    pub fn read_state(&mut self, request_count: usize) -> Result<FreshState, Unavailable> {
-        let waker = Waker::from(self.event.clone());
-        let mut barrier = self.port.read_barrier(request_count);
-        loop {
-            let _ = rustix::io::read(&self.event.0, &mut [0; 8]);
-            let schedule = self.port.run();
-            if let Poll::Ready(result) = barrier.poll_unpin(&mut Context::from_waker(&waker)) {
-                return result;
-            }
-            let mut entries = vec![PollFd::new(&self.event.0, PollFlags::IN)];
-            if schedule.awaits_replies {
-                entries.push(PollFd::new(&self.port, PollFlags::IN));
-            }
-            let delay = (schedule.wake_time).map_or(TIMEOUT, |time| time - Instant::now());
-            let event_count = poll(&mut entries, Some(&delay.try_into().unwrap())).unwrap();
-            assert!(
-                event_count > 0 || delay < TIMEOUT,
-                "no wake-up: {schedule:?}"
-            );
-        }
-    }
-}
+use crate::{
+    clients::EventLoop,
+    cluster::{Cluster, TIMEOUT, wait_until},
+};
 
 /// Origins 0, 1 and 2 have one, two and three ports, whose random pauses make the owner change.
 #[tokio::test]

@@ -8,8 +8,8 @@ use splitkey_catalog::{Catalog, ProposeError};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
+    clients::{publish, read_through_port},
     cluster::{Cluster, create_write},
-    regions::{publish, read_through_port},
     restarts::corrupt_file,
 };
 

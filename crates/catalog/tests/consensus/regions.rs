@@ -2,38 +2,12 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use splitkey_catalog::{
-    Catalog, Command, FreshState, ProposeError, Unavailable, admin, state::PublicationId,
-};
-use tokio::task::spawn_blocking;
+use splitkey_catalog::{Catalog, ProposeError, admin};
 
 use crate::{
+    clients::{publish, read_through_port},
     cluster::{Cluster, create_write, wait_until},
-    ports::EventLoop,
 };
-
-/// Returns the new generation.
-pub async fn publish(catalog: &Catalog) -> Result<u64, ProposeError> {
-    let convert_error = |error: &dyn ToString| ProposeError::NotCommitted(error.to_string());
-    let state = catalog
-        .read_barrier()
-        .await
-        .map_err(|error| convert_error(&error))?;
-    let id = PublicationId {
-        base_generation: state.generation(),
-        nonce: rand::random(),
-    };
-    let commit = Command::Commit {
-        id,
-        batch_count: 0,
-        durability_epoch: state.get_durability_epoch(),
-        time: 0,
-        description: String::new(),
-    };
-    let outcome = catalog.propose(Command::Begin { id, time: 0 }).await?;
-    outcome.map_err(|error| convert_error(&error))?;
-    (catalog.propose(commit).await?).map_err(|error| convert_error(&error))
-}
 
 async fn publish_until_confirmed(catalog: &Catalog) -> u64 {
     let mut generation = None;
@@ -43,14 +17,6 @@ async fn publish_until_confirmed(catalog: &Catalog) -> u64 {
     })
     .await;
     generation.unwrap()
-}
-
-/// Reads as a request does.
-pub async fn read_through_port(catalog: &Catalog) -> Result<FreshState, Unavailable> {
-    let mut event_loop = EventLoop::new(catalog);
-    spawn_blocking(move || event_loop.read_state(1))
-        .await
-        .unwrap()
 }
 
 /// Waits until the groups consist of the running incarnations of `expected`, as each of them sees it.

@@ -5,8 +5,8 @@ use std::fs;
 use splitkey_catalog::admin::{self, RecoveryOverride};
 
 use crate::{
+    clients::read_through_port,
     cluster::{Cluster, TIMEOUT, create_write, wait_until},
-    regions::read_through_port,
 };
 
 /// Fails if a read barrier on the origin succeeds before one is refused with `expected_cause`.

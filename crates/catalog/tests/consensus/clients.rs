@@ -1,0 +1,92 @@
+//! Reads and publishes as an origin's workers and a publisher make them.
+
+use std::{
+    os::fd::OwnedFd,
+    sync::Arc,
+    task::{Context, Poll, Wake, Waker},
+    time::Instant,
+};
+
+use futures::FutureExt;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use splitkey_catalog::{
+    BarrierPort, Catalog, Command, FreshState, ProposeError, Unavailable, state::PublicationId,
+};
+use tokio::task::spawn_blocking;
+
+use crate::cluster::TIMEOUT;
+
+struct EventWaker(OwnedFd);
+
+impl Wake for EventWaker {
+    fn wake(self: Arc<Self>) {
+        rustix::io::write(&self.0, &1u64.to_ne_bytes()).unwrap();
+    }
+}
+
+/// Waits only for what the port's schedule names, so that a lost wake-up fails the test.
+pub struct EventLoop {
+    port: BarrierPort,
+    event: Arc<EventWaker>,
+}
+
+impl EventLoop {
+    pub fn new(catalog: &Catalog) -> Self {
+        let event = Arc::new(EventWaker(eventfd(0, EventfdFlags::NONBLOCK).unwrap()));
+        let port = BarrierPort::new(catalog.clone(), event.clone().into());
+        Self { port, event }
+    }
+
+    pub fn read_state(&mut self, request_count: usize) -> Result<FreshState, Unavailable> {
+        let waker = Waker::from(self.event.clone());
+        let mut barrier = self.port.read_barrier(request_count);
+        loop {
+            let _ = rustix::io::read(&self.event.0, &mut [0; 8]);
+            let schedule = self.port.run();
+            if let Poll::Ready(result) = barrier.poll_unpin(&mut Context::from_waker(&waker)) {
+                return result;
+            }
+            let mut entries = vec![PollFd::new(&self.event.0, PollFlags::IN)];
+            if schedule.awaits_replies {
+                entries.push(PollFd::new(&self.port, PollFlags::IN));
+            }
+            let delay = (schedule.wake_time).map_or(TIMEOUT, |time| time - Instant::now());
+            let event_count = poll(&mut entries, Some(&delay.try_into().unwrap())).unwrap();
+            assert!(
+                event_count > 0 || delay < TIMEOUT,
+                "no wake-up: {schedule:?}"
+            );
+        }
+    }
+}
+
+/// Reads as a request does.
+pub async fn read_through_port(catalog: &Catalog) -> Result<FreshState, Unavailable> {
+    let mut event_loop = EventLoop::new(catalog);
+    spawn_blocking(move || event_loop.read_state(1))
+        .await
+        .unwrap()
+}
+
+/// Returns the new generation.
+pub async fn publish(catalog: &Catalog) -> Result<u64, ProposeError> {
+    let convert_error = |error: &dyn ToString| ProposeError::NotCommitted(error.to_string());
+    let state = catalog
+        .read_barrier()
+        .await
+        .map_err(|error| convert_error(&error))?;
+    let id = PublicationId {
+        base_generation: state.generation(),
+        nonce: rand::random(),
+    };
+    let commit = Command::Commit {
+        id,
+        batch_count: 0,
+        durability_epoch: state.get_durability_epoch(),
+        time: 0,
+        description: String::new(),
+    };
+    let outcome = catalog.propose(Command::Begin { id, time: 0 }).await?;
+    outcome.map_err(|error| convert_error(&error))?;
+    (catalog.propose(commit).await?).map_err(|error| convert_error(&error))
+}
