@@ -3,8 +3,8 @@
 use std::{fs, process::Command};
 
 use anyhow::{Context, Result};
-use serde_json::Value;
-use splitkey_harness::{Cluster, RunCommand, wait_until};
+use serde_json::{Value, json};
+use splitkey_harness::{Cluster, ClusterOptions, RunCommand, wait_until};
 
 fn list_origins(cluster: &Cluster) -> Result<Value> {
     let output = cluster
@@ -138,4 +138,49 @@ fn origin_that_cannot_write_serves_but_is_not_promoted() -> Result<()> {
     set_file_size_limit("0")?;
     publish_version(&cluster, "newer")?;
     origin.wait_until_ready()
+}
+
+#[test]
+fn silent_region_blocks_publishes_until_it_is_declared_stopped() -> Result<()> {
+    let cluster = Cluster::start_with(ClusterOptions {
+        origin_regions: Some(3),
+        ..ClusterOptions::new(6, 1)
+    })?;
+    let mut expected = json!({
+        "region-0": ["origin-0", "origin-1"],
+        "region-1": ["origin-2", "origin-3"],
+        "region-2": ["origin-4", "origin-5"],
+    });
+    wait_until("the read groups form", || {
+        list_origins(&cluster).is_ok_and(|list| list["read_groups"] == expected)
+    })?;
+    publish_version(&cluster, "old")?;
+    wait_until("a read group proves a barrier", || {
+        cluster.get(0, "/file").is_ok()
+            && (cluster.read_metrics()).is_ok_and(|metrics| {
+                metrics.sum("splitkey_consensus_regional_barriers_total") > 0.0
+            })
+    })?;
+
+    cluster.origins[4].kill()?;
+    cluster.origins[5].kill()?;
+    let generation = cluster.get_generation()?;
+    let mut removal = cluster.create_admin_command("remove --timeout 3s");
+    let error = format!("{:#}", removal.arg("/file").run_checked().unwrap_err());
+    assert!(
+        error.contains("read group region-2 (origin-4, origin-5)"),
+        "{error}"
+    );
+    assert_eq!(cluster.get_generation()?, generation);
+    assert_serves(&cluster, "old")?;
+
+    (cluster.create_admin_command("origins declare-stopped region-2")).run_checked()?;
+    publish_version(&cluster, "new")?;
+    assert_serves(&cluster, "new")?;
+    expected
+        .as_object_mut()
+        .context("not an object")?
+        .remove("region-2");
+    assert_eq!(list_origins(&cluster)?["read_groups"], expected);
+    Ok(())
 }

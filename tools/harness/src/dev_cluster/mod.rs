@@ -65,6 +65,9 @@ pub struct ClusterOptions {
     /// Number of regions
     #[arg(long, default_value_t = 1)]
     pub regions: usize,
+    /// Number of regions of the origins
+    #[arg(long)]
+    pub origin_regions: Option<usize>,
     /// Sets a dotted configuration key on every origin
     #[arg(long, value_name = "KEY=VALUE")]
     pub origin_set: Vec<String>,
@@ -79,6 +82,7 @@ impl ClusterOptions {
             origins,
             edges,
             regions: 1,
+            origin_regions: None,
             origin_set: Vec::new(),
             edge_set: Vec::new(),
         }
@@ -143,6 +147,7 @@ impl DevCluster {
             .arg(format!("--origins={}", options.origins))
             .arg(format!("--edges={}", options.edges))
             .arg(format!("--regions={}", options.regions))
+            .args((options.origin_regions).map(|count| format!("--origin-regions={count}")))
             .arg(format!("--base-port={first_port}"))
             .args(
                 options

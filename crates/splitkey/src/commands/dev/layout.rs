@@ -2,6 +2,7 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    num::NonZeroU16,
     path::{Path, PathBuf},
 };
 
@@ -68,6 +69,12 @@ impl Node {
     }
 }
 
+/// Returns the region of the node at `index`, when `node_count` nodes fill consecutive blocks.
+fn format_region(index: usize, node_count: usize, region_count: NonZeroU16) -> String {
+    let region_count = usize::from(region_count.get()).min(node_count);
+    format!("region-{}", index * region_count / node_count)
+}
+
 /// Writes every file that the nodes need. Existing CAs and data are kept.
 pub fn write_configurations(
     arguments: &Arguments,
@@ -75,7 +82,6 @@ pub fn write_configurations(
 ) -> anyhow::Result<Cluster> {
     let origin_count = usize::from(arguments.origins.get());
     let edge_count = usize::from(arguments.edges.get());
-    let region_count = usize::from(arguments.regions.get()).min(edge_count);
     let admin_config = state_directory.join("admin.toml");
     if admin_config.exists() {
         let existing_count = load_config::<AdminConfig>(&admin_config)?.origins.len();
@@ -91,11 +97,15 @@ pub fn write_configurations(
     let (https_addresses, addresses) = addresses.split_at(edge_count);
     let (origin_addresses, edge_addresses) = addresses.split_at(2 * origin_count);
     let origins: Vec<_> = (0..origin_count)
-        .map(|index| Node::new(state_directory, Role::Origin, index, origin_addresses))
+        .map(|index| Node {
+            region: (arguments.origin_regions)
+                .map(|count| format_region(index, origin_count, count)),
+            ..Node::new(state_directory, Role::Origin, index, origin_addresses)
+        })
         .collect();
     let edges: Vec<_> = (0..edge_count)
         .map(|index| Node {
-            region: Some(format!("region-{}", index * region_count / edge_count)),
+            region: Some(format_region(index, edge_count, arguments.regions)),
             https_address: Some(https_addresses[index]),
             ..Node::new(state_directory, Role::Edge, index, edge_addresses)
         })
@@ -127,7 +137,7 @@ pub fn write_configurations(
 
     let (workers, cache_memory) = divide_machine(origin_count)?;
     for origin in &origins {
-        let config = json!({
+        let mut config = json!({
             "link_address": origin.link_address,
             "metrics_address": origin.metrics_address,
             "data_directory": origin.data_directory,
@@ -139,6 +149,10 @@ pub fn write_configurations(
             "admission": { "uplink_megabits_per_second": 0 },
             "tagging": { "memory_cache_size": cache_memory.min(TaggingConfig::default().memory_cache_size) },
         });
+        // TOML has no null.
+        if let Some(region) = &origin.region {
+            config["region"] = json!(region);
+        }
         write_config::<OriginConfig>(&origin.config, config, &arguments.origin_set)
             .context("cannot configure the origins")?;
     }

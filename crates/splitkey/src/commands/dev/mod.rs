@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Number of regions, which the edges fill in consecutive blocks
     #[arg(long, value_name = "N", default_value = "2")]
     regions: NonZeroU16,
+    /// Number of regions that the origins fill in consecutive blocks, for regional read barriers [default: none]
+    #[arg(long, value_name = "N")]
+    origin_regions: Option<NonZeroU16>,
     /// Keeps configurations, credentials, data, logs and cluster.json between runs [default: a temporary directory]
     #[arg(long, value_name = "D")]
     state_dir: Option<PathBuf>,
