@@ -22,8 +22,12 @@ A modification time is not: builds with a fixed time, rollbacks and two writes i
 A file's own path needs only its previous date, which the record of former content now holds (8 more bytes). A
 symlink that is the first thing at its path is *transparent*: its paths have returned only what its target has. Any other
 symlink gets a table, filled at commit by comparing the old and the new resolution. A record counts only while the
-path's change date equals the recorded one. That makes the table an optimization: a missed, outdated or dropped
-record falls back to the change date. Loops (`ubuntu -> .`) make the set of request paths infinite, so no complete table exists.
+path's change date equals the recorded one. Loops (`ubuntu -> .`) make the set of request paths infinite, so no complete table exists.
+
+The first version had a record for every file and fell back to the change date without one, which is safe however the table is
+filled. Moving a symlink then took 487 ms for 400,000 files and 2.6 s for 2 million (development build), and responses wait for a commit.
+Now a path that meets no further symlink defaults to its file's date, and the comparison of those paths is complete: a merge of two
+sorted directories that records only exceptions. Other paths keep the safe default and a budget.
 
 ## Wrong guesses
 

@@ -3,14 +3,15 @@
 use std::{
     fs::{self, File},
     os::unix::fs::symlink,
+    path::Path,
     process::Command,
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
-use splitkey_harness::{Cluster, RunCommand};
+use splitkey_harness::{Cluster, RunCommand, wait_until};
 
-use crate::{Source, expect_failure, fetch_text, list_paths, run_admin};
+use crate::{Source, expect_failure, fetch_text, find_blob_file, list_paths, run_admin};
 
 #[test]
 fn large_publish_succeeds_while_another_prefix_is_published_continuously() -> Result<()> {
@@ -140,6 +141,66 @@ fn publisher_changes_nothing_outside_its_prefixes() -> Result<()> {
             .count(),
         3
     );
+    Ok(())
+}
+
+fn has_file_with(directory: &Path, text: &str) -> bool {
+    let mut grep = Command::new("grep");
+    grep.args(["-rqsF", text]).arg(directory);
+    grep.run_unchecked().unwrap().status.success()
+}
+
+#[test]
+fn takedown_survives_hard_links_publishes_and_rollbacks_and_reaches_the_edges() -> Result<()> {
+    let cluster = Cluster::start(1, 2)?;
+    let content = "unlawful content ".repeat(1000);
+    let source = Source::create(&cluster, &[("a/bad", &content), ("a/good", "lawful")])?;
+    fs::hard_link(source.root.join("a/bad"), source.root.join("copy"))?;
+    symlink("a/bad", source.root.join("link"))?;
+    source.publish("")?;
+    for (index, edge) in cluster.edges.iter().enumerate() {
+        assert!(cluster.get(index, "/copy")?.get_text() == content);
+        wait_until("the edge has written its copy", || {
+            has_file_with(&edge.data_directory, "unlawful")
+        })?;
+    }
+    cluster.edges[1].terminate()?;
+    run_admin(&cluster, "takedown a/bad")?;
+    cluster.edges[1].restart()?;
+
+    source.write_file("renamed", &content)?;
+    for step in ["history", "publish", "rollback 1"] {
+        match step {
+            "publish" => assert!(source.publish("")?.contains("uploaded 0 blobs")),
+            command => drop(run_admin(&cluster, command)?),
+        }
+        for path in ["/a/bad", "/copy", "/link", "/renamed"] {
+            assert_eq!(fetch_text(&cluster, path)?, "404", "{path} after {step}");
+        }
+        let listing = fetch_text(&cluster, "/a/")?;
+        assert!(
+            listing.contains("good") && !listing.contains("bad"),
+            "{listing}"
+        );
+    }
+    for node in cluster.origins.iter().chain(&cluster.edges) {
+        wait_until("the node has deleted its copy", || {
+            !has_file_with(&node.data_directory, "unlawful")
+        })?;
+    }
+    assert!(find_blob_file(&cluster.origins[0], "lawful").is_some());
+    let exported = cluster.create_directory()?;
+    cluster
+        .create_admin_command("export")
+        .arg(&exported)
+        .run_checked()?;
+    assert!(exported.join("a/good").exists() && !exported.join("a/bad").exists());
+
+    let list = run_admin(&cluster, "takedown --list")?;
+    let (hash, _) = list.split_once(' ').context("no takedown is listed")?;
+    run_admin(&cluster, &format!("takedown --lift {hash}"))?;
+    source.publish("")?;
+    assert!(fetch_text(&cluster, "/copy")? == content);
     Ok(())
 }
 

@@ -43,7 +43,7 @@ fn compute_fingerprint(blob: &BlobRef) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| blob.hash.0[index])) & !SEVERAL_CONTENTS
 }
 
-pub(super) fn hash_path(path: &[u8]) -> u64 {
+fn hash_path(path: &[u8]) -> u64 {
     compute_fingerprint(&BlobRef::from_content(path))
 }
 

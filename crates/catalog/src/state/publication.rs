@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogState, Change, Generation, GenerationSummary, MAX_CLOCK_TIME, Outcome, Provenance,
-    PublicationId, Rejection, draft::Draft,
+    CatalogPath, CatalogState, Change, FormatVersion, Generation, GenerationSummary,
+    MAX_CLOCK_TIME, Outcome, Provenance, PublicationId, Rejection, draft::Draft,
 };
 
 /// Beyond this many open publications, the one renewed longest ago is aborted.
@@ -141,6 +141,14 @@ impl CatalogState {
         if let Some(outcome) = self.find_committed_generation(id) {
             return outcome;
         }
+        // A commit of format 1 would not update the dates behind symlinks.
+        let provenance = provenance.or_else(|| {
+            (self.format_version >= FormatVersion::SECOND).then(|| Provenance {
+                author: String::new(),
+                prefix: Some(CatalogPath::default()),
+                is_archive: false,
+            })
+        });
         if id.base_generation > self.generation
             || (self.generations.iter_after(&id.base_generation))
                 .any(|(_, later)| is_conflict(later.provenance.as_ref(), provenance.as_ref()))

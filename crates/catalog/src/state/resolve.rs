@@ -68,6 +68,8 @@ pub(super) struct Detour {
     pub suffix: Vec<u8>,
     /// Components at a greater nesting depth belong to such targets.
     suffix_depth: usize,
+    /// A component of `suffix` is a symlink or `..`.
+    pub has_nested_symlink: bool,
     /// The change date of `symlink_path` joined with `suffix`.
     pub changed_at: u64,
 }
@@ -117,6 +119,7 @@ impl<'a> Walk<'a> {
             {
                 push_component(&mut detour.suffix, name);
                 detour.suffix_depth = depth;
+                detour.has_nested_symlink |= name == b"..";
             }
             if name == b".." {
                 self.directories.pop()?;
@@ -135,8 +138,10 @@ impl<'a> Walk<'a> {
                     if self.symlink_count > MAX_SYMLINK_COUNT || target.starts_with(b"/") {
                         return None;
                     }
-                    if self.detour.is_none() && !node.is_transparent() {
-                        self.begin_detour(name, node, depth);
+                    match &mut self.detour {
+                        Some(detour) => detour.has_nested_symlink |= depth <= detour.suffix_depth,
+                        None if node.is_transparent() => {}
+                        None => self.begin_detour(name, node, depth),
                     }
                     self.follow_components(target, depth + 1)?;
                 }
@@ -156,6 +161,7 @@ impl<'a> Walk<'a> {
             symlink_path,
             suffix: Vec::new(),
             suffix_depth: depth,
+            has_nested_symlink: false,
             changed_at: symlink.created,
         });
     }
@@ -164,7 +170,7 @@ impl<'a> Walk<'a> {
     pub fn get_file_date(&self, file: &Node) -> u64 {
         let date = match &self.detour {
             None => file.get_file_date(),
-            Some(detour) => self.site.get_detour_date(detour),
+            Some(detour) => self.site.get_detour_date(detour, file),
         };
         date.max(self.site.min_date)
     }
@@ -221,13 +227,12 @@ impl Listing {
             walk.changed_at = 0;
             walk
         });
+        let has_own_dates = parent.as_ref().is_some_and(|walk| site.has_own_dates(walk));
         let children = (self.directory.children).iter_after(after.unwrap_or_default());
         children.filter_map(move |(name, node)| {
             let parent = parent.as_ref()?;
             let (blob, date) = match &node.kind {
-                Kind::File(blob, _) if parent.detour.is_none() => {
-                    (Some(blob), node.get_file_date())
-                }
+                Kind::File(blob, _) if has_own_dates => (Some(blob), node.get_file_date()),
                 Kind::Directory(directory, _) => (None, directory.modified),
                 Kind::File(..) | Kind::Symlink(..) => {
                     let walk = parent.clone().follow_path(name)?;

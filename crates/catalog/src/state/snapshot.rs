@@ -53,7 +53,7 @@ enum Record<'a> {
     DatedFormerContent([u8; 8], [u8; 8], u64),
     /// Starts the dates of one symlink, which `SymlinkDate` records follow.
     SymlinkDates(CatalogPath),
-    SymlinkDate([u8; 8], SymlinkDate),
+    SymlinkDate(&'a [u8], SymlinkDate),
     /// Applies to a publication in `End`.
     PublicationDetails(PublicationId, PublicationDetails),
     Site {
@@ -171,8 +171,8 @@ impl CatalogState {
         }
         for (path, dates) in self.site.symlink_dates.iter() {
             writer.write_record(&Record::SymlinkDates(path.clone()))?;
-            for (path_hash, date) in dates.iter() {
-                writer.write_record(&Record::SymlinkDate(path_hash.to_le_bytes(), *date))?;
+            for (suffix, date) in dates.iter() {
+                writer.write_record(&Record::SymlinkDate(suffix, *date))?;
             }
         }
         for (id, publication) in &self.coordination.publications {
@@ -288,10 +288,10 @@ impl CatalogState {
                 Arc::make_mut(&mut site.symlink_dates).insert(path.clone(), Arc::default());
                 context.symlink_path = path;
             }
-            Record::SymlinkDate(path_hash, date) => {
+            Record::SymlinkDate(suffix, date) => {
                 let dates =
                     Arc::make_mut(&mut site.symlink_dates).get_mut(&context.symlink_path)?;
-                Arc::make_mut(dates).insert(u64::from_le_bytes(path_hash), date);
+                Arc::make_mut(dates).insert(suffix.into(), date);
             }
             Record::PublicationDetails(id, details) => {
                 context.publication_details.push((id, details))

@@ -1,10 +1,14 @@
 //! Dates of the request paths through a symlink that has been retargeted or has replaced something.
 //!
-//! Such a path cannot take the date of the file that it reaches, which may be older than what the
-//! path returned before. Its change date is safe, but moves with every retargeting. So each commit
-//! compares what these paths returned before and after it, and records a better date. A record
-//! counts only while the path's change date is the recorded one, so one that is missing or outdated
-//! costs a needless download, never a wrong answer.
+//! Such a path cannot always take the date of the file that it reaches, which may be older than what
+//! the path returned before. Its change date is safe, but moves with every retargeting. So each commit
+//! compares what these paths returned before and after it, and records the exceptions to two defaults:
+//!
+//! - A *direct* path, which continues below the symlink and meets no other, has its file's date. Every
+//!   commit compares every such path that it changes.
+//! - Any other path has its change date. These can be infinitely many, so some are not compared.
+//!
+//! A record counts only while the path's change date is the recorded one.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -12,16 +16,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CatalogPath,
-    history::hash_path,
     path::push_component,
     resolve::{Detour, Walk},
     site::Site,
     sorted_map::SortedMap,
-    tree::{Directory, Node},
+    tree::{Kind, Node},
 };
 
-/// Paths that one commit compares. It bounds the time for which responses wait for that commit.
-const MAX_STEP_COUNT: usize = 2_000_000;
+/// Bounds one commit's optional work, for which responses wait: comparing paths that are not
+/// direct, and searching the history of new paths.
+const MAX_STEP_COUNT: usize = 200_000;
 /// Symlinks to directories that are entered below the symlink itself. They can form loops.
 const MAX_NESTED_SYMLINK_COUNT: usize = 1;
 
@@ -31,54 +35,83 @@ pub(super) struct SymlinkDate {
     date: u64,
 }
 
-/// Keyed by the hash of the path below the symlink.
-pub(super) type SymlinkDates = SortedMap<u64, SymlinkDate>;
+/// Keyed by the path below the symlink. A symlink from catalog format 1 has no such map, and all of
+/// its paths have their change dates.
+pub(super) type SymlinkDates = SortedMap<Box<[u8]>, SymlinkDate>;
+
+impl Detour {
+    fn get_default_date(&self, file: &Node) -> u64 {
+        match self.has_nested_symlink || self.suffix.is_empty() {
+            true => self.changed_at,
+            false => file.get_file_date(),
+        }
+    }
+}
 
 impl Site {
-    pub fn get_detour_date(&self, detour: &Detour) -> u64 {
-        let dates = self.symlink_dates.get(&detour.symlink_path[..]);
-        let record = dates.and_then(|dates| dates.get(&hash_path(&detour.suffix)));
+    pub fn get_detour_date(&self, detour: &Detour, file: &Node) -> u64 {
+        let Some(dates) = self.symlink_dates.get(&detour.symlink_path[..]) else {
+            return detour.changed_at;
+        };
+        let record = dates.get(&detour.suffix[..]);
         let record = record.filter(|record| record.changed_at == detour.changed_at);
-        record.map_or(detour.changed_at, |record| record.date)
+        record.map_or_else(|| detour.get_default_date(file), |record| record.date)
+    }
+
+    /// Tells whether the files in the directory that `walk` has reached have their own dates.
+    pub fn has_own_dates(&self, walk: &Walk) -> bool {
+        let Some(detour) = &walk.detour else {
+            return true;
+        };
+        let mut prefix = detour.suffix.clone();
+        prefix.extend((!prefix.is_empty()).then_some(b'/'));
+        let dates = self.symlink_dates.get(&detour.symlink_path[..]);
+        dates
+            .filter(|_| !detour.has_nested_symlink)
+            .is_some_and(|dates| {
+                let next = dates.iter_after(&prefix[..]).next();
+                next.is_none_or(|(suffix, _)| !suffix.starts_with(&prefix))
+            })
     }
 
     /// Carries dates over from `old`, the site before the commit. `changed_paths` are those at
     /// which the commit has put or removed a symlink that needs it.
     pub fn update_symlink_dates(&mut self, old: &Self, changed_paths: &BTreeSet<CatalogPath>) {
-        let new = self.clone();
-        let recorded_paths = new.symlink_dates.iter().map(|(path, _)| path);
-        let unchanged_paths = recorded_paths.filter(|path| !changed_paths.contains(*path));
-        let mut remaining_step_count = MAX_STEP_COUNT;
-        for path in changed_paths.iter().chain(unchanged_paths) {
-            let mut comparison = Comparison {
-                old,
-                path: path.as_bytes().to_vec(),
-                remaining_step_count: &mut remaining_step_count,
-                records: Vec::new(),
-                file_dates: Vec::new(),
-            };
-            let node = new.tree.0.get_node(path.as_bytes());
-            let [old_walk, new_walk] =
-                [old, &new].map(|site| Walk::start(site).follow_path(path.as_bytes()));
-            if let Some(new_walk) = new_walk.filter(|_| node.is_some()) {
-                comparison.compare_walks(old_walk, new_walk, 0);
+        let mut comparison = Comparison {
+            old,
+            path: Vec::new(),
+            remaining_step_count: MAX_STEP_COUNT,
+            records: Vec::new(),
+        };
+        // Files come first, because the defaults of symlinks depend on their dates.
+        for path in changed_paths {
+            let node = self.tree.0.get_node(path.as_bytes());
+            let (is_present, is_symlink) = (node.is_some(), node.is_some_and(Node::is_symlink));
+            if is_symlink {
+                Arc::make_mut(&mut self.symlink_dates).insert(path.clone(), Arc::default());
+                continue;
             }
-            for (path, date) in comparison.file_dates {
-                self.set_file_date(&path, date);
-            }
-            let is_changed = changed_paths.contains(path);
-            if !node.is_some_and(Node::is_symlink) {
-                Arc::make_mut(&mut self.symlink_dates).remove(path);
-            } else if is_changed || !comparison.records.is_empty() {
-                let kept = new.symlink_dates.get(path).filter(|_| !is_changed);
-                let mut dates = kept
-                    .map(|dates| SymlinkDates::clone(dates))
-                    .unwrap_or_default();
-                comparison.records.sort_unstable_by_key(|(hash, _)| *hash);
-                for (hash, record) in comparison.records {
-                    dates.insert(hash, record);
+            Arc::make_mut(&mut self.symlink_dates).remove(path);
+            if is_present {
+                for (path, record) in comparison.compare_path(self, path) {
+                    self.set_file_date(&path, record.date);
                 }
-                Arc::make_mut(&mut self.symlink_dates).insert(path.clone(), Arc::new(dates));
+            }
+        }
+        let unchanged_paths = (old.symlink_dates.iter().map(|(path, _)| path))
+            .filter(|path| !changed_paths.contains(*path));
+        for path in changed_paths.iter().chain(unchanged_paths) {
+            if self.symlink_dates.get(path).is_none() {
+                continue;
+            }
+            let records = comparison.compare_path(self, path);
+            if !records.is_empty()
+                && let Some(dates) = Arc::make_mut(&mut self.symlink_dates).get_mut(path)
+            {
+                let dates = Arc::make_mut(dates);
+                for (suffix, record) in records {
+                    dates.insert(suffix, record);
+                }
             }
         }
     }
@@ -91,103 +124,152 @@ impl Site {
     }
 }
 
-/// Compares the request paths at and below one present or former symlink.
 struct Comparison<'a> {
     old: &'a Site,
+    /// The request path that is being compared.
     path: Vec<u8>,
-    remaining_step_count: &'a mut usize,
-    records: Vec<(u64, SymlinkDate)>,
-    /// For files that have replaced the symlink and have the content that it led to.
-    file_dates: Vec<(Vec<u8>, u64)>,
+    remaining_step_count: usize,
+    records: Vec<(Box<[u8]>, SymlinkDate)>,
 }
 
 impl Comparison<'_> {
-    fn compare_walks<'a>(
-        &mut self,
-        old: Option<Walk<'a>>,
-        new: Walk<'a>,
-        nested_symlink_count: usize,
-    ) {
-        let is_same_resolution = (old.as_ref()).is_some_and(|old| {
-            let [old, new] = [old, &new].map(|walk| walk.detour.as_ref());
-            old.zip(new)
-                .is_some_and(|(old, new)| old.changed_at == new.changed_at)
-        });
-        if new.file.is_some() {
-            if !is_same_resolution {
-                self.compare_files(old, &new);
-            }
+    /// Returns the dates that differ from their defaults. They are keyed by their suffix if `path`
+    /// is a symlink in `new`, and by their whole path if it was one.
+    fn compare_path(&mut self, new: &Site, path: &CatalogPath) -> Vec<(Box<[u8]>, SymlinkDate)> {
+        let [old_walk, new_walk] =
+            [self.old, new].map(|site| Walk::start(site).follow_path(path.as_bytes()));
+        if let Some(new_walk) = new_walk {
+            path.as_bytes().clone_into(&mut self.path);
+            self.compare_walks(old_walk.as_ref(), &new_walk, 0);
+        }
+        std::mem::take(&mut self.records)
+    }
+
+    fn compare_walks(&mut self, old: Option<&Walk>, new: &Walk, nested_count: usize) {
+        let get_change_date = |walk: &Walk| Some(walk.detour.as_ref()?.changed_at);
+        let unchanged =
+            old.filter(|old| new.detour.is_some() && get_change_date(old) == get_change_date(new));
+        match (unchanged, new.file) {
+            (Some(_), Some(_)) => {}
+            (None, Some(_)) => self.compare_files(old, new),
+            (Some(old), None) => self.compare_changed_children(old, new, nested_count),
+            (None, None) => self.compare_all_children(old, new, nested_count),
+        }
+    }
+
+    /// Both walks have reached one directory in the same way.
+    fn compare_changed_children(&mut self, old: &Walk, new: &Walk, nested_count: usize) {
+        let (old_directory, new_directory) = (old.get_directory(), new.get_directory());
+        if old_directory.modified == new_directory.modified {
             return;
         }
-        let empty = Directory::default();
-        let unchanged = match &old {
-            Some(old) if is_same_resolution => old.get_directory(),
-            _ => &empty,
-        };
-        let directory = new.get_directory();
-        if std::ptr::eq(unchanged, &**directory) {
-            return;
-        }
-        let parent_length = self.path.len();
         let get_dates = |node: &Node| (node.created, node.get_modified());
-        for (name, old_node, new_node) in unchanged.children.zip_unshared(&directory.children) {
+        for (name, old_node, new_node) in
+            old_directory.children.zip_unshared(&new_directory.children)
+        {
             // Sharing differs between origins, so an unchanged child must cost no step.
-            let Some(node) =
+            if let Some(node) =
                 new_node.filter(|node| old_node.map(get_dates) != Some(get_dates(node)))
-            else {
-                continue;
-            };
-            if !self.take_steps(1) {
-                return;
-            }
-            // Below a former symlink, a new one has a comparison of its own.
-            if node.is_symlink() && new.detour.is_none() {
-                continue;
-            }
-            let Some(child) = new.clone().follow_path(name) else {
-                continue;
-            };
-            let is_nested = node.is_symlink() && child.file.is_none();
-            let nested_symlink_count = nested_symlink_count + usize::from(is_nested);
-            if nested_symlink_count <= MAX_NESTED_SYMLINK_COUNT {
-                push_component(&mut self.path, name);
-                let old_child = old.clone().and_then(|old| old.follow_path(name));
-                self.compare_walks(old_child, child, nested_symlink_count);
-                self.path.truncate(parent_length);
+            {
+                self.compare_child(Some(old), new, (name, node), nested_count);
             }
         }
     }
 
-    fn compare_files(&mut self, old: Option<Walk>, new: &Walk) {
+    fn compare_all_children(&mut self, old: Option<&Walk>, new: &Walk, nested_count: usize) {
+        let is_direct = (new.detour.as_ref()).is_some_and(|detour| !detour.has_nested_symlink);
+        let comparable =
+            old.filter(|old| is_direct && old.file.is_none() && self.old.has_own_dates(old));
+        let old_children = comparable.map(|old| old.get_directory().children.iter());
+        let mut old_children = old_children.into_iter().flatten().peekable();
+        for (name, node) in new.get_directory().children.iter() {
+            while old_children
+                .next_if(|(old_name, _)| old_name < name)
+                .is_some()
+            {}
+            // Most files of a new snapshot end here.
+            if let Some((_, old_node)) = old_children.next_if(|(old_name, _)| old_name == name)
+                && let (Kind::File(old_blob, _), Kind::File(blob, _)) = (&old_node.kind, &node.kind)
+                && (old_blob, old_node.get_file_date()) == (blob, node.get_file_date())
+            {
+                continue;
+            }
+            self.compare_child(old, new, (name, node), nested_count);
+        }
+    }
+
+    fn compare_child(
+        &mut self,
+        old: Option<&Walk>,
+        new: &Walk,
+        (name, node): (&[u8], &Node),
+        nested_count: usize,
+    ) {
+        // Below a former symlink, a new one has a comparison of its own.
+        if node.is_symlink() && new.detour.is_none() {
+            return;
+        }
+        if (node.is_symlink() || nested_count > 0) && !self.take_steps(1) {
+            return;
+        }
+        let Some(child) = new.clone().follow_path(name) else {
+            return;
+        };
+        let nested_count = nested_count + usize::from(node.is_symlink() && child.file.is_none());
+        if nested_count <= MAX_NESTED_SYMLINK_COUNT {
+            let parent_length = self.path.len();
+            push_component(&mut self.path, name);
+            let old_child = old.and_then(|old| old.clone().follow_path(name));
+            self.compare_walks(old_child.as_ref(), &child, nested_count);
+            self.path.truncate(parent_length);
+        }
+    }
+
+    fn compare_files(&mut self, old: Option<&Walk>, new: &Walk) {
         let Some((blob, file)) = new.file else {
             return;
         };
-        let old_file = (old.as_ref()).map(|old| {
-            (old.file).map(|(old_blob, old_file)| (old_blob, old.get_file_date(old_file)))
+        let old_file = old.and_then(|old| {
+            let (old_blob, old_file) = old.file?;
+            Some((old_blob, old.get_file_date(old_file)))
         });
-        let date = match old_file {
-            Some(Some((old_blob, old_date))) if old_blob == blob => old_date,
-            _ if new.detour.is_none() => return,
-            Some(Some((_, old_date))) if file.get_file_date() > old_date => file.get_file_date(),
-            None if !self.may_have_been_served() => file.get_file_date(),
-            _ => return,
+        let same_date = old_file.and_then(|(old_blob, date)| (old_blob == blob).then_some(date));
+        let Some(detour) = &new.detour else {
+            let record = same_date.map(|date| SymlinkDate {
+                changed_at: file.created,
+                date,
+            });
+            return self
+                .records
+                .extend(record.map(|record| (self.path[..].into(), record)));
         };
-        match &new.detour {
-            Some(detour) => {
-                let changed_at = detour.changed_at;
-                (self.records).push((hash_path(&detour.suffix), SymlinkDate { changed_at, date }));
-            }
-            None => self.file_dates.push((self.path.clone(), date)),
+        let is_own_date_safe = match old_file {
+            Some((_, old_date)) => file.get_file_date() > old_date,
+            None => old.is_none() && !self.may_have_been_served(),
+        };
+        let changed_at = detour.changed_at;
+        let date = same_date.unwrap_or(if is_own_date_safe {
+            file.get_file_date()
+        } else {
+            changed_at
+        });
+        if date != detour.get_default_date(file) {
+            self.records
+                .push((detour.suffix[..].into(), SymlinkDate { changed_at, date }));
         }
     }
 
     fn may_have_been_served(&mut self) -> bool {
+        if !self.take_steps(1) {
+            return true;
+        }
         let (has_held_content, step_count) = self.old.has_held_content(&self.path, None);
-        !self.take_steps(step_count / 4) || has_held_content
+        self.take_steps(step_count / 16);
+        has_held_content
     }
 
     fn take_steps(&mut self, count: usize) -> bool {
-        *self.remaining_step_count = self.remaining_step_count.saturating_sub(count);
-        *self.remaining_step_count > 0
+        self.remaining_step_count = self.remaining_step_count.saturating_sub(count);
+        self.remaining_step_count > 0
     }
 }

@@ -26,6 +26,7 @@ mod rollback;
 mod rotate_ca;
 mod settings;
 mod status;
+mod takedown;
 
 use splitkey_edge::node::EdgeNode;
 use splitkey_origin::node::OriginNode;
@@ -67,6 +68,8 @@ pub enum Command {
     Rollback(rollback::Arguments),
     /// Print or replace the site's roots, redirects and headers
     Settings(settings::Arguments),
+    /// Withdraw content at every path, in every generation and from the edges' disks
+    Takedown(takedown::Arguments),
     /// List the retained generations
     History(history::Arguments),
     /// List published paths
@@ -113,6 +116,7 @@ impl Command {
             Self::Remove(arguments) => remove::run(arguments).await,
             Self::Rollback(arguments) => rollback::run(arguments).await,
             Self::Settings(arguments) => settings::run(arguments).await,
+            Self::Takedown(arguments) => takedown::run(arguments).await,
             Self::History(arguments) => history::run(arguments).await,
             Self::Ls(arguments) => ls::run(arguments).await,
             Self::Export(arguments) => export::run(arguments).await,

@@ -126,7 +126,7 @@ fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>)
 #[test]
 fn concurrent_publications_never_reuse_a_date() {
     let request_paths = list_request_paths();
-    let (mut concurrent_count, mut kept_count, mut moved_count) = (0, 0, 0);
+    let mut concurrent_count = 0;
     for seed in 0..300 {
         let mut random = StdRng::seed_from_u64(seed);
         let (mut state, mut open_ids) = (build_state(&[""]), Vec::new());
@@ -142,7 +142,6 @@ fn concurrent_publications_never_reuse_a_date() {
                 continue;
             }
             let id = open_ids.swap_remove(random.random_range(0..open_ids.len()));
-            let before = state.clone();
             let mut replica = CatalogState::read_snapshot(&state.encode_snapshot()[..]).unwrap();
             let outcome = state.apply(state.build_commit(id));
             assert_eq!(
@@ -161,18 +160,47 @@ fn concurrent_publications_never_reuse_a_date() {
                 let response = state.get_response(path);
                 assert_eq!(response, replica.get_response(path), "seed {seed}, {path}");
                 check_response(&replica, path, response, &mut responses, seed);
+            }
+        }
+    }
+    assert!(concurrent_count > 500, "{concurrent_count}");
+}
+
+/// Moves symlinks among snapshots with few distinct contents, and edits the snapshots.
+#[test]
+fn unchanged_content_keeps_its_date_behind_moving_symlinks() {
+    let request_paths = ["latest", "stable", "alias", "v0", "v1"]
+        .map(|directory| ["a", "b", "d/a", "link"].map(|name| format!("{directory}/{name}")));
+    let mut kept_count = 0;
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut state, mut responses) = (CatalogState::default(), HashMap::new());
+        state.publish_below("", "alias->latest v0/link->a v1/link->a v2/link->b");
+        for _ in 0..150 {
+            let [snapshot, content] = [3, 2].map(|count| random.random_range(0..count));
+            let name = ["a", "b", "d/a"].choose(&mut random).unwrap();
+            let symlink = ["latest", "stable"].choose(&mut random).unwrap();
+            let modified = NOW - random.random_range(0..100);
+            let before = state.clone();
+            state.publish_below(
+                "",
+                &match random.random_range(0..10) {
+                    0..4 => format!("v{snapshot}/{name}={content}~{modified}"),
+                    4 => format!("-v{snapshot}/{name}"),
+                    5 => format!("{symlink}/ {symlink}/{name}={content}~{modified}"),
+                    _ => format!("{symlink}->v{snapshot}"),
+                },
+            );
+            for path in request_paths.as_flattened() {
+                check_response(&state, path, state.get_response(path), &mut responses, seed);
                 if let Some((old, new)) = before.get_file(path).zip(state.get_file(path))
-                    && (old.blob == new.blob && old.changed_at != new.changed_at)
+                    && old.blob == new.blob
                 {
-                    kept_count += usize::from(old.last_modified == new.last_modified);
-                    moved_count += usize::from(old.last_modified != new.last_modified);
+                    assert_eq!(old.last_modified, new.last_modified, "seed {seed}, {path}");
+                    kept_count += usize::from(old.changed_at != new.changed_at);
                 }
             }
         }
     }
-    // Dates move only behind loops of symlinks and behind symlinks of format 1.
-    assert!(
-        concurrent_count > 500 && kept_count > moved_count,
-        "{concurrent_count} {kept_count} {moved_count}"
-    );
+    assert!(kept_count > 1000, "{kept_count}");
 }

@@ -1,0 +1,59 @@
+//! `splitkey takedown`
+
+use splitkey_admin_api::publishing::GetTakedowns;
+use splitkey_catalog::state::CatalogPath;
+use splitkey_publisher::{CommitOptions, PublishRequest, build_path_parser, publish_plan};
+
+use crate::admin::ConnectionOptions;
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("action").required(true)))]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// Files whose content is withdrawn; symlinks are not followed
+    #[arg(group = "action", value_name = "PATH", value_parser = build_path_parser())]
+    paths: Vec<CatalogPath>,
+    /// Look the paths up in this generation instead of the current one
+    #[arg(long, requires = "paths")]
+    generation: Option<u64>,
+    /// Print the hash and size of all content that is taken down
+    #[arg(long, group = "action")]
+    list: bool,
+    /// End a takedown; the next publish of the file uploads it again
+    #[arg(long, group = "action", value_name = "HASH")]
+    lift: Vec<String>,
+    #[command(flatten)]
+    commit: CommitOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let session = arguments.connection.connect().await?;
+    if arguments.list {
+        if session.get_capabilities().await?.upgrade_obstacle.is_none() {
+            for blob in session.call(GetTakedowns {}).await? {
+                print_outcome!("{} {}", blob.hash, blob.size);
+            }
+        }
+        return Ok(());
+    }
+    let description = match arguments.paths.first() {
+        Some(_) => format!(
+            "take down the content of {}",
+            super::remove::describe_paths(&arguments.paths)
+        ),
+        None => format!("lift the takedown of {}", arguments.lift.join(" ")),
+    };
+    let request = PublishRequest {
+        description,
+        ..PublishRequest::default()
+    };
+    Ok(
+        publish_plan(&session, &arguments.commit, request, async |planner| {
+            planner
+                .plan_takedowns(&arguments.paths, arguments.generation, &arguments.lift)
+                .await
+        })
+        .await?,
+    )
+}
