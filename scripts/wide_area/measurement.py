@@ -158,6 +158,11 @@ def run_round(machine: Machine, round_index: int) -> None:
                     key: count - counts_before[key]
                     for key, count in fetch_byte_counts(plan, system).items()
                 }
+                if state == "cold" and result.get("fill_bytes") == 0:
+                    raise SystemExit(
+                        f"{job_name} on {system}: the edges were not empty. "
+                        "Start each round on all machines at once."
+                    )
                 print(
                     f"round {round_index}: {job_name}, {state}, {system}: {seconds:.3f} s"
                 )
