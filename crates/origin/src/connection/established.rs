@@ -88,6 +88,7 @@ impl Established {
         client_address: IpAddr,
         client: ClientShare,
         window: InputWindow,
+        burst_length: u64,
         now: Instant,
     ) -> Self {
         Self {
@@ -100,7 +101,7 @@ impl Established {
             pending_barrier_count: 0,
             barrier_end: InputOffset::default(),
             window,
-            pipeline_window: PipelineWindow::new(now),
+            pipeline_window: PipelineWindow::new(burst_length, now),
             progressed_at: now,
             deferred_since: None,
         }

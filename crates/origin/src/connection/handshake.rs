@@ -9,6 +9,7 @@ use splitkey_tls::{Handshake, HandshakeProgress};
 use super::{
     Context, Established, Need, Transition, Transport, count_error,
     input::InputWindow,
+    pipeline::compute_burst_length,
     transport::{Alert, OutputLengths},
 };
 use crate::{admission::ClientShare, metrics::SentKind};
@@ -116,15 +117,19 @@ impl Handshaking {
             }
             HandshakeProgress::Complete(session) => {
                 let transport = Transport::open(self.id, session, self.lengths, token, context);
+                let burst_length = compute_burst_length(context.now - self.started_at);
                 if let Some(stream) = transport.get_stream() {
-                    let round_trip = context.now - self.started_at;
-                    context.environment.port.set_round_trip(stream, round_trip);
+                    context
+                        .environment
+                        .port
+                        .set_burst_length(stream, burst_length);
                 }
                 Ok(Some(Established::new(
                     transport,
                     self.client_address,
                     self.client.clone(),
                     self.window,
+                    burst_length,
                     context.now,
                 )))
             }

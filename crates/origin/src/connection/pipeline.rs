@@ -12,6 +12,15 @@ use splitkey_link::frame::PIPELINE_WINDOW;
 const WINDOW_DURATION: Duration = Duration::from_secs(4);
 const MAX_WINDOW: u64 = 64 << 20;
 
+/// The bytes per second that a client is assumed to drain until its credits can tell.
+const BURST_RATE: f64 = (64 << 20) as f64;
+const MAX_BURST_LENGTH: u64 = 8 << 20;
+
+/// Returns the bandwidth-delay product of a fast client that is `round_trip` from this origin.
+pub(super) fn compute_burst_length(round_trip: Duration) -> u64 {
+    MAX_BURST_LENGTH.min((BURST_RATE * round_trip.as_secs_f64()) as u64)
+}
+
 pub(super) struct PipelineWindow {
     /// Drained bytes, decaying exponentially with [`WINDOW_DURATION`] as the time constant.
     recent_length: f64,
@@ -19,9 +28,9 @@ pub(super) struct PipelineWindow {
 }
 
 impl PipelineWindow {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(burst_length: u64, now: Instant) -> Self {
         Self {
-            recent_length: 0.0,
+            recent_length: burst_length as f64,
             updated_at: now,
         }
     }
@@ -46,7 +55,8 @@ mod tests {
     #[test]
     fn window_is_four_seconds_of_the_recent_rate_within_its_bounds() {
         let mut now = Instant::now();
-        let mut window = PipelineWindow::new(now);
+        let mut window = PipelineWindow::new(compute_burst_length(Duration::from_millis(100)), now);
+        assert_eq!(window.get_length() >> 20, 6);
         for (mebibytes_per_second, expected_mebibytes) in [(0, 2), (5, 20), (50, 64), (0, 2)] {
             for _ in 0..400 {
                 now += Duration::from_millis(125);

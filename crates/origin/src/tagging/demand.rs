@@ -16,10 +16,6 @@ const SLOW_GROWTH_LENGTH: u64 = 16 << 20;
 const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
 const MIN_RESERVE: u64 = 512 << 10;
-/// A client may drain at this many bytes per second before a credit can tell, so the reserve and the
-/// lookahead also cover one round trip at this rate.
-const BURST_RATE: f64 = (64 << 20) as f64;
-const MAX_BURST_LENGTH: u64 = 8 << 20;
 /// How far ahead a range is tagged only because another waits behind it: the largest pipeline window.
 const MAX_EXTENSION: u64 = 64 << 20;
 
@@ -100,8 +96,8 @@ impl Demand {
 #[derive(Default)]
 pub(super) struct DrainMeter {
     drained: u64,
-    /// One round trip at [`BURST_RATE`].
-    burst_length: u64,
+    /// What the client may drain before a credit can tell. The reserve and the lookahead include it.
+    pub burst_length: u64,
     /// Drained bytes, decaying exponentially with [`RESERVE_DURATION`] as the time constant.
     recent_bytes: f64,
     updated_at: Option<Instant>,
@@ -112,10 +108,6 @@ pub(super) struct DrainMeter {
 }
 
 impl DrainMeter {
-    pub fn set_round_trip(&mut self, round_trip: Duration) {
-        self.burst_length = MAX_BURST_LENGTH.min((BURST_RATE * round_trip.as_secs_f64()) as u64);
-    }
-
     pub fn record_credit(&mut self, drained: u64, now: Instant) {
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
         let periods = elapsed.div_duration_f64(RESERVE_DURATION);

@@ -177,10 +177,10 @@ impl TagPort {
         id
     }
 
-    /// Lets the stream's tags run further ahead of a distant client.
-    pub fn set_round_trip(&mut self, id: StreamId, round_trip: Duration) {
+    /// Lets the stream's tags run further ahead by what its client may drain in one round trip.
+    pub fn set_burst_length(&mut self, id: StreamId, burst_length: u64) {
         if let Some(stream) = find_stream(&mut self.links, id) {
-            stream.meter.set_round_trip(round_trip);
+            stream.meter.burst_length = burst_length;
         }
     }
 
