@@ -22,8 +22,8 @@ use super::{
     CHUNK_SIZE, CacheConfig, Load, Source,
     disk_index::{DiskIndex, FileKey},
     load::CHUNKS_PER_SEGMENT,
-    memory::{Chunk, ChunkKey},
-    metrics::{METRICS, Tier},
+    memory::{Chunk, ChunkKey, MemoryTier, Provenance},
+    metrics::METRICS,
     segment_file::{SegmentFile, Trailer, write_chunks},
 };
 
@@ -36,6 +36,7 @@ pub(super) struct DiskTier {
     directory: PathBuf,
     index: Mutex<DiskIndex>,
     source: Arc<dyn Source>,
+    memory: Arc<MemoryTier>,
     is_read_only: AtomicBool,
     read_permits: Semaphore,
     write_permits: Semaphore,
@@ -49,12 +50,14 @@ impl DiskTier {
         directory: PathBuf,
         config: &CacheConfig,
         source: Arc<dyn Source>,
+        memory: Arc<MemoryTier>,
     ) -> io::Result<Arc<Self>> {
         check_format_version(&directory, "splitkey-edge-cache", 1)?;
         let disk = Arc::new(Self {
             directory,
             index: Mutex::new(DiskIndex::new(config.disk_size.0, config.pooled_percent)),
             source,
+            memory,
             is_read_only: false.into(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
@@ -75,7 +78,7 @@ impl DiskTier {
         blob: BlobRef,
         chunk_index: u64,
         trailer: &mut Option<Box<Trailer>>,
-    ) -> Option<Chunk> {
+    ) -> Option<Arc<Chunk>> {
         let segment = Segment::from_offset(blob, chunk_index * CHUNK_SIZE);
         trailer.take_if(|trailer| trailer.segment != segment);
         let file_key = trailer.as_ref().map_or_else(
@@ -96,14 +99,15 @@ impl DiskTier {
             None => trailer.insert(file.read_trailer(segment, file_key).ok()?.into()),
         };
         let index = (chunk_index % CHUNKS_PER_SEGMENT) as usize;
-        Some(Chunk {
-            key: ChunkKey::new(segment.into(), chunk_index * CHUNK_SIZE),
-            data: file.read_chunk(trailer, index).ok()?.into(),
-            proof: trailer.proof.clone(),
+        let key = ChunkKey::new(segment.into(), chunk_index * CHUNK_SIZE);
+        let data = file.read_chunk(trailer, index).ok()?;
+        Some(Chunk::new(
+            key,
+            data,
+            trailer.proof.clone(),
             file_key,
-            loaded_from: Tier::Disk,
-            reader_count: 0.into(),
-        })
+            Provenance::PageCache,
+        ))
     }
 
     /// Publishes the chunks of `load` whose bits are set in `chunk_mask`. Returns false on a miss.
@@ -157,6 +161,10 @@ impl DiskTier {
             // The key may have been evicted during the write.
             if result.is_err() || !disk.index.lock().contains(&key) {
                 disk.discard_file(key);
+            } else {
+                chunks
+                    .iter()
+                    .for_each(|chunk| disk.memory.record_stored(chunk));
             }
         };
         let _ = tokio::task::spawn_blocking(write).await;
@@ -199,7 +207,7 @@ impl DiskTier {
         {
             let data = file.read_chunk(&trailer, index)?;
             let start = load.segment().range().start + index as u64 * CHUNK_SIZE;
-            load.publish_chunk(start, data, &trailer.proof, Tier::Disk);
+            load.publish_chunk(start, data, &trailer.proof, Provenance::Disk);
         }
         Ok(())
     }

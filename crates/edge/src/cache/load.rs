@@ -17,8 +17,7 @@ use tokio::sync::{Semaphore, watch};
 use super::{
     CHUNK_SIZE, Cache, CacheError,
     disk_index::FileKey,
-    memory::{Chunk, ChunkKey, MemoryTier},
-    metrics::Tier,
+    memory::{Chunk, ChunkKey, MemoryTier, Provenance},
 };
 
 pub(super) const CHUNKS_PER_SEGMENT: u64 = SEGMENT_SIZE / CHUNK_SIZE;
@@ -157,19 +156,13 @@ impl Load {
         start: u64,
         data: Vec<u8>,
         proof: &Arc<Proof>,
-        loaded_from: Tier,
+        provenance: Provenance,
     ) {
         let unit = self.layout.unit;
         let index = ((start - unit.range().start) / CHUNK_SIZE) as usize;
         if self.progress.borrow().chunks[index].is_none() {
-            let chunk = Arc::new(Chunk {
-                key: ChunkKey::new(unit, start),
-                data: data.into(),
-                proof: proof.clone(),
-                file_key: self.file_key,
-                loaded_from,
-                reader_count: 0.into(),
-            });
+            let key = ChunkKey::new(unit, start);
+            let chunk = Chunk::new(key, data, proof.clone(), self.file_key, provenance);
             self.memory.insert_chunk(chunk.clone());
             self.progress
                 .send_modify(|progress| progress.chunks[index] = Some(chunk));

@@ -1,15 +1,24 @@
 //! The memory tier: verified chunks under a scan-resistant policy.
+//!
+//! A chunk that is on disk leaves with its last reader, until it has proved popular. Its buffer is
+//! then reused, whereas a growing tier makes the kernel zero new pages, which costs more than
+//! several reads from the page cache (journal/edge-efficiency.md).
 
 use std::{
+    hash::BuildHasher,
     ops::Range,
     sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        Arc, Weak,
+        atomic::{
+            AtomicBool, AtomicU32, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
 };
 
 use bytes::Bytes;
 use quick_cache::{OptionsBuilder, Weighter};
+use rustc_hash::FxBuildHasher;
 use splitkey_link::fill::FillUnit;
 use splitkey_store::{BlobRef, Proof};
 
@@ -20,6 +29,20 @@ const CHUNK_OVERHEAD: u64 = 512;
 /// The rest holds chunks that were read once or that await their reader.
 const HOT_FRACTION: f64 = 0.75;
 const MIN_SHARD_SIZE: u64 = 256 << 20;
+/// A chunk stays in memory from this many reads on.
+const RETENTION_READ_COUNT: u64 = 8;
+/// A load that had to wait for the disk counts as this many reads.
+const BLOCKING_READ_WEIGHT: u64 = 3;
+/// Reads are counted for one chunk per this many bytes of capacity.
+const BYTES_PER_READ_COUNTER: u64 = 16 << 10;
+const MAX_READ_COUNTER_COUNT: u64 = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Provenance {
+    Fill,
+    PageCache,
+    Disk,
+}
 
 /// Up to 256 KiB of verified bytes: those of a segment that start at a multiple of that size, or an
 /// excerpt.
@@ -29,11 +52,56 @@ pub(super) struct Chunk {
     /// Proof of the whole segment or excerpt.
     pub proof: Arc<Proof>,
     pub file_key: FileKey,
-    pub loaded_from: Tier,
-    pub reader_count: AtomicU64,
+    provenance: Provenance,
+    /// All readers so far.
+    reader_count: AtomicU64,
+    /// Readers that hold a [`ChunkUse`].
+    user_count: AtomicU32,
+    /// The chunk is on disk, and not yet known to be popular.
+    is_transient: AtomicBool,
 }
 
+/// A reader's use of a chunk, for [`MemoryTier::end_use`]. It does not keep the content in memory.
+pub(super) struct ChunkUse(Weak<Chunk>);
+
 impl Chunk {
+    pub fn new(
+        key: ChunkKey,
+        data: Vec<u8>,
+        proof: Arc<Proof>,
+        file_key: FileKey,
+        provenance: Provenance,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            key,
+            data: data.into(),
+            proof,
+            file_key,
+            provenance,
+            reader_count: 0.into(),
+            user_count: 0.into(),
+            is_transient: (provenance != Provenance::Fill).into(),
+        })
+    }
+
+    /// Returns the tier that a read is attributed to, after `earlier_reader_count` others.
+    pub fn get_tier(&self, earlier_reader_count: u64) -> Tier {
+        match self.provenance {
+            _ if earlier_reader_count > 0 => Tier::Memory,
+            Provenance::Fill => Tier::Fill,
+            Provenance::PageCache | Provenance::Disk => Tier::Disk,
+        }
+    }
+
+    /// Returns `None` for a chunk that stays in memory anyway.
+    pub fn begin_use(self: &Arc<Self>, earlier_reader_count: u64) -> Option<ChunkUse> {
+        let may_leave = self.provenance == Provenance::Fill || self.is_transient.load(Relaxed);
+        (may_leave && earlier_reader_count < RETENTION_READ_COUNT).then(|| {
+            self.user_count.fetch_add(1, SeqCst);
+            ChunkUse(Arc::downgrade(self))
+        })
+    }
+
     /// Returns the bytes from the blob offset `offset` to the end of the chunk.
     pub fn slice_from(&self, offset: u64) -> Bytes {
         self.data.slice((offset - self.key.start) as usize..)
@@ -91,6 +159,8 @@ impl Weighter<ChunkKey, Arc<Chunk>> for ChunkWeighter {
 
 pub(super) struct MemoryTier {
     chunks: quick_cache::sync::Cache<ChunkKey, Arc<Chunk>, ChunkWeighter>,
+    /// Reads of chunks that have left, by the hash of their key.
+    read_counts: quick_cache::sync::Cache<u64, u8>,
 }
 
 impl MemoryTier {
@@ -108,7 +178,11 @@ impl MemoryTier {
             Default::default(),
             Default::default(),
         );
-        Self { chunks }
+        let counter_count = (capacity / BYTES_PER_READ_COUNTER).min(MAX_READ_COUNTER_COUNT);
+        Self {
+            chunks,
+            read_counts: quick_cache::sync::Cache::new(counter_count as usize),
+        }
     }
 
     /// Looks up a chunk without affecting eviction.
@@ -133,6 +207,38 @@ impl MemoryTier {
             self.chunks.get(&chunk.key);
         }
         earlier_count
+    }
+
+    pub fn end_use(&self, chunk_use: ChunkUse) {
+        if let Some(chunk) = chunk_use.0.upgrade()
+            && chunk.user_count.fetch_sub(1, SeqCst) == 1
+        {
+            self.remove_if_transient(&chunk);
+        }
+    }
+
+    /// Records that a filled chunk has been written to disk.
+    pub fn record_stored(&self, chunk: &Chunk) {
+        chunk.is_transient.store(true, SeqCst);
+        if chunk.user_count.load(SeqCst) == 0 && chunk.reader_count.load(Relaxed) > 0 {
+            self.remove_if_transient(chunk);
+        }
+    }
+
+    fn remove_if_transient(&self, chunk: &Chunk) {
+        if !chunk.is_transient.swap(false, SeqCst) {
+            return;
+        }
+        let hash = FxBuildHasher.hash_one(chunk.key);
+        let read_count = u64::from(self.read_counts.get(&hash).unwrap_or(0))
+            + chunk.reader_count.load(Relaxed)
+            + BLOCKING_READ_WEIGHT * u64::from(chunk.provenance == Provenance::Disk);
+        if read_count < RETENTION_READ_COUNT {
+            self.read_counts.insert(hash, read_count as u8);
+            self.chunks.remove(&chunk.key);
+        } else {
+            self.read_counts.remove(&hash);
+        }
     }
 
     /// Keeps a quarter of the capacity, which is twice what read-ahead may use.

@@ -133,9 +133,10 @@ impl Cache {
         }
         let runtime = Handle::current();
         let source: Arc<dyn Source> = Arc::new(source);
+        let memory = Arc::new(MemoryTier::new(memory_size.0));
         Ok(Self(Arc::new(Inner {
-            memory: Arc::new(MemoryTier::new(memory_size.0)),
-            disk: DiskTier::open(directory.into(), config, source.clone())?,
+            disk: DiskTier::open(directory.into(), config, source.clone(), memory.clone())?,
+            memory,
             source,
             loads: Mutex::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),

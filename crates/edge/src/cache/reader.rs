@@ -17,7 +17,7 @@ use super::{
     CHUNK_SIZE, Cache, CacheError,
     disk_index::FileKey,
     load::{CHUNKS_PER_SEGMENT, ChunkRequest},
-    memory::Chunk,
+    memory::{Chunk, ChunkUse},
     metrics::{METRICS, Tier},
     read_ahead::{Access, Window},
     segment_file::Trailer,
@@ -51,6 +51,8 @@ pub struct Reader {
     pending: Option<PendingChunk>,
     /// The chunk that was last returned.
     current_index: Option<u64>,
+    /// Of the previous chunk and the current one.
+    uses: [Option<ChunkUse>; 2],
     /// Absent until the first miss, so that hits do not read the clock.
     window: Option<Window>,
     /// The trailer of the segment that was last read from the page cache.
@@ -76,6 +78,7 @@ impl Reader {
             requester,
             pending: None,
             current_index: None,
+            uses: [None, None],
             window: None,
             trailer: None,
         }
@@ -179,11 +182,9 @@ impl Reader {
     fn find_chunk(&mut self, request: ChunkRequest) -> Option<Arc<Chunk>> {
         self.cache.peek_chunk(request).or_else(|| {
             let (cache, trailer) = (&self.cache.0, &mut self.trailer);
-            let chunk = Arc::new(cache.disk.read_resident_chunk(
-                self.blob,
-                request.index,
-                trailer,
-            )?);
+            let chunk = cache
+                .disk
+                .read_resident_chunk(self.blob, request.index, trailer)?;
             cache.memory.insert_chunk(chunk.clone());
             Some(chunk)
         })
@@ -243,7 +244,7 @@ impl Reader {
     }
 
     /// Updates the hit counters and the eviction policies.
-    fn record_chunk(&mut self, offset: u64, chunk: &Chunk) {
+    fn record_chunk(&mut self, offset: u64, chunk: &Arc<Chunk>) {
         let index = offset / CHUNK_SIZE;
         let previous_index = self.current_index.replace(index);
         if let Some(window) = &mut self.window {
@@ -253,11 +254,13 @@ impl Reader {
             (self.window, self.trailer) = (None, None);
         }
         let earlier_reader_count = self.cache.0.memory.record_reader(chunk);
-        let tier = if earlier_reader_count == 0 {
-            chunk.loaded_from
-        } else {
-            Tier::Memory
-        };
+        let tier = chunk.get_tier(earlier_reader_count);
+        self.uses.rotate_left(1);
+        if let Some(chunk_use) =
+            std::mem::replace(&mut self.uses[1], chunk.begin_use(earlier_reader_count))
+        {
+            self.cache.0.memory.end_use(chunk_use);
+        }
         let is_new_segment = previous_index
             .is_none_or(|previous| previous / CHUNKS_PER_SEGMENT != index / CHUNKS_PER_SEGMENT);
         // The disk index has one lock, so hits on a hot chunk are sampled.
@@ -269,6 +272,14 @@ impl Reader {
             let length = chunk.get_end() - offset;
             METRICS.read_bytes[tier as usize]
                 .inc_by(length.min(self.range.end.saturating_sub(offset)));
+        }
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        for chunk_use in self.uses.iter_mut().filter_map(Option::take) {
+            self.cache.0.memory.end_use(chunk_use);
         }
     }
 }

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt};
 use splitkey_link::fill::Layout;
 use splitkey_store::{Proof, VerifyError};
 
-use super::{Load, metrics::Tier};
+use super::{Load, memory::Provenance};
 
 const MAX_PIECE_COUNT: usize = 4;
 
@@ -54,7 +54,7 @@ impl Load {
             let data = pieces.concat();
             proof.verify_data(chunk_range.start, &data)?;
             if layout.unit == unit {
-                self.publish_chunk(chunk_range.start, data, &proof, Tier::Fill);
+                self.publish_chunk(chunk_range.start, data, &proof, Provenance::Fill);
             } else {
                 let [start, end] = [unit.range().start, unit.range().end].map(|offset| {
                     (offset.clamp(chunk_range.start, chunk_range.end) - chunk_range.start) as usize
@@ -66,7 +66,7 @@ impl Load {
         if !excerpt.is_empty() {
             excerpt.sort_unstable();
             let data = excerpt.into_iter().flat_map(|(_, data)| data).collect();
-            self.publish_chunk(unit.range().start, data, &proof, Tier::Fill);
+            self.publish_chunk(unit.range().start, data, &proof, Provenance::Fill);
         }
         Ok(())
     }
