@@ -9,9 +9,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, unsync::Cache};
-use splitkey_store::{Proof, Segment};
+use splitkey_store::Segment;
 
-use super::{GHOST_FRACTION, segment_file::get_checksums_size};
+use super::{
+    GHOST_FRACTION,
+    pack::{PACK_SIZE, PackId},
+    segment_file::Trailer,
+};
 
 const FILE_SYSTEM_BLOCK_SIZE: u64 = 4096;
 /// ext4 provides one inode per 16 KiB by default. This minimum also bounds the size of the index.
@@ -19,7 +23,7 @@ const MIN_FILE_WEIGHT: u64 = 16 << 10;
 /// The rest of a partition holds segments that were requested only once.
 const HOT_FRACTION: f64 = 0.8;
 
-/// Name of a segment's file. Two segments with one key evict each other, because reads verify.
+/// Name of a segment's file, or of a pack. Two segments with one key evict each other, because reads verify.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct FileKey {
     pub segment_id: u64,
@@ -28,16 +32,22 @@ pub(super) struct FileKey {
 
 impl FileKey {
     pub fn from_segment(segment: &Segment) -> Self {
-        let proof_size = Proof::get_encoded_size(segment.blob, &segment.range());
         Self {
             segment_id: segment.compute_id(),
-            file_size: (segment.size() as usize + proof_size + get_checksums_size(segment)) as u32,
+            file_size: (segment.size() + Trailer::get_size(segment)) as u32,
         }
     }
 
-    /// Returns the index of the file's subdirectory.
-    pub fn get_shard_index(&self) -> usize {
-        (self.segment_id >> 56) as usize
+    /// A pack is charged in full from its creation.
+    pub fn from_pack(pack_id: PackId) -> Self {
+        Self {
+            segment_id: pack_id.into(),
+            file_size: PACK_SIZE,
+        }
+    }
+
+    pub fn get_pack_id(&self) -> Option<PackId> {
+        (self.file_size == PACK_SIZE).then_some(self.segment_id as PackId)
     }
 }
 
@@ -96,8 +106,8 @@ impl DiskIndex {
         index
     }
 
-    /// Adds `key` and returns the files to delete. `is_owned` takes a segment ID.
-    pub fn insert(&mut self, key: FileKey, is_owned: &dyn Fn(u64) -> bool) -> Vec<FileKey> {
+    /// Adds `key` and returns the files to delete.
+    pub fn insert(&mut self, key: FileKey, is_owned: &dyn Fn(&FileKey) -> bool) -> Vec<FileKey> {
         if !self.contains(&key) {
             self.local.insert(key, ());
         }
@@ -105,7 +115,7 @@ impl DiskIndex {
     }
 
     /// Frees `size` bytes and returns the files to delete.
-    pub fn free_space(&mut self, size: u64, is_owned: &dyn Fn(u64) -> bool) -> Vec<FileKey> {
+    pub fn free_space(&mut self, size: u64, is_owned: &dyn Fn(&FileKey) -> bool) -> Vec<FileKey> {
         // A partition forgets its hot fraction at a capacity near zero.
         let target = self
             .get_used_bytes()
@@ -135,14 +145,14 @@ impl DiskIndex {
         self.local.weight() + self.pooled.weight()
     }
 
-    fn evict_to(&mut self, capacity: u64, is_owned: &dyn Fn(u64) -> bool) -> Vec<FileKey> {
+    fn evict_to(&mut self, capacity: u64, is_owned: &dyn Fn(&FileKey) -> bool) -> Vec<FileKey> {
         let mut deleted = Vec::new();
         loop {
             let evicted_from_local = std::mem::take(&mut *self.evicted.0.lock());
             self.pooled
                 .set_capacity(capacity / 100 * u64::from(self.pooled_percent));
             for key in evicted_from_local {
-                if is_owned(key.segment_id) {
+                if is_owned(&key) {
                     self.pooled.insert(key, ());
                 } else {
                     deleted.push(key);
@@ -175,7 +185,7 @@ mod tests {
 
     #[test]
     fn scan_displaces_neither_popular_nor_owned_segments() {
-        let is_owned = |segment_id| (200..260).contains(&segment_id);
+        let is_owned = |key: &FileKey| (200..260).contains(&key.segment_id);
         let mut index = DiskIndex::new(CAPACITY, 80);
         let mut files = HashSet::new();
         for key in (0..5000).map(create_key) {

@@ -3,13 +3,14 @@
 use std::{
     collections::hash_map::Entry,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU8, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
 use splitkey_link::fill::{FillUnit, Layout};
 use splitkey_store::{BlobStore, Proof, SEGMENT_SIZE, Segment};
 use tokio::sync::{Semaphore, watch};
@@ -23,7 +24,7 @@ use super::{
 pub(super) const CHUNKS_PER_SEGMENT: u64 = SEGMENT_SIZE / CHUNK_SIZE;
 const _: () = assert!(CHUNKS_PER_SEGMENT == u8::BITS as u64, "chunk masks are u8");
 
-/// How long a finished load keeps its chunks for waiters. One that is not polled, because its
+/// A finished load keeps its chunks for waiters for one to two times this long. One that is not polled, because its
 /// client has stalled, must not hold memory outside the tier's limit.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -101,6 +102,8 @@ impl ChunkRequest {
 struct Progress {
     chunks: [Option<Arc<Chunk>>; CHUNKS_PER_SEGMENT as usize],
     error: Option<CacheError>,
+    /// The load has ended, and has given up its chunks.
+    is_expired: bool,
 }
 
 impl Progress {
@@ -109,6 +112,33 @@ impl Progress {
             .clone()
             .map(Ok)
             .or_else(|| self.error.clone().map(Err))
+    }
+}
+
+/// Finished loads that had waiters. A task per load would cost a wake-up when its last waiter leaves.
+#[derive(Default)]
+pub(super) struct FinishedLoads(Mutex<Vec<Weak<watch::Sender<Progress>>>>);
+
+impl FinishedLoads {
+    /// Must be called on a tokio runtime.
+    fn add(self: &Arc<Self>, load: &Load) {
+        let mut loads = self.0.lock();
+        loads.push(Arc::downgrade(&load.progress));
+        if loads.len() == 1 {
+            tokio::spawn(self.clone().expire_loads());
+        }
+    }
+
+    async fn expire_loads(self: Arc<Self>) {
+        tokio::time::sleep(DELIVERY_TIMEOUT).await;
+        let loads = std::mem::take(&mut *self.0.lock());
+        tokio::time::sleep(DELIVERY_TIMEOUT).await;
+        for progress in loads.iter().filter_map(Weak::upgrade) {
+            progress.send_replace(Progress {
+                is_expired: true,
+                ..Default::default()
+            });
+        }
     }
 }
 
@@ -123,8 +153,8 @@ pub struct Load {
     /// Chunks to read from disk. Changed only under the lock of the load table.
     requested_mask: AtomicU8,
     is_marked: AtomicBool,
-    /// Each waiter holds a receiver. Read-ahead holds none.
-    progress: watch::Sender<Progress>,
+    /// Each waiter holds a reference and a receiver. Read-ahead holds neither.
+    progress: Arc<watch::Sender<Progress>>,
 }
 
 impl Load {
@@ -177,17 +207,22 @@ impl Cache {
         request: ChunkRequest,
     ) -> impl Future<Output = Result<Arc<Chunk>, CacheError>> + Send + use<> {
         let cache = self.clone();
-        let request_chunk =
-            move || cache.request_chunk(request, |load, index| (load.progress.subscribe(), index));
+        let request_chunk = move || {
+            cache.request_chunk(request, |load, index| {
+                (load.progress.clone(), load.progress.subscribe(), index)
+            })
+        };
         let mut chunk_or_receiver = request_chunk();
         async move {
             loop {
-                let (mut receiver, index) = match chunk_or_receiver {
+                let (_sender, mut receiver, index) = match chunk_or_receiver {
                     Ok(chunk) => return Ok(chunk),
                     Err(receiver) => receiver,
                 };
                 let _ = receiver
-                    .wait_for(|progress| progress.get_result(index).is_some())
+                    .wait_for(|progress| {
+                        progress.is_expired || progress.get_result(index).is_some()
+                    })
                     .await;
                 if let Some(result) = receiver.borrow().get_result(index) {
                     return result;
@@ -241,7 +276,7 @@ impl Cache {
                     verification_permits: self.0.verification_permits.clone(),
                     requested_mask: 0.into(),
                     is_marked: request.is_marked.into(),
-                    progress: watch::Sender::default(),
+                    progress: Arc::default(),
                 }));
                 self.0.runtime.spawn(self.clone().run_load(load.clone()));
                 load
@@ -269,8 +304,9 @@ impl Cache {
         if load.layout.unit.is_excerpt() || !self.read_from_disk(&load).await {
             self.fill(load.clone()).await;
         }
-        let _ = tokio::time::timeout(DELIVERY_TIMEOUT, load.progress.closed()).await;
-        load.progress.send_replace(Progress::default());
+        if load.has_waiter() {
+            self.0.finished_loads.add(&load);
+        }
     }
 
     /// Removes `load` from the load table if it returns true.

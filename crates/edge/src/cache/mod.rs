@@ -9,6 +9,7 @@ mod disk_index;
 mod load;
 mod memory;
 mod metrics;
+mod pack;
 mod read_ahead;
 mod reader;
 mod receive;
@@ -96,6 +97,7 @@ struct Inner {
     disk: Arc<DiskTier>,
     source: Arc<dyn Source>,
     loads: Mutex<HashMap<FillUnit, Arc<Load>>>,
+    finished_loads: Arc<load::FinishedLoads>,
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
     /// For small and for bulk fills. One with a waiter takes a permit if it can, and runs anyway.
@@ -139,6 +141,7 @@ impl Cache {
             memory,
             source,
             loads: Mutex::default(),
+            finished_loads: Arc::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
             read_ahead_permits: load::BUSY_FILL_COUNTS.map(Semaphore::new),
             read_ahead_budget: read_ahead::Budget::new(memory_size.0),

@@ -20,7 +20,6 @@ use super::{
     memory::{Chunk, ChunkUse},
     metrics::{METRICS, Tier},
     read_ahead::{Access, Window},
-    segment_file::Trailer,
 };
 
 /// Delays between a client's attempts to load a chunk. They outlast an outage of all origins.
@@ -55,8 +54,6 @@ pub struct Reader {
     uses: [Option<ChunkUse>; 2],
     /// Absent until the first miss, so that hits do not read the clock.
     window: Option<Window>,
-    /// The trailer of the segment that was last read from the page cache.
-    trailer: Option<Box<Trailer>>,
 }
 
 struct PendingChunk {
@@ -80,7 +77,6 @@ impl Reader {
             current_index: None,
             uses: [None, None],
             window: None,
-            trailer: None,
         }
     }
 
@@ -179,12 +175,12 @@ impl Reader {
     }
 
     /// Returns a chunk from the memory tier or the page cache.
-    fn find_chunk(&mut self, request: ChunkRequest) -> Option<Arc<Chunk>> {
+    fn find_chunk(&self, request: ChunkRequest) -> Option<Arc<Chunk>> {
         self.cache.peek_chunk(request).or_else(|| {
-            let (cache, trailer) = (&self.cache.0, &mut self.trailer);
+            let (cache, index) = (&self.cache.0, (request.index % CHUNKS_PER_SEGMENT) as usize);
             let chunk = cache
                 .disk
-                .read_resident_chunk(self.blob, request.index, trailer)?;
+                .read_resident_chunk(request.unit.segment(), index)?;
             cache.memory.insert_chunk(chunk.clone());
             Some(chunk)
         })
@@ -251,7 +247,7 @@ impl Reader {
             window.received_at = Instant::now();
         }
         if index + 1 >= self.range.end.div_ceil(CHUNK_SIZE) {
-            (self.window, self.trailer) = (None, None);
+            self.window = None;
         }
         let earlier_reader_count = self.cache.0.memory.record_reader(chunk);
         let tier = chunk.get_tier(earlier_reader_count);

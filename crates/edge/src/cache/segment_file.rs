@@ -1,8 +1,8 @@
-//! The format of a segment's file: its content, a checksum of each chunk, and its proof.
+//! The format of a segment on disk: its content, a checksum of each chunk, and its proof.
 
 use std::{
     fs::File,
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, IoSlice, Write},
     os::fd::AsRawFd,
     sync::Arc,
 };
@@ -10,48 +10,84 @@ use std::{
 use splitkey_store::{BlobRef, Proof, Segment};
 use twox_hash::XxHash3_64;
 
-use super::{CHUNK_SIZE, disk_index::FileKey, memory::Chunk};
+use super::{CHUNK_SIZE, memory::Chunk};
 
 type Checksum = [u8; 8];
 
-/// What follows the content in a segment's file.
+/// What follows a segment's content.
 pub(super) struct Trailer {
     pub segment: Segment,
-    pub file_key: FileKey,
     pub proof: Arc<Proof>,
     checksums: Vec<Checksum>,
 }
 
-pub(super) struct SegmentFile {
-    pub file: File,
-    pub read_flags: libc::c_int,
-}
+impl Trailer {
+    pub fn get_size(segment: &Segment) -> u64 {
+        let proof_size = Proof::get_encoded_size(segment.blob, &segment.range());
+        (get_checksums_size(segment) + proof_size) as u64
+    }
 
-impl SegmentFile {
-    pub fn read_trailer(&self, segment: Segment, file_key: FileKey) -> io::Result<Trailer> {
-        let length = u64::from(file_key.file_size) - segment.size();
-        let trailer = self.read_range(segment.size(), length)?;
-        let (checksums, encoded) = trailer.split_at(get_checksums_size(&segment));
+    /// `chunks` are all those of `segment`.
+    pub fn encode(segment: &Segment, chunks: &[Arc<Chunk>]) -> Vec<u8> {
+        let offsets = segment.range().step_by(CHUNK_SIZE as usize);
+        let mut trailer: Vec<_> = (chunks.iter().zip(offsets))
+            .flat_map(|(chunk, offset)| compute_checksum(segment.blob, offset, &chunk.data))
+            .collect();
+        trailer.extend_from_slice(&chunks[0].proof.encode(&segment.range()));
+        trailer
+    }
+
+    fn decode(segment: Segment, bytes: &[u8]) -> io::Result<Self> {
+        let (checksums, encoded) = bytes.split_at(get_checksums_size(&segment));
         let proof = Proof::decode(segment.blob, &segment.range(), encoded);
-        Ok(Trailer {
+        Ok(Self {
             segment,
-            file_key,
             proof: Arc::new(proof.map_err(io::Error::other)?),
             checksums: checksums.as_chunks().0.into(),
         })
     }
 
-    /// Returns chunk `index` of the segment, if it matches its checksum.
-    pub fn read_chunk(&self, trailer: &Trailer, index: usize) -> io::Result<Vec<u8>> {
-        let (segment, offset) = (trailer.segment, index as u64 * CHUNK_SIZE);
-        let data = self.read_range(offset, CHUNK_SIZE.min(segment.size() - offset))?;
-        let checksum = compute_checksum(segment.blob, segment.range().start + offset, &data);
-        if checksum != trailer.checksums[index] {
+    fn check_chunk(&self, index: usize, data: &[u8]) -> io::Result<()> {
+        let offset = self.segment.range().start + index as u64 * CHUNK_SIZE;
+        if compute_checksum(self.segment.blob, offset, data) != self.checksums[index] {
             return Err(io::Error::other(format!(
                 "chunk {index} does not match its checksum"
             )));
         }
+        Ok(())
+    }
+}
+
+/// A segment in a file of its own or in a pack.
+pub(super) struct StoredSegment<'a> {
+    pub segment: Segment,
+    pub file: &'a File,
+    pub offset: u64,
+    pub read_flags: libc::c_int,
+}
+
+impl StoredSegment<'_> {
+    pub fn read_trailer(&self) -> io::Result<Trailer> {
+        let bytes = self.read_range(self.segment.size(), Trailer::get_size(&self.segment))?;
+        Trailer::decode(self.segment, &bytes)
+    }
+
+    /// Returns chunk `index` of the segment, if it matches its checksum.
+    pub fn read_chunk(&self, trailer: &Trailer, index: usize) -> io::Result<Vec<u8>> {
+        let offset = index as u64 * CHUNK_SIZE;
+        let data = self.read_range(offset, CHUNK_SIZE.min(self.segment.size() - offset))?;
+        trailer.check_chunk(index, &data)?;
         Ok(data)
+    }
+
+    /// Reads and checks a segment of one chunk, with one system call.
+    pub fn read_only_chunk(&self) -> io::Result<(Vec<u8>, Arc<Proof>)> {
+        let size = self.segment.size();
+        let mut data = self.read_range(0, size + Trailer::get_size(&self.segment))?;
+        let trailer = Trailer::decode(self.segment, &data[size as usize..])?;
+        data.truncate(size as usize);
+        trailer.check_chunk(0, &data)?;
+        Ok((data, trailer.proof))
     }
 
     /// Reads into uninitialized memory, which rustix's `preadv2` cannot do. A regular file gives a
@@ -63,7 +99,7 @@ impl SegmentFile {
             iov_base: data.as_mut_ptr().cast(),
             iov_len: length as usize,
         };
-        let descriptor = self.file.as_raw_fd();
+        let (descriptor, offset) = (self.file.as_raw_fd(), self.offset + offset);
         // SAFETY: `buffer` lies within the allocation of `data`.
         let result = unsafe { libc::preadv2(descriptor, &buffer, 1, offset as _, self.read_flags) };
         if u64::try_from(result).map_err(|_| io::Error::last_os_error())? != length {
@@ -75,25 +111,17 @@ impl SegmentFile {
     }
 }
 
-/// Writes all `chunks` of `segment`, and then its trailer.
-pub(super) fn write_chunks(
-    mut file: File,
-    segment: &Segment,
-    chunks: &[Arc<Chunk>],
-) -> io::Result<()> {
-    let mut trailer = Vec::new();
-    for (chunk, offset) in chunks
-        .iter()
-        .zip(segment.range().step_by(CHUNK_SIZE as usize))
-    {
-        trailer.extend(compute_checksum(segment.blob, offset, &chunk.data));
-        file.write_all(&chunk.data)?;
+pub(super) fn write_all_slices(mut file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {
+    while !slices.is_empty() {
+        match file.write_vectored(slices)? {
+            0 => return Err(ErrorKind::WriteZero.into()),
+            length => IoSlice::advance_slices(&mut slices, length),
+        }
     }
-    trailer.extend_from_slice(&chunks[0].proof.encode(&segment.range()));
-    file.write_all(&trailer)
+    Ok(())
 }
 
-pub(super) fn get_checksums_size(segment: &Segment) -> usize {
+fn get_checksums_size(segment: &Segment) -> usize {
     segment.size().div_ceil(CHUNK_SIZE) as usize * size_of::<Checksum>()
 }
 

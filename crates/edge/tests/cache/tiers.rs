@@ -3,7 +3,7 @@
 use std::{
     fs,
     future::poll_fn,
-    io::IoSliceMut,
+    io::{IoSliceMut, Write},
     num::NonZeroU64,
     path::PathBuf,
     sync::{
@@ -223,15 +223,14 @@ async fn segment_is_read_at_once_from_the_page_cache_and_without_a_fill_from_dis
 #[tokio::test]
 async fn segment_file_of_format_version_1_is_served() {
     let fixture = Fixture::new();
-    let cache = fixture.open_cache(64, 64);
     let content: Vec<u8> = (0..251).cycle().take(300_000).collect();
     let trailer = include_bytes!("data/version-1-trailer.bin");
     let path = fixture
         .get_cache_directory()
         .join("61/6174bc16235f9e6b-300176");
-    fs::create_dir(path.parent().unwrap()).unwrap();
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(path, [&content[..], trailer].concat()).unwrap();
-    assert_serves(&cache, &content).await;
+    assert_serves(&fixture.open_cache(1024, 64), &content).await;
 }
 
 #[tokio::test]
@@ -389,4 +388,142 @@ async fn prefetch_fills_the_range_without_a_read() {
     assert_eq!(fixture.fetch_count.load(SeqCst), 2);
     assert_serves(&cache, &content).await;
     assert_eq!(fixture.fetch_count.load(SeqCst), 3);
+}
+
+impl Fixture {
+    /// Stores `count` distinct contents of about `size` bytes.
+    fn insert_contents(&self, count: u64, size: u64) -> Vec<Vec<u8>> {
+        let contents: Vec<_> = (size..size + count)
+            .map(|size| generate_content(size, size))
+            .collect();
+        let stage_content = |content: &Vec<u8>| {
+            let mut writer = self
+                .store
+                .create_writer(BlobRef::from_content(content))
+                .unwrap();
+            writer.write_all(content).unwrap();
+            writer.finish().unwrap()
+        };
+        self.store
+            .commit(contents.iter().map(stage_content).collect())
+            .unwrap();
+        contents
+    }
+
+    /// Reads `contents`, and returns the number of fills once they are on disk.
+    async fn count_fills(&self, cache: &Cache, contents: &[Vec<u8>]) -> u64 {
+        let earlier_count = self.fetch_count.load(SeqCst);
+        for content in contents {
+            assert_serves(cache, content).await;
+        }
+        self.list_files().await;
+        // A removal first writes the queued segments.
+        cache.remove_blob(BlobRef::from_content(b"absent")).await;
+        self.fetch_count.load(SeqCst) - earlier_count
+    }
+}
+
+#[tokio::test]
+async fn small_segments_share_packs_beside_files_of_their_own_and_survive_restarts() {
+    let fixture = Fixture::new();
+    let contents = [
+        fixture.insert_contents(1100, 1),
+        fixture.insert_contents(50, 200_000),
+    ]
+    .concat();
+    // A small disk stores each segment as version 0.1 does.
+    assert_eq!(
+        fixture
+            .count_fills(&fixture.open_cache(64, 64), &contents[..10])
+            .await,
+        10
+    );
+    for (count, expected_fill_count) in [(20, 10), (1150, 1130), (1150, 0)] {
+        let cache = fixture.open_cache(1024, 64);
+        assert_eq!(
+            fixture.count_fills(&cache, &contents[..count]).await,
+            expected_fill_count
+        );
+    }
+    assert_eq!(fixture.list_files().await.len(), 10 + 3);
+}
+
+#[tokio::test]
+async fn damaged_or_removed_record_of_a_pack_is_refetched_once() {
+    let fixture = Fixture::new();
+    let contents = fixture.insert_contents(10, 100_000);
+    let count_fills = async || {
+        fixture
+            .count_fills(&fixture.open_cache(1024, 64), &contents)
+            .await
+    };
+    assert_eq!(count_fills().await, 10);
+    let path = fixture.list_files().await.pop().unwrap();
+    let find_content = |pack: &[u8], index: usize| {
+        pack.windows(32)
+            .position(|window| *window == contents[index][..32])
+    };
+
+    fixture
+        .open_cache(1024, 64)
+        .remove_blob(BlobRef::from_content(&contents[0]))
+        .await;
+    let mut pack = fs::read(&path).unwrap();
+    assert_eq!(find_content(&pack, 0), None);
+    let offset = find_content(&pack, 1).unwrap();
+    pack[offset + 5] ^= 1;
+    // The offset in the third slot.
+    pack[2 * 16 + 8] ^= 1;
+    pack.truncate(pack.len() - 1);
+    fs::write(&path, pack).unwrap();
+    assert_eq!((count_fills().await, count_fills().await), (4, 0));
+
+    let cache = fixture.open_cache(1024, 64);
+    assert_eq!(fixture.count_fills(&cache, &contents[..1]).await, 0);
+    fs::remove_dir_all(fixture.get_cache_directory()).unwrap();
+    fs::create_dir(fixture.get_cache_directory()).unwrap();
+    let new_contents = fixture.insert_contents(1, 5);
+    assert_eq!(fixture.count_fills(&cache, &new_contents).await, 1);
+    assert_eq!(
+        fixture
+            .count_fills(&fixture.open_cache(1024, 64), &new_contents)
+            .await,
+        0
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scan_of_small_segments_stays_within_the_disk_and_spares_those_with_hits() {
+    let fixture = Fixture::new();
+    let contents = fixture.insert_contents(1300, 250_000);
+    let (popular, scanned) = contents.split_at(20);
+    let cache = fixture.open_cache(256, 4);
+    assert_eq!(fixture.count_fills(&cache, popular).await, 20);
+    for part in scanned.chunks(320) {
+        assert_eq!(fixture.count_fills(&cache, part).await, 320);
+        assert_eq!(fixture.count_fills(&cache, popular).await, 0);
+    }
+    let files = fixture.list_files().await;
+    assert!(
+        files
+            .iter()
+            .map(|path| path.metadata().unwrap().len())
+            .sum::<u64>()
+            <= 256 << 20
+    );
+    assert_eq!(fixture.count_fills(&cache, &scanned[400..]).await, 0);
+    assert_eq!(fixture.count_fills(&cache, &scanned[..100]).await, 100);
+}
+
+#[tokio::test]
+async fn stored_content_stays_in_memory_only_once_it_is_popular() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(1024, 64);
+    let contents = [1000, 2 * SEGMENT_SIZE].map(|size| fixture.insert_content(size).1);
+    assert_eq!(fixture.count_fills(&cache, &contents).await, 3);
+    assert_eq!(cache.get_statistics().memory_used_bytes, 0);
+    for _ in 0..7 {
+        assert_eq!(fixture.count_fills(&cache, &contents).await, 0);
+    }
+    assert!(cache.get_statistics().memory_used_bytes > 2 * SEGMENT_SIZE + 1000);
 }
