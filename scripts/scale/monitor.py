@@ -14,7 +14,14 @@ from nodes import fetch_metrics, find_pid
 KEEPALIVE_INTERVAL_SECONDS = 10
 MACHINE_INTERVAL_SECONDS = 5
 DISCARD_PORT = 9
-EDGE_METRIC_PREFIXES = ("edge_fill_", "edge_cache_read_", "edge_sent_")
+EDGE_METRIC_PREFIXES = (
+    "edge_fill_",
+    "edge_cache_read_",
+    "edge_sent_",
+    "edge_connections",
+    "edge_closed_",
+    "edge_failover_",
+)
 TCP_COUNTERS = (
     "RetransSegs",
     "TCPTimeouts",

@@ -9,6 +9,7 @@ from pathlib import Path
 from latency import print_small_package_times
 from monitor import MACHINE_INTERVAL_SECONDS, Sample
 from scenarios import SCENARIOS
+from stalls import print_interruptions
 
 SENT_BYTES = "origin_sent_bytes_total"
 
@@ -33,6 +34,7 @@ def print_report(
     if not verified_bytes:
         raise SystemExit(f"{directory} has no report of scenario {scenario}")
     start_time, end_time = min(verified_bytes), max(verified_bytes) + 2
+    print_interruptions(list(directory.rglob(f"{scenario}.*.stalls")), start_time)
     print_origin_costs(directory, start_time, end_time, verified_bytes.total())
     for role in ("edge", "client"):
         print_machine_costs(directory, role, start_time, end_time)

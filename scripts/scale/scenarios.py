@@ -12,6 +12,7 @@ from pathlib import Path
 from inventory import Inventory
 from latency import write_small_package_times
 from outages import write_requests
+from stalls import write_interruptions
 
 PUBLISH_INTERVAL_SECONDS = 10
 PACKAGES = "--mix package --rate {500}"
@@ -39,9 +40,10 @@ SCENARIOS = {
         "victims": f"{VICTIMS} --slow-rate 10kB",
         "packages": f"{PACKAGES} --duration 60s",
     },
+    # Kill a region after 40 s and the leader after 55 s. Its downloads' tags last for minutes.
     "peak": {
-        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 100s",
-        "packages": f"{PACKAGES} --duration 100s",
+        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 400s",
+        "packages": f"{PACKAGES} --duration 400s",
     },
     # Run `republish` beside it, and again with another --seed for warm caches.
     "cold-tail": {
@@ -192,6 +194,9 @@ class Workload:
                     name.split(".")[1],
                     output_directory / f"{name}.requests",
                 )
+            write_interruptions(
+                data_directory / f"{name}.history", output_directory / f"{name}.stalls"
+            )
             write_small_package_times(
                 data_directory / f"{name}.history", output_directory / f"{name}.times"
             )

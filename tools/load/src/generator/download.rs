@@ -58,6 +58,7 @@ struct Download<'a> {
     request_time: Option<u64>,
     head_time: Option<u64>,
     body_time: Option<u64>,
+    stall: Option<(u64, u64)>,
 }
 
 /// Downloads `plan.file`, and records the result in `worker`.
@@ -90,6 +91,7 @@ pub async fn run_download(
         request_time: None,
         head_time: None,
         body_time: None,
+        stall: None,
     };
     let outcome = download.send_with_retries().await;
     let longest_stall = download.longest_stall.max(download.waiting_since.elapsed());
@@ -200,6 +202,7 @@ impl Download<'_> {
             head_time: self.head_time,
             body_time: self.body_time,
             end_time: get_unix_microseconds(),
+            stall: self.stall.take(),
         });
         match connection {
             Some(connection) if outcome == Outcome::Complete => connection.request_count += 1,
@@ -320,7 +323,12 @@ impl Download<'_> {
         }
         let mut recorder = self.worker.recorder.borrow_mut();
         recorder.update_totals(now, |totals| totals.verified_bytes += byte_count);
-        self.longest_stall = self.longest_stall.max(now - self.waiting_since);
+        let wait = now - self.waiting_since;
+        self.longest_stall = self.longest_stall.max(wait);
+        if wait.as_micros() as u64 > self.stall.map_or(1_000_000, |(start, end)| end - start) {
+            let end_time = get_unix_microseconds();
+            self.stall = Some((end_time - wait.as_micros() as u64, end_time));
+        }
         self.waiting_since = now;
         if byte_count > 0 && byte_count == exchange.verified_bytes {
             self.body_time = Some(get_unix_microseconds());
