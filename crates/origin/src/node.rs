@@ -1,10 +1,16 @@
 //! Starts an origin's modules and connects them.
 
-use std::sync::Arc;
+use std::{
+    fs::File,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::Context;
 use splitkey_catalog::{Catalog, ConsensusConfig};
-use splitkey_link::{Credentials, NodeListener, Protocol, digest::TokenSigner, rpc};
+use splitkey_link::{
+    Credentials, Endpoint, Listeners, NodeListener, Protocol, digest::TokenSigner, rpc,
+};
 use splitkey_replication::Replicator;
 use splitkey_store::BlobStore;
 use splitkey_tls::SiteCertificates;
@@ -21,6 +27,9 @@ use crate::{
     tagging::Tagging,
 };
 
+/// Lets the edges learn of a handover, and requests on their open connections get an answer.
+const HANDOVER_DELAY: Duration = Duration::from_secs(2);
+
 /// A running origin. It serves until the process exits.
 pub struct OriginNode {
     pub status_page: axum::Router,
@@ -29,25 +38,42 @@ pub struct OriginNode {
     catalog: Catalog,
     relay: Relay,
     lease_file: Arc<LeaseFile>,
+    store: BlobStore,
+    /// Keeps a successor from deleting blobs.
+    reader_lock: OnceLock<File>,
+}
+
+fn open_files<'a>(
+    config: &'a OriginConfig,
+    name: &str,
+) -> anyhow::Result<(&'a Endpoint, SiteCertificates, AccessLog)> {
+    let endpoint =
+        (config.origins.iter().find(|origin| origin.name == name)).with_context(|| {
+            format!("key `origins`: no entry has the name in this origin's certificate, {name:?}")
+        })?;
+    let certificates = SiteCertificates::load(&config.tls).context("key `tls.certificates`")?;
+    let access_log = AccessLog::open(&config.access_log).context("key `access_log.path`")?;
+    Ok((endpoint, certificates, access_log))
 }
 
 impl OriginNode {
+    /// Checks what [`Self::start`] needs, apart from its port and its data directory.
+    pub fn check_files(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<()> {
+        open_files(config, &credentials.identity().name).map(drop)
+    }
+
     /// Must be called on the control runtime.
-    pub fn start(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<Self> {
+    pub fn start(
+        config: &OriginConfig,
+        credentials: &Credentials,
+        listeners: &Listeners,
+    ) -> anyhow::Result<Self> {
         let name = credentials.identity().name.to_string();
-        let endpoint = config
-            .origins
-            .iter()
-            .find(|origin| origin.name == name)
-            .with_context(|| {
-                format!(
-                    "key `origins`: no entry has the name in this origin's certificate, {name:?}"
-                )
-            })?;
-        let certificates = SiteCertificates::load(&config.tls).context("key `tls.certificates`")?;
-        let access_log = AccessLog::open(&config.access_log).context("key `access_log.path`")?;
-        let listener = NodeListener::bind(config.link_address, credentials.clone())
+        let (endpoint, certificates, access_log) = open_files(config, &name)?;
+        let listener = listeners
+            .bind(config.link_address)
             .context("key `link_address`")?;
+        let listener = NodeListener::new(listener, credentials.clone());
 
         let store =
             BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;
@@ -111,7 +137,7 @@ impl OriginNode {
         };
         let edge_routes = fleet
             .create_routes(admission.clone())
-            .merge(fill::router(store, admission, catalog.subscribe()))
+            .merge(fill::router(store.clone(), admission, catalog.subscribe()))
             .map_router(|router| operations::require_revocation_list(router, catalog.clone()));
         let routes = edge_routes
             .merge(catalog.router())
@@ -141,6 +167,8 @@ impl OriginNode {
             catalog,
             relay,
             lease_file,
+            store,
+            reader_lock: OnceLock::new(),
         })
     }
 
@@ -163,6 +191,19 @@ impl OriginNode {
     /// Refuses new connections and returns when the responses in progress have finished.
     pub async fn drain(&self) {
         self.relay.drain().await;
+    }
+
+    /// Ends this incarnation and frees the data directory for a successor. Responses in progress
+    /// continue, since they need only their blobs and their keys.
+    pub async fn hand_over(&self) {
+        self.relay.announce_successor();
+        tokio::time::sleep(HANDOVER_DELAY).await;
+        self.leave_quorum().await;
+        self.catalog.stop().await;
+        match self.store.hand_over() {
+            Ok(lock) => drop(self.reader_lock.set(lock)),
+            Err(error) => tracing::error!("cannot hand over the blob store: {error}"),
+        }
     }
 
     /// Transfers this origin's leadership and vote, and saves its leases. Responses cannot start

@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use splitkey_harness::{
-    Client, Cluster, CommandOutput, Mode, Node, Process, RunCommand, Signal, TIMEOUT,
-    identify_version, wait_until,
+    Client, Cluster, ClusterOptions, CommandOutput, Mode, Node, Process, RunCommand, Signal,
+    TIMEOUT, identify_version, wait_until,
 };
 use splitkey_load::{
     generator::{Load, LoadOptions},
@@ -74,7 +74,7 @@ fn restarts_in_place_under_load_refuse_no_connection_and_lose_no_download() -> R
             load.count_complete_downloads() >= expected_count
         })
     };
-    for node in cluster.edges.iter().chain(&cluster.edges) {
+    for node in (cluster.edges.iter().chain(&cluster.origins)).chain(&cluster.edges) {
         wait_for_downloads()?;
         restart_in_place(&cluster, node)?;
         assert!(node.is_ready());
@@ -137,6 +137,33 @@ fn new_binary_serves_from_the_cache_while_the_old_process_finishes_its_downloads
     successor.wait_for_exit(TIMEOUT)
 }
 
+#[test]
+fn only_origin_serves_again_while_its_old_process_finishes_downloads() -> Result<()> {
+    let cluster = Cluster::start_with(
+        ClusterOptions::new(1, 1)
+            .with_origin_setting("publishing.max_generations=1")
+            .with_origin_setting("publishing.audit_interval=100ms"),
+    )?;
+    let origin = &cluster.origins[0];
+    origin.restart()?;
+    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    cluster.wait_until_serving(0)?;
+    let clients = start_downloads(&cluster)?;
+    restart_in_place(&cluster, origin)?;
+    cluster.publish_files(&[("/image", "replaced")])?;
+    wait_until("the edge uses the new process", || {
+        (cluster.get(0, "/image")).is_ok_and(|response| response.get_text() == "replaced")
+    })?;
+    wait_until("the image's generation has expired", || {
+        let history = cluster.create_admin_command("history").run_checked();
+        history.is_ok_and(|history| history.lines().skip(1).count() == 1)
+    })?;
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert!(origin.get_process().is_running());
+    finish_downloads(clients)?;
+    origin.get_process().wait_for_exit(TIMEOUT)
+}
+
 fn assert_failure(output: CommandOutput, expected_text: &str) {
     assert_eq!(output.status.code(), Some(1), "{output:?}");
     assert_contains(&output.stderr, &[expected_text]);
@@ -161,9 +188,11 @@ fn failed_reload_or_restart_is_reported_and_changes_nothing() -> Result<()> {
         check()?;
         anyhow::Ok(fs::write(path, original)?)
     };
+    let key_file = cluster.state_directory.join("site/ecdsa.key");
     for (node, path, content, expected_text) in [
+        (origin, &key_file, "", "ecdsa.key"),
+        (origin, &origin.config, "unknown_key = 1", "unknown_key"),
         (edge, &edge.config, "unknown_key = 1", "unknown_key"),
-        (edge, &edge.config, "", "region"),
     ] {
         with_content(path, content, &|| {
             for command in ["reload", "restart"] {

@@ -15,7 +15,9 @@ use splitkey_catalog::FreshState;
 use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
-    frame::{ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, OriginFrame, OriginLoad},
+    frame::{
+        ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, OriginFrame, OriginLoad, SUCCESSOR_PONG,
+    },
 };
 use splitkey_store::BlobRef;
 
@@ -418,6 +420,15 @@ impl Engine {
     pub fn start_drain(&mut self) {
         self.environment.is_draining = true;
         self.broadcast_status();
+    }
+
+    /// Starts a drain, and has the edges open new links, which another process will accept.
+    pub fn announce_successor(&mut self) {
+        for (_, link) in &mut self.links {
+            let frame = OriginFrame::Pong(SUCCESSOR_PONG);
+            link.peer.output.push(SentKind::Control, LINK_ID, frame);
+        }
+        self.start_drain();
     }
 
     pub fn get_connection_count(&self) -> usize {

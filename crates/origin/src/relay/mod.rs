@@ -103,6 +103,13 @@ impl Relay {
         }
     }
 
+    /// Sends new connections to other origins and to the process that has taken over the port.
+    pub fn announce_successor(&self) {
+        for worker_index in 0..self.0.mailboxes.len() {
+            self.send_command(worker_index, Command::AnnounceSuccessor);
+        }
+    }
+
     /// Sends new connections to other origins, and returns when the edges hold all that they need
     /// to finish the responses in progress. The workers have then ended.
     pub async fn drain(&self) {

@@ -57,6 +57,7 @@ type Barrier = BoxFuture<'static, Option<FreshState>>;
 
 pub(super) enum Command {
     AddLink(PeerIdentity, Box<RelayStream>, OwnedSemaphorePermit),
+    AnnounceSuccessor,
     /// The worker drops the sender when it ends.
     Drain(oneshot::Sender<()>),
 }
@@ -233,6 +234,7 @@ impl Worker {
                 Ok(Command::AddLink(identity, stream, permit)) => {
                     self.add_link(identity, *stream, permit, now)
                 }
+                Ok(Command::AnnounceSuccessor) => self.engine.announce_successor(),
                 Ok(Command::Drain(signal)) => {
                     self.engine.start_drain();
                     self.drain_signals.push(signal);

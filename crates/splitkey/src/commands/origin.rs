@@ -7,7 +7,7 @@ use splitkey_origin::{config::OriginConfig, node::OriginNode};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, validate_origins},
-    daemon::{CommonKeys, Daemon},
+    daemon::{CommonKeys, Daemon, HandoverOrder},
 };
 
 impl ConfigFile for OriginConfig {
@@ -30,6 +30,7 @@ impl ConfigFile for OriginConfig {
 impl Daemon for OriginNode {
     type Config = OriginConfig;
     const ROLE: Role = Role::Origin;
+    const HANDOVER_ORDER: HandoverOrder = HandoverOrder::BeforeStart;
     const RELOADABLE_KEYS: &[&str] = &["tls"];
 
     fn get_common_keys(config: &OriginConfig) -> CommonKeys<'_> {
@@ -41,12 +42,16 @@ impl Daemon for OriginNode {
         }
     }
 
+    fn check_files(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<()> {
+        Self::check_files(config, credentials)
+    }
+
     fn start(
         config: &OriginConfig,
         credentials: &Credentials,
-        _: &Listeners,
+        listeners: &Listeners,
     ) -> anyhow::Result<Self> {
-        Self::start(config, credentials)
+        Self::start(config, credentials, listeners)
     }
 
     fn create_monitoring_router(&self) -> axum::Router {
@@ -63,6 +68,10 @@ impl Daemon for OriginNode {
 
     fn reload(&self, config: &OriginConfig) -> anyhow::Result<()> {
         self.reload_certificates(config)
+    }
+
+    async fn hand_over(&self) {
+        self.hand_over().await;
     }
 
     async fn drain(&self) {
