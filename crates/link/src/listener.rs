@@ -55,7 +55,7 @@ impl NodeListener {
     /// connection and each request, and periodically for each open HTTP connection.
     pub async fn serve(
         self,
-        routes: impl Into<Routes>,
+        routes: Routes,
         is_revoked: impl Fn(&PeerIdentity) -> bool + Send + Sync + 'static,
         handle_stream: impl Fn(Protocol, PeerIdentity, ServerStream) + Send + Sync + 'static,
     ) {
@@ -64,7 +64,7 @@ impl NodeListener {
             move |peer: &PeerIdentity| !credentials.trusts_issuer(peer) || is_revoked(peer);
         let server = Arc::new(Server {
             credentials: self.credentials,
-            rpc: Arc::new(RpcServer::new(routes.into(), is_revoked)),
+            rpc: Arc::new(RpcServer::new(routes, is_revoked)),
             handle_stream: Box::new(handle_stream),
         });
         let mut handshakes = HandshakeLimiter(quick_cache::unsync::Cache::new(MAX_ADDRESS_COUNT));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::{Extension, Router};
+use axum::{Extension, routing::post};
 use http::StatusCode;
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, PeerIdentity, Protocol, Role,
@@ -22,19 +22,28 @@ fn start_server(credentials: Credentials) -> Result<Endpoint> {
     let name = credentials.identity().name.to_string();
     let listener = NodeListener::bind(([127, 0, 0, 1], 0).into(), credentials)?;
     let address = listener.local_addr()?.to_string();
-    let router = Router::new()
-        .fallback(async |Extension(peer): Extension<PeerIdentity>| Postcard(peer.name));
-    let create_route = |path, roles| Route {
-        path,
-        roles,
-        limits: Limits::CONTROL,
-    };
-    let routes = Routes::from(router)
-        .declare_route(create_route("/edge/x", &[Role::Origin, Role::Edge]))
-        .declare_route(create_route(
+    let handler = post(async |Extension(peer): Extension<PeerIdentity>| Postcard(peer.name));
+    let roles_by_path: [(_, &[Role]); 4] = [
+        ("/origin/x", &[Role::Origin]),
+        ("/edge/x", &[Role::Origin, Role::Edge]),
+        ("/admin/x", &[Role::Origin, Role::Publisher]),
+        (
             "/steering/x",
             &[Role::Origin, Role::Publisher, Role::Steering],
-        ));
+        ),
+    ];
+    let mut routes = Routes::default();
+    for (path, roles) in roles_by_path {
+        let limits = Limits::CONTROL;
+        routes = routes.add_route(
+            Route {
+                path,
+                roles,
+                limits,
+            },
+            handler.clone(),
+        );
+    }
     tokio::spawn(listener.serve(
         routes,
         |peer| &*peer.name == "revoked",

@@ -14,7 +14,11 @@ use splitkey_harness::{Cluster, ClusterOptions, Direction, Node, Proxy, RunComma
 use splitkey_link::{
     CredentialFiles, Credentials, Endpoint, Role,
     digest::RenewLeases,
-    fill::SEGMENT_ROUTE,
+    fill::{
+        SEGMENT_ROUTE,
+        distance::{MeasureDistance, PADDING_ROUTE},
+        takedown::PollTakedowns,
+    },
     fleet::SendHeartbeat,
     rpc::{self, Limits, Route, Rpc},
 };
@@ -70,7 +74,8 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         RenewLeases::ROUTE,
         RenewCertificate::ROUTE,
         ProbeQuorum::ROUTE,
-        splitkey_link::fill::takedown::PollTakedowns::ROUTE,
+        PollTakedowns::ROUTE,
+        MeasureDistance::ROUTE,
         SEGMENT_ROUTE,
     ];
     let (runtime, client) = (
@@ -80,7 +85,11 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
     let get_path = |route: &Route| route.path.replace("{role}", "edge");
     for (node, role, routes) in [
         (&cluster.origins[0], Role::Origin, &origin_routes[..]),
-        (&cluster.edges[1], Role::Edge, &[SEGMENT_ROUTE]),
+        (
+            &cluster.edges[1],
+            Role::Edge,
+            &[SEGMENT_ROUTE, PADDING_ROUTE],
+        ),
     ] {
         // A node has one series for each route and role that its listener accepts.
         let metrics = node.read_metrics()?;
@@ -106,11 +115,13 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
                 Some(413),
                 "{path}"
             );
-            // Fill takes no body, and the uplink cap bounds its rate.
-            if limits != Limits::FILL {
-                assert!(limits.rate.per_second <= 50, "{route:?}");
+            if limits.max_request_size > 0 {
                 let status = post(&client, server, path, create_unfinished_body(1)).await;
                 assert_eq!(status, Some(408), "{path}");
+            }
+            // The uplink cap and the transfer limits bound fill before its rate does.
+            if limits != Limits::FILL {
+                assert!(limits.rate.per_second <= 50, "{route:?}");
                 let mut statuses = stream::iter(0..100 * limits.rate.burst)
                     .then(|_| post(&client, server, path, Body::empty()))
                     .boxed_local();
@@ -132,11 +143,8 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
                 "/origin/renew",
                 "/steering/fleet",
             ] {
-                assert_eq!(
-                    post(&client, server, path, Body::empty()).await,
-                    Some(403),
-                    "{path}"
-                );
+                let status = post(&client, server, path, Body::empty()).await;
+                assert!(matches!(status, Some(403 | 404)), "{path}: {status:?}");
             }
         });
     }

@@ -28,7 +28,7 @@ use splitkey_edge::{
     fill::Upstream,
     relay::{self, ContentSource, Relay, RelayInputs},
 };
-use splitkey_link::{Credentials, Endpoint, NodeListener, fill::SEGMENT_ROUTE, rpc::Routes};
+use splitkey_link::{Credentials, Endpoint, NodeListener};
 use splitkey_store::BlobRef;
 use tokio::{
     net::TcpListener,
@@ -94,7 +94,7 @@ impl FaultyEdge {
         let relay = relay::start(config.relay.clone(), inputs, &Default::default())?;
         let peer_listener = NodeListener::bind(config.link_address, credentials.clone())?;
         let router = stream_server::create_router(cache.clone());
-        let routes = Routes::from(router.clone()).declare_route(SEGMENT_ROUTE);
+        let routes = stream_server::create_peer_routes(cache.clone());
         tokio::spawn(peer_listener.serve(routes, |_| false, |_, _, _| ()));
         tokio::spawn(stream_server::serve_digest_clients(
             digest_receiver,

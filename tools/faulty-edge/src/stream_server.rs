@@ -15,6 +15,7 @@ use splitkey_edge::relay::DigestClient;
 use splitkey_link::{
     Credentials,
     fill::{SEGMENT_ROUTE, SegmentPath},
+    rpc::Routes,
 };
 use splitkey_store::{BlobHash, BlobRef};
 use tokio::{io::AsyncReadExt, net::TcpStream, sync::mpsc};
@@ -23,9 +24,12 @@ use crate::FaultyCache;
 
 const RECORD_LENGTH: usize = 16 << 10;
 
+pub fn create_peer_routes(cache: FaultyCache) -> Routes {
+    Routes::default().add_route(SEGMENT_ROUTE, get(serve_segment).with_state(cache))
+}
+
 pub fn create_router(cache: FaultyCache) -> Router {
     Router::new()
-        .route(SEGMENT_ROUTE.path, get(serve_segment))
         .route("/blob/{hash}/{size}/{offset}/{length}", get(serve_range))
         .with_state(cache)
 }

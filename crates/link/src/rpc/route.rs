@@ -99,7 +99,8 @@ pub trait Rpc: Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// The handlers of a link port, with the declarations that the listener enforces.
+/// The handlers of a link port, with the declarations that the listener enforces. No handler can
+/// be added without one.
 #[derive(Clone, Default)]
 pub struct Routes {
     pub(super) router: Router,
@@ -127,17 +128,11 @@ impl Routes {
         for (path, _) in route.list_paths() {
             self.router = self.router.route(&path, handler.clone());
         }
-        self.declare_route(route)
-    }
-
-    /// Declares a route whose handler is in a merged `Router`.
-    pub fn declare_route(mut self, route: Route) -> Self {
         self.declarations.push(route);
         self
     }
 
-    pub fn merge(mut self, other: impl Into<Self>) -> Self {
-        let other = other.into();
+    pub fn merge(mut self, other: Self) -> Self {
         self.router = self.router.merge(other.router);
         self.declarations.extend(other.declarations);
         self
@@ -147,16 +142,5 @@ impl Routes {
     pub fn map_router(mut self, wrap: impl FnOnce(Router) -> Router) -> Self {
         self.router = wrap(self.router);
         self
-    }
-}
-
-/// A path without a declaration has [`Limits::TRUSTED`] without the size limit. Origins may call it,
-/// and publishers if it starts with `/admin/`.
-impl From<Router> for Routes {
-    fn from(router: Router) -> Self {
-        Self {
-            router,
-            declarations: Vec::new(),
-        }
     }
 }

@@ -101,7 +101,6 @@ pub(crate) struct RpcServer {
     router: Router,
     /// Gives an index of `entries`.
     paths: matchit::Router<usize>,
-    /// Starts with the undeclared paths: those outside `/admin/`, and those inside.
     entries: Vec<Entry>,
     is_revoked: Box<dyn Fn(&PeerIdentity) -> bool + Send + Sync>,
     /// Only the cluster's CA can add a key.
@@ -113,15 +112,7 @@ impl RpcServer {
         routes: Routes,
         is_revoked: impl Fn(&PeerIdentity) -> bool + Send + Sync + 'static,
     ) -> Self {
-        let undeclared_roles: [&[Role]; 2] = [&[Role::Origin], &[Role::Origin, Role::Publisher]];
-        let mut entries = Vec::from(undeclared_roles.map(|roles| Entry {
-            label: UNDECLARED_LABEL.to_owned(),
-            roles,
-            limits: Limits {
-                max_request_size: usize::MAX,
-                ..Limits::TRUSTED
-            },
-        }));
+        let mut entries = Vec::new();
         let mut paths = matchit::Router::new();
         for route in routes.declarations {
             for (path, roles) in route.list_paths() {
@@ -237,14 +228,22 @@ impl RpcServer {
         connection: Arc<Connection>,
         request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
-        let path = request.uri().path();
-        let index = match self.paths.at(path) {
-            Ok(route) => *route.value,
-            Err(_) => usize::from(path.starts_with("/admin/")),
+        let index = self
+            .paths
+            .at(request.uri().path())
+            .map(|route| *route.value);
+        let (result, label) = match index {
+            Ok(index) => (
+                self.run_handler(&connection, index, request).await,
+                &*self.entries[index].label,
+            ),
+            Err(_) => (
+                Err((StatusCode::NOT_FOUND, "no such route".into())),
+                UNDECLARED_LABEL,
+            ),
         };
-        let result = self.run_handler(&connection, index, request).await;
         Ok(result.unwrap_or_else(|rejection| {
-            let labels = [connection.peer.role.as_str(), &self.entries[index].label];
+            let labels = [connection.peer.role.as_str(), label];
             REFUSALS.with_label_values(&labels).inc();
             connection
                 .account
