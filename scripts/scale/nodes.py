@@ -27,6 +27,7 @@ def create_credentials(inventory: Inventory, directory: Path) -> None:
             edge.name,
             f"--region={edge.region}",
             "--address=192.0.2.1",
+            f"--link-address={edge.machine.host}:{edge.link_port}",
         ]
         for edge in inventory.edges
     ]

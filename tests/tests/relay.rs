@@ -3,7 +3,8 @@
 use std::{
     io::{Read, Write},
     net::TcpStream,
-    time::Instant,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -100,4 +101,57 @@ fn killed_edge_resets_a_client_that_is_not_reading() -> Result<()> {
     wait_until("the client's socket is reset", || {
         matches!(client.get_socket().take_error(), Ok(Some(_)))
     })
+}
+
+#[test]
+fn established_download_completes_while_its_origin_is_paused() -> Result<()> {
+    const SIZE: u64 = 60 << 20;
+    const STEP_LENGTH: u64 = 128 << 10;
+    let cluster = Cluster::start(1, 1)?;
+    cluster.publish_seeded_file("/image", 1, SIZE)?;
+    cluster.get(0, "/image")?;
+    let tagged_before =
+        (cluster.origins[0].read_metrics()?).sum("splitkey_origin_tagged_bytes_total");
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    client.send_request("GET", "/image", &[])?;
+    client.read_head()?;
+    // Without a reserve, the tags would be at most 2 MiB ahead of the socket buffers at this rate.
+    let mut content = Vec::new();
+    for _ in 0..80 {
+        content.extend(client.read_bytes(STEP_LENGTH)?);
+        thread::sleep(Duration::from_millis(100));
+    }
+    wait_until("the origin has tagged the whole image", || {
+        (cluster.origins[0].read_metrics()).is_ok_and(|metrics| {
+            metrics.sum("splitkey_origin_tagged_bytes_total") >= tagged_before + SIZE as f64
+        })
+    })?;
+    cluster.origins[0].pause();
+    wait_until("the edge notices the silence", || {
+        !cluster.edges[0].is_ready()
+    })?;
+    content.extend(client.read_bytes(SIZE - content.len() as u64)?);
+    assert_eq!(identify_version("/image", 0, &content)?, 1);
+    Ok(())
+}
+
+#[test]
+fn link_that_stays_silent_is_replaced_and_its_idle_connections_are_closed() -> Result<()> {
+    let options = ClusterOptions::new(1, 1).with_edge_setting("relay.workers=1");
+    let cluster = Cluster::start_with(options)?;
+    cluster.publish_files(&[("/file", "content")])?;
+    let proxy = cluster
+        .delay_paths_to_origins(&cluster.edges, Duration::ZERO)?
+        .remove(0);
+    // Each connection through the proxy delivers only this much, and then stays open in silence.
+    proxy.hold_new_connections_after(Some(50_000));
+    cluster.edges[0].restart()?;
+    proxy.hold_new_connections_after(None);
+
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    while client.get("/file", &[]).is_ok() {}
+    assert!(proxy.is_holding());
+    wait_for_edge_metric(&cluster, "splitkey_edge_failover_closes_total", 1.0)?;
+    assert_eq!(cluster.get(0, "/file")?.get_text(), "content");
+    Ok(())
 }

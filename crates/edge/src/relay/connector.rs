@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use splitkey_link::{Credentials, Endpoint, Protocol, RelayStream, Role};
 use tokio::{
     sync::watch,
@@ -14,8 +15,15 @@ use super::{
 };
 use crate::metrics;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Jitter makes each delay up to twice as long.
+const RETRY_DELAYS: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_micros(12_500))
+    .with_max_delay(Duration::from_millis(500))
+    .with_factor(1.5)
+    .with_jitter()
+    .without_max_times();
+/// The retry delays start over after a link has lasted this long.
+const STABLE_LINK_AGE: Duration = Duration::from_secs(1);
 /// The period at which the assignment follows the origins' latencies.
 const ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// A link is retired after it has not been assigned for this long.
@@ -93,7 +101,7 @@ struct LinkTarget {
 async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool>) {
     let origin = &target.origin;
     let gauge = metrics::ORIGIN_LINKS.with_label_values(&[&origin.name]);
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let mut retry_delays = RETRY_DELAYS.build();
     let mut last_error = String::new();
     while is_assigned
         .wait_for(|is_assigned| *is_assigned)
@@ -113,8 +121,8 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
                 let Some(error) = error else {
                     return target.worker.retire_links();
                 };
-                if start_time.elapsed() > MAX_RETRY_DELAY {
-                    retry_delay = MIN_RETRY_DELAY;
+                if start_time.elapsed() > STABLE_LINK_AGE {
+                    retry_delays = RETRY_DELAYS.build();
                     last_error.clear();
                 }
                 error
@@ -124,8 +132,7 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
         if std::mem::replace(&mut last_error, error.clone()) != last_error {
             tracing::warn!(%origin, %error, "relay link is down");
         }
-        sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
-        retry_delay = MAX_RETRY_DELAY.min(retry_delay * 3 / 2);
+        sleep(retry_delays.next().unwrap_or_default()).await;
     }
 }
 
@@ -145,10 +152,11 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
             state => matches!(state, LinkState::NeedsReplacement),
         };
         let reconnect = async {
+            let mut retry_delays = RETRY_DELAYS.build();
             loop {
                 match connect(credentials, origin).await {
                     Ok(stream) => return stream,
-                    Err(_) => sleep(MAX_RETRY_DELAY).await,
+                    Err(_) => sleep(retry_delays.next().unwrap_or_default()).await,
                 }
             }
         };
