@@ -283,3 +283,24 @@ fn drain_of_either_node_finishes_responses_and_closes_idle_connections() -> Resu
         world.run_until_disconnected(4 * SECOND)
     })
 }
+
+#[test]
+fn pipelined_request_starts_its_barrier_while_an_earlier_one_is_pending() -> Result<()> {
+    run_seeds(4, |site, seed| {
+        let mut world = World::start_with(site, seed, &[1000], RelayConfig::default())?;
+        world.origins[0].are_barriers_paused = true;
+        let requests = vec![Request::for_file(SMALL_FILE); 2];
+        world.add_client(Mode::Sha256, requests)?.pipeline_depth = 1;
+        world.run_for(SECOND / 2)?;
+        ensure!(world.origins[0].barriers.len() == 1);
+        // The client checks that the second response has this version.
+        world.version += 1;
+        world.clients[0].pipeline_depth = 2;
+        world.run_for(SECOND / 2)?;
+        ensure!(world.origins[0].barriers.len() == 2);
+        world.origins[0].are_barriers_paused = false;
+        world.run_until_disconnected(10 * SECOND)?;
+        ensure!(world.clients[0].is_complete());
+        Ok(())
+    })
+}

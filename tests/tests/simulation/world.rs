@@ -8,7 +8,7 @@ use std::{
     net::Ipv4Addr,
     rc::Rc,
     sync::{Arc, mpsc},
-    task::Waker,
+    task::{Context, Poll, Waker},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -18,7 +18,7 @@ use splitkey_edge::relay as edge;
 use splitkey_harness::Mode;
 use splitkey_origin::{
     admission::AdmissionConfig,
-    relay::{self as origin, BarrierBatch},
+    relay::{self as origin, InputClock, PendingBarrier},
     tagging::Tagging,
 };
 
@@ -49,7 +49,10 @@ pub struct Origin {
     pub engine: origin::Engine,
     tagging: Tagging,
     /// Each with the version that was confirmed when it began.
-    barriers: VecDeque<(BarrierBatch, usize)>,
+    pub barriers: VecDeque<PendingBarrier>,
+    /// None of them finishes while this is set.
+    pub are_barriers_paused: bool,
+    input_clock: InputClock,
     /// Oldest first. All but the last are retired.
     links: Vec<Link>,
     /// Until this time the origin runs, but no byte passes between it and the edge.
@@ -146,6 +149,8 @@ impl<'a> World<'a> {
                 engine,
                 tagging: dependencies.tagging,
                 barriers: VecDeque::new(),
+                are_barriers_paused: false,
+                input_clock: InputClock::default(),
                 links: Vec::new(),
                 partition_end_time: now,
                 resume_time: now,
@@ -357,6 +362,8 @@ impl<'a> World<'a> {
             engine,
             tagging,
             barriers,
+            are_barriers_paused,
+            input_clock,
             links,
             partition_end_time,
             resume_time,
@@ -384,17 +391,26 @@ impl<'a> World<'a> {
             if now >= link.resume_time + link.input_delay && engine.accepts_input(link.origin_index)
             {
                 link.to_origin.deliver(draw_length(random), |bytes| {
-                    Ok(engine.receive(link.origin_index, bytes, now)?)
+                    let (bytes, epoch) = input_clock.read_input(|| bytes);
+                    Ok(engine.receive(link.origin_index, bytes, epoch, now)?)
                 })?;
             }
         }
-        barriers.extend(
-            engine
-                .take_barrier_batch()
-                .map(|batch| (batch, self.version)),
-        );
-        if let Some((batch, version)) = barriers.pop_front_if(|_| random.random_bool(0.5)) {
-            engine.complete_barrier(batch, Some(&self.site.states[version]), now);
+        if let Some(batch) = engine.take_barrier_batch() {
+            let state = self.site.states[self.version].clone();
+            let mut barrier = input_clock.start_barrier(|| std::future::ready(Some(state)));
+            ensure!(
+                barrier.add_batch(batch).is_ok(),
+                "a new barrier refused its batch"
+            );
+            barriers.push_back(barrier);
+        }
+        if let Some(mut barrier) =
+            barriers.pop_front_if(|_| random.random_bool(0.5) && !*are_barriers_paused)
+            && let Poll::Ready(barrier) =
+                barrier.poll_finish(&mut Context::from_waker(Waker::noop()))
+        {
+            engine.complete_barrier(barrier, now);
         }
         while random.random_bool(0.8)
             && let Some(batch) = engine.take_lookup_batch()

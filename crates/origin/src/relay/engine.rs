@@ -3,7 +3,6 @@
 use std::{
     mem,
     net::SocketAddr,
-    sync::Arc,
     task::Waker,
     time::{Duration, Instant, SystemTime},
 };
@@ -11,7 +10,6 @@ use std::{
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use slotmap::{Key, SlotMap};
-use splitkey_catalog::FreshState;
 use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
@@ -23,6 +21,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     Dependencies,
+    epoch::{BarrierBatch, FinishedBarrier, InputEpoch},
     link::{Link, LinkError},
     lookup::{LookupBatch, LookupResults},
     scheduler::Scheduler,
@@ -59,16 +58,6 @@ slotmap::new_key_type! {
 /// Valid from [`Engine::add_link`] until [`Engine::remove_link`].
 pub type LinkIndex = usize;
 
-/// The connections that wait for one read barrier, each with the end of the input that it covers.
-#[must_use]
-pub struct BarrierBatch(Vec<(ConnectionKey, InputOffset)>);
-
-impl BarrierBatch {
-    pub fn get_connection_count(&self) -> usize {
-        self.0.len()
-    }
-}
-
 /// The sans-I/O core of a worker.
 pub struct Engine {
     environment: Environment,
@@ -76,6 +65,8 @@ pub struct Engine {
     links: Slab<Link>,
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     next_batch: Vec<(ConnectionKey, InputOffset)>,
+    /// Of the latest input.
+    input_epoch: InputEpoch,
     next_lookups: Vec<(ConnectionKey, BlobRef)>,
     /// Links with queued handshakes or bodies, which take turns.
     scheduler: Scheduler,
@@ -122,6 +113,7 @@ impl Engine {
             links: Slab::new(),
             connections: SlotMap::with_key(),
             next_batch: Vec::new(),
+            input_epoch: InputEpoch::default(),
             next_lookups: Vec::new(),
             scheduler: Scheduler::new(),
             saturated_at: None,
@@ -203,8 +195,10 @@ impl Engine {
         &mut self,
         index: LinkIndex,
         input: &[u8],
+        epoch: InputEpoch,
         now: Instant,
     ) -> Result<usize, LinkError> {
+        self.input_epoch = self.input_epoch.max(epoch);
         let link = &mut self.links[index];
         link.received_at = now;
 
@@ -359,19 +353,19 @@ impl Engine {
         }
     }
 
-    /// Takes the requests that need a read barrier. The barrier must begin after this call.
+    /// Takes the requests that need a read barrier.
     pub fn take_barrier_batch(&mut self) -> Option<BarrierBatch> {
-        (!self.next_batch.is_empty()).then(|| BarrierBatch(mem::take(&mut self.next_batch)))
+        (!self.next_batch.is_empty()).then(|| BarrierBatch {
+            requests: mem::take(&mut self.next_batch),
+            epoch: self.input_epoch,
+        })
     }
 
-    /// Starts the batch's responses, or refuses them if the barrier failed and `state` is `None`.
-    pub fn complete_barrier(
-        &mut self,
-        batch: BarrierBatch,
-        state: Option<&Arc<FreshState>>,
-        now: Instant,
-    ) {
-        for (key, end) in batch.0 {
+    /// Starts the responses of the barrier's batch, or refuses them if it failed. Barriers must be
+    /// passed in the order in which their batches were taken.
+    pub fn complete_barrier(&mut self, barrier: FinishedBarrier, now: Instant) {
+        let state = barrier.get_state();
+        for &(key, end) in barrier.get_requests() {
             self.update(key, now, |connection, context| {
                 connection.update_established(|established| {
                     established.complete_barrier(end, state, context)

@@ -1,6 +1,7 @@
 //! The origin's end of the relay links: worker threads that each own their links and connections.
 
 mod engine;
+mod epoch;
 mod link;
 mod load;
 mod lookup;
@@ -25,7 +26,8 @@ use tokio::sync::oneshot;
 
 use self::worker::{Command, Worker};
 pub use self::{
-    engine::{BarrierBatch, Engine, LinkIndex},
+    engine::{Engine, LinkIndex},
+    epoch::{BarrierBatch, FinishedBarrier, InputClock, InputEpoch, PendingBarrier},
     link::LinkError,
     load::LoadConfig,
     lookup::{LookupBatch, LookupResults},

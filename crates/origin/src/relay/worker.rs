@@ -10,10 +10,10 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use mio::{Interest, Token, unix::SourceFd};
 use rustc_hash::FxHashMap;
-use splitkey_catalog::{BarrierPort, BarrierSchedule, Catalog, CatalogState, FreshState};
+use splitkey_catalog::{BarrierPort, BarrierSchedule, Catalog, CatalogState};
 use splitkey_link::{PeerIdentity, RelayStream};
 use tokio::{
     runtime::Handle,
@@ -22,7 +22,8 @@ use tokio::{
 };
 
 use super::{
-    BarrierBatch, Dependencies, Engine, LinkError, LinkIndex, LookupResults,
+    BarrierBatch, Dependencies, Engine, InputClock, InputEpoch, LinkError, LinkIndex,
+    LookupResults, PendingBarrier,
     load::{LoadConfig, LoadSampler},
     moderation::Moderation,
     poller::Poller,
@@ -52,8 +53,6 @@ const DRAIN_LINGER: Duration = Duration::from_millis(500);
 
 /// While this many batches of lookups run, further lookups collect in the next batch.
 const MAX_LOOKUP_BATCH_COUNT: usize = 4;
-
-type Barrier = BoxFuture<'static, Option<FreshState>>;
 
 pub(super) enum Command {
     AddLink(PeerIdentity, Box<RelayStream>, OwnedSemaphorePermit),
@@ -88,8 +87,9 @@ pub(super) struct Worker {
     active_links: Vec<LinkIndex>,
     read_order: Vec<(Instant, LinkIndex)>,
     read_quotas: ReadQuotas,
-    /// In the order in which they began. A barrier without a batch only tests the quorum.
-    barriers: VecDeque<(Barrier, Option<BarrierBatch>)>,
+    /// In the order in which they began.
+    barriers: VecDeque<PendingBarrier>,
+    input_clock: InputClock,
     last_batch_size: usize,
     /// When the oldest of `barriers` began.
     barrier_start_time: Instant,
@@ -128,6 +128,7 @@ impl Worker {
             read_order: Vec::new(),
             read_quotas: ReadQuotas::default(),
             barriers: VecDeque::new(),
+            input_clock: InputClock::default(),
             last_batch_size: 0,
             barrier_start_time: now,
             moderation: Moderation::new(input_interval, now),
@@ -301,8 +302,8 @@ impl Worker {
     }
 
     /// The links of an edge share one quota, so the least recently read link is first.
-    /// A returned barrier began after the last read, so it covers every request that has arrived.
-    fn read_links(&mut self, now: Instant) -> Option<Barrier> {
+    /// A returned barrier began before the last read was decoded.
+    fn read_links(&mut self, now: Instant) -> Option<PendingBarrier> {
         self.read_quotas.reset_usage();
         let links = self.active_links.iter();
         self.read_order
@@ -311,17 +312,17 @@ impl Worker {
             .sort_unstable_by(|left, right| right.cmp(left));
         let (mut early_barrier, mut has_read) = (None, false);
         while let Some((_, index)) = self.read_order.pop() {
-            let result = self.read_socket(index, now).and_then(|is_read| {
-                if !is_read {
+            let result = self.read_socket(index, now).and_then(|epoch| {
+                let Some(epoch) = epoch else {
                     return Ok(());
-                }
+                };
                 has_read = true;
                 let is_last_read = self.read_order.is_empty();
                 if is_last_read && self.last_batch_size >= MIN_EARLY_BARRIER_BATCH_SIZE {
                     early_barrier = Some(self.start_barrier());
                     self.barrier_port.run();
                 }
-                self.handle_plaintext(index, now)
+                self.handle_plaintext(index, epoch, now)
             });
             if let Err(error) = result {
                 self.remove_link(index, &error);
@@ -333,8 +334,12 @@ impl Worker {
         early_barrier
     }
 
-    /// Reads into `plaintext`. Returns false if the link cannot be read in this turn.
-    fn read_socket(&mut self, index: LinkIndex, now: Instant) -> Result<bool, LinkError> {
+    /// Reads into `plaintext`. Returns `None` if the link cannot be read in this turn.
+    fn read_socket(
+        &mut self,
+        index: LinkIndex,
+        now: Instant,
+    ) -> Result<Option<InputEpoch>, LinkError> {
         let socket = self
             .sockets
             .get_mut(&index)
@@ -343,40 +348,51 @@ impl Worker {
         let may_read = socket.is_readable
             && self.engine.accepts_input(index)
             && self.read_quotas.has_quota(edge);
-        if may_read {
-            socket.read_at = now;
-            self.plaintext.clear();
-            self.plaintext.extend_from_slice(&socket.partial_input);
-            socket.is_readable = socket
-                .stream
-                .receive(&mut self.ciphertext, &mut self.plaintext)?
-                || socket.is_read_closed;
-            // A read that filled the buffer is charged in full, even if it was all TLS padding.
-            let read_length = if socket.is_readable {
-                READ_LENGTH
-            } else {
-                self.plaintext.len()
-            };
-            self.read_quotas.charge_read(edge, read_length);
+        if !may_read {
+            return Ok(None);
         }
-        Ok(may_read)
+        socket.read_at = now;
+        self.plaintext.clear();
+        self.plaintext.extend_from_slice(&socket.partial_input);
+        let receive = || {
+            socket
+                .stream
+                .receive(&mut self.ciphertext, &mut self.plaintext)
+        };
+        let (has_more_input, epoch) = self.input_clock.read_input(receive);
+        socket.is_readable = has_more_input? || socket.is_read_closed;
+        // A read that filled the buffer is charged in full, even if it was all TLS padding.
+        let read_length = if socket.is_readable {
+            READ_LENGTH
+        } else {
+            self.plaintext.len()
+        };
+        self.read_quotas.charge_read(edge, read_length);
+        Ok(Some(epoch))
     }
 
-    fn handle_plaintext(&mut self, index: LinkIndex, now: Instant) -> Result<(), LinkError> {
-        let consumed_length = self.engine.receive(index, &self.plaintext, now)?;
+    fn handle_plaintext(
+        &mut self,
+        index: LinkIndex,
+        epoch: InputEpoch,
+        now: Instant,
+    ) -> Result<(), LinkError> {
+        let consumed_length = self.engine.receive(index, &self.plaintext, epoch, now)?;
         let socket = self.sockets.get_mut(&index).expect("the link was read");
         socket.partial_input = self.plaintext.chunk()[consumed_length..].to_vec();
         Ok(())
     }
 
-    fn start_barrier(&mut self) -> Barrier {
-        let barrier = self.barrier_port.read_barrier(self.last_batch_size.max(1));
-        barrier.map(Result::ok).boxed()
+    fn start_barrier(&mut self) -> PendingBarrier {
+        self.input_clock.start_barrier(|| {
+            let barrier = self.barrier_port.read_barrier(self.last_batch_size.max(1));
+            barrier.map(|result| result.ok().map(Arc::new))
+        })
     }
 
     fn drive_barriers(
         &mut self,
-        early_barrier: Option<Barrier>,
+        early_barrier: Option<PendingBarrier>,
         waker: &Waker,
         now: Instant,
     ) -> BarrierSchedule {
@@ -387,25 +403,26 @@ impl Worker {
         {
             self.probe_at = now + PROBE_INTERVAL;
             self.last_batch_size = batch.as_ref().map_or(0, BarrierBatch::get_connection_count);
-            let barrier = early_barrier.unwrap_or_else(|| self.start_barrier());
+            let mut barrier = early_barrier.unwrap_or_else(|| self.start_barrier());
+            let mut batch = batch;
+            // A barrier that began before the last read is replaced.
+            while let Some(Err(refused)) = batch.take().map(|batch| barrier.add_batch(batch)) {
+                (barrier, batch) = (self.start_barrier(), Some(refused));
+            }
             if self.barriers.is_empty() {
                 self.barrier_start_time = now;
             }
-            self.barriers.push_back((barrier, batch));
+            self.barriers.push_back(barrier);
         }
         let schedule = self.barrier_port.run();
-        while let Some((barrier, batch)) = self.barriers.front_mut()
-            && let Poll::Ready(state) = barrier.poll_unpin(&mut Context::from_waker(waker))
+        while let Some(barrier) = self.barriers.front_mut()
+            && let Poll::Ready(barrier) = barrier.poll_finish(&mut Context::from_waker(waker))
         {
-            self.engine.set_has_quorum(state.is_some());
-            let batch = batch.take();
+            self.engine.set_has_quorum(barrier.get_state().is_some());
             self.barriers.pop_front();
             (self.moderation).record_barrier_latency(now - self.barrier_start_time);
             self.disconnect_revoked_edges();
-            if let Some(batch) = batch {
-                self.engine
-                    .complete_barrier(batch, state.map(Arc::new).as_ref(), now);
-            }
+            self.engine.complete_barrier(barrier, now);
         }
         schedule
     }
