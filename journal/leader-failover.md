@@ -56,3 +56,41 @@ comparison and lookup, since each path is inserted from the root.
 
 Ranking restarted peers last in the barrier was meant to remove the 5 ms p99 during a restart. It changed
 nothing measurable.
+
+## A publish and a paused leader
+
+The election took 0.4 s, but a publish lost 2 to 3 s, and sometimes 10 s. `failover 0 14 pause` publishes 50 small files and one
+large file without a rest, on a loaded host.
+
+| Cause | Cost | Change |
+|---|---|---|
+| A peer's query to the paused origin, or its pull of a pack, ended only with the HTTP/2 keep-alive. Later requests for those blobs shared that attempt | 7 s | It ends when the origin misses a consensus probe and sends no more bytes |
+| The publisher stopped watching its origin once all other probes had failed, as they can during an election | 7 s | It repeats them |
+| Its tolerance grew by half of the time spent | Any | It follows the probes measured, and grows with each failover |
+| The wait for all origins to hold the blobs lasted twice the upload time, which included the stall | Up to 3 s | It skips origins that are known to be silent |
+
+| | Longest publish per trial |
+|---|---|
+| Before, 6 trials | 2, 2, 3, 3, 3 and 10 s |
+| After, 12 trials | 0.89 to 1.89 s |
+
+The changes were measured together. A shorter keep-alive was the simple alternative, but it shares a connection with bulk data, and
+a false alarm fails every stream on it.
+
+With all bytes between origins discarded for 1 s (`failover 0 24 discard`), reads stop for 1.04 to 1.11 s. A publish takes 1.4 to
+2.5 s, or about 6 s in 5 of 12 trials; we suspect a TLS handshake that lost its bytes and waited for its timeout. TCP would have
+sent them again, so we left that alone. With the bytes held back instead, a publish took 1 to 2 s.
+
+## Election timeouts across continents
+
+openraft's leader refuses writes, and falls silent, once its quorum's last acknowledgement is half an election timeout old. It
+sends one heartbeat at a time, so that age reaches two round trips, and 500 ms fails from about 125 ms up.
+
+| Option | Result |
+|---|---|
+| A longer default | Every single-site cluster fails over more slowly |
+| Delay elections from outside with `runtime_config().elect` | Does not lengthen the leader's lease |
+| Restart Raft in memory with a new timeout (chosen) | An election when the leader does it, so changes need hysteresis |
+
+The restart keeps the node ID, which is safe because the vote and the log never leave memory. The round trip is the minimum of four
+consecutive probes, so that a pause does not count. Origins measure their configured peers before the first election.

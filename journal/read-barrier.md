@@ -106,3 +106,19 @@ Checks after the change:
 |---|---|
 | `failover` at 0, 40 and 100 ms, six trials each, all three at once on 8 cores | Longest gaps 32, 124 and 232 ms without a publisher, and 29, 556 and 899 ms with one |
 | `splitkey-faults run --seed 7 --faults 40 --origins 3 --edges 2 --clients 24 --previous-binary FIRST_RELEASE` | 37,698 responses, no violation |
+
+## A driver without I/O
+
+The driver owned an epoll instance and read the clock, so its timers could be tested only on real sockets. It now takes the time
+and the local state as arguments and returns probes and verdicts, and `barrier/simulation.rs` runs it on a simulated clock.
+
+The first simulation found waste that no test on sockets had shown. A round asked all voters once it had "enough" positions and no
+proof, and it counted any position. So a near learner's reply to the periodic probe made 25 pending rounds ask every continent. A
+round now waits for the peers that it asked.
+
+Rounds had always overlapped, but one connection's barriers had not: a pipelined request that arrived during a barrier waited for
+that one and then for its own. It now starts its barrier on arrival, up to 32 per connection.
+
+Freshness also depended on the order of calls in the worker: an early barrier was valid only because it began after the last read,
+and the engine's comment asked for something else. Reads and barriers now go through one counter (`relay/epoch.rs`), and a
+barrier refuses a batch from a later read.

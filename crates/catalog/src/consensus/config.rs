@@ -14,7 +14,8 @@ pub struct ConsensusConfig {
     /// to the farthest voter. Heartbeats are sent five times as often.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
-    /// How long a request waits for a majority of the voters before it is refused.
+    /// How long a request waits for a majority of the voters before it is refused. It grows in
+    /// proportion to the election timeout.
     #[serde(with = "humantime_serde")]
     pub barrier_timeout: Duration,
     /// Shortest time between two read barriers while requests overlap. A longer interval saves

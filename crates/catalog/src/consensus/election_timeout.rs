@@ -7,8 +7,9 @@ use super::{metrics::METRICS, node::Node};
 /// openraft's leader refuses writes once its quorum's last acknowledgement is half an election
 /// timeout old, and that age reaches a heartbeat interval, which is a fifth, plus a round trip.
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 6;
-/// A change restarts Raft, and on the leader costs an election, so small ones are not made.
-const MIN_INCREASE_FACTOR: f64 = 1.25;
+/// A change restarts Raft, and on the leader costs an election, so small ones are not made. The
+/// heartbeat interval stays above the round trip, because only one heartbeat is in flight at a time.
+const MIN_INCREASE_FACTOR: f64 = 1.15;
 const MIN_DECREASE_FACTOR: f64 = 2.0;
 const MIN_TIME_BEFORE_DECREASE: Duration = Duration::from_secs(60);
 
@@ -55,7 +56,8 @@ mod tests {
     fn timeout_rises_at_once_and_falls_after_a_minute() {
         for (current, age_seconds, round_trip, expected) in [
             (500, 0, 1, None),
-            (500, 0, 100, None),
+            (500, 0, 90, None),
+            (500, 0, 100, Some(600)),
             (500, 0, 180, Some(1080)),
             (1080, 600, 120, None),
             (1080, 59, 1, None),

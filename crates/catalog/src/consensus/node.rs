@@ -187,7 +187,12 @@ impl Node {
     /// openraft reads its timeouts only at its start. This restart keeps the node ID, because the vote
     /// and the log stay in memory.
     pub async fn set_election_timeout(&self, timeout: Duration) -> anyhow::Result<()> {
-        let set_timeout = async { *self.election_timeout.lock() = timeout };
+        let set_timeout = async {
+            *self.election_timeout.lock() = timeout;
+            // A request that arrives during a write may have to wait for an election.
+            let factor = timeout.div_duration_f64(self.config.election_timeout);
+            (self.barrier).set_timeout(self.config.barrier_timeout.mul_f64(factor));
+        };
         self.restart_raft(self.get_position().node_id, set_timeout)
             .await
     }

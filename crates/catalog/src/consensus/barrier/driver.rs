@@ -137,6 +137,10 @@ impl<Waiter> Driver<Waiter> {
         }
     }
 
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.config.barrier_timeout = timeout;
+    }
+
     /// Drops all waiters and peers.
     pub fn clear(&mut self) {
         *self = Self::new(self.config.clone(), self.next_retry_time);

@@ -141,6 +141,10 @@ impl Barrier {
         *self.next_round_time.lock() = None;
     }
 
+    pub fn set_timeout(&self, timeout: Duration) {
+        self.state.lock().driver.set_timeout(timeout);
+    }
+
     pub fn get_next_round_time(&self) -> Option<Instant> {
         *self.next_round_time.lock()
     }
