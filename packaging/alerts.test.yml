@@ -9,6 +9,9 @@ tests:
       - { series: splitkey_origin_responses_total, values: 0+1000x60 }
       - { series: 'splitkey_origin_refusals_total{reason="uplink"}', values: 0+1x60 }
       - { series: splitkey_origin_missing_blobs, values: 1000-10x60 }
+      - { series: 'splitkey_origin_edge_responses_total{edge="edge-1",outcome="cut"}', values: 0+150x60 }
+      - { series: 'splitkey_origin_edge_responses_total{edge="edge-1",outcome="claimed_sent"}', values: 0+850x60 }
+      - { series: 'splitkey_origin_edge_cuts_downloads{edge="edge-1"}', values: 0x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 1h, exp_samples: [] }
 
@@ -25,6 +28,12 @@ tests:
       - { series: splitkey_origin_responses_total, values: 0+1000x60 }
       - { series: 'splitkey_origin_refusals_total{reason="no_quorum"}', values: 0+100x60 }
       - { series: 'splitkey_origin_mac_failures_total{edge="edge-7"}', values: 0+1x60 }
+      - { series: 'splitkey_origin_edge_responses_total{edge="edge-1",outcome="cut"}', values: 0+10x60 }
+      - { series: 'splitkey_origin_edge_responses_total{edge="edge-1",outcome="claimed_sent"}', values: 0+990x60 }
+      - { series: 'splitkey_origin_edge_cuts_downloads{edge="edge-1"}', values: 0x60 }
+      - { series: 'splitkey_origin_edge_responses_total{edge="edge-7",outcome="cut"}', values: 0+500x60 }
+      - { series: 'splitkey_origin_edge_responses_total{edge="edge-7",outcome="claimed_sent"}', values: 0+500x60 }
+      - { series: 'splitkey_origin_edge_cuts_downloads{edge="edge-7"}', values: 1x60 }
       - { series: 'splitkey_origin_edges{state="up"}', values: 200x60 }
       - { series: 'splitkey_origin_edges{state="down"}', values: 100x60 }
       - { series: splitkey_origin_missing_blobs, values: 1x60 }
@@ -36,7 +45,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{ labels: "{}", value: 14 }]
+        exp_samples: [{ labels: "{}", value: 16 }]
     alert_rule_test:
       - alertname: SplitkeyOriginShareHigh
         eval_time: 1h

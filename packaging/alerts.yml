@@ -52,6 +52,21 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Clients of {{ $labels.edge }} report corrupt records." }
 
+      - alert: SplitkeyEdgeCutsDownloads
+        expr: max by (edge, region) (splitkey_origin_edge_cuts_downloads) == 1
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.edge }} cuts downloads and has left DNS; see `splitkey status`." }
+
+      - record: splitkey:cut_responses:ratio_rate10m
+        expr: sum by (edge, region) (rate(splitkey_origin_edge_responses_total{outcome=~"cut|stalled"}[10m])) / (sum by (edge, region) (rate(splitkey_origin_edge_responses_total[10m])) > 0.1)
+
+      # Clients' aborts count too, so the edge must also stand out from the fleet.
+      - alert: SplitkeyManyCutResponses
+        expr: splitkey:cut_responses:ratio_rate10m > 0.1 + 2 * scalar(quantile(0.25, splitkey:cut_responses:ratio_rate10m))
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the responses through {{ $labels.edge }} end early." }
+
       - alert: SplitkeyManyEdgesDown
         expr: min(splitkey_origin_edges{state="down"}) > 0.1 * max(splitkey_origin_edges{state="up"})
         for: 5m

@@ -3,7 +3,10 @@
 #![forbid(unsafe_code)]
 
 pub mod credentials;
+pub mod cuts;
+pub mod evidence;
 pub mod pack;
+pub mod problems;
 pub mod publishing;
 pub mod report;
 pub mod settings;

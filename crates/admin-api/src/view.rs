@@ -1,12 +1,20 @@
 //! The figures and tables that both `splitkey status` and the status page show.
 
+use std::collections::BTreeMap;
+
 use bytesize::ByteSize;
 
-use super::status::{Counters, EdgeStatus, OriginStatus, SiteStatus};
+use crate::{
+    evidence::DnsState,
+    status::{Counters, Deliveries, EdgeStatus, OriginStatus, RegionStatus, SiteStatus},
+};
 
 /// The share of delivered bytes that the origins are expected to stay under.
 const ORIGIN_SHARE_LIMIT: f64 = 0.05;
 const ABSENT: &str = "-";
+const MAX_PROBLEM_LINE_COUNT: usize = 12;
+const MAX_LISTED_NAME_COUNT: usize = 8;
+const MAX_LISTED_VERSION_COUNT: usize = 3;
 
 pub struct Figure {
     pub label: &'static str,
@@ -35,9 +43,31 @@ fn create_checked_cell(value: impl ToString, is_problem: bool) -> Cell {
 }
 
 impl SiteStatus {
+    /// Returns the subjects and the message of each line. Problems with the same message share one.
+    pub fn summarize_problems(&self) -> Vec<(String, &str)> {
+        let groups = (self.problems).chunk_by(|first, second| first.message == second.message);
+        let format_subjects = |problems: &[crate::problems::Problem]| {
+            format_names(problems.iter().map(|problem| problem.subject.as_str()))
+        };
+        let (mut lines, mut rest) = (Vec::new(), &self.problems[..]);
+        for problems in groups.take(MAX_PROBLEM_LINE_COUNT) {
+            lines.push((format_subjects(problems), problems[0].message.as_str()));
+            rest = &rest[problems.len()..];
+        }
+        lines.extend((!rest.is_empty()).then(|| (format_subjects(rest), "further problems")));
+        lines
+    }
+
     pub fn list_figures(&self) -> Vec<Figure> {
         let counters = &self.counters;
         let up_count = self.edges.iter().filter(|edge| edge.state == "up").count();
+        let (recent, regions) = (&self.last_minute, || self.regions.iter());
+        let draining_count: usize = regions().map(|region| region.draining_count).sum();
+        let in_dns_count =
+            (regions().flat_map(|region| region.in_dns_count)).reduce(|sum, count| sum + count);
+        let served_region_count = regions()
+            .filter(|region| region.in_dns_count > Some(0))
+            .count();
         let figures = [
             (
                 "Generation",
@@ -56,7 +86,32 @@ impl SiteStatus {
                     format!("{up_count} of {}", self.edges.len()),
                     up_count < self.edges.len().max(1),
                 ),
-                format!("{} revoked", self.revoked_edges.len()),
+                format!(
+                    "{draining_count} draining, {} revoked",
+                    self.revoked_edges.len()
+                ),
+            ),
+            (
+                "Edges in DNS",
+                create_cell(format_option(in_dns_count)),
+                match in_dns_count {
+                    Some(_) => {
+                        format!("in {served_region_count} of {} regions", self.regions.len())
+                    }
+                    None => "no DNS server reports".into(),
+                },
+            ),
+            (
+                "Versions",
+                create_cell(format_versions(
+                    self.origins
+                        .iter()
+                        .flat_map(|origin| origin.version.as_deref().map(Some)),
+                )),
+                format!(
+                    "edges: {}",
+                    format_versions(self.edges.iter().map(|edge| edge.version.as_deref()))
+                ),
             ),
             (
                 "Throughput",
@@ -70,6 +125,25 @@ impl SiteStatus {
                     self.origin_share >= Some(ORIGIN_SHARE_LIMIT),
                 ),
                 format!("last minute; limit {}%", ORIGIN_SHARE_LIMIT * 100.0),
+            ),
+            (
+                "Cut responses",
+                create_checked_cell(
+                    format_ratio(compute_cut_ratio(recent)),
+                    self.edges.iter().any(|edge| edge.cuts_downloads),
+                ),
+                format!(
+                    "{} of {} in the last minute",
+                    recent.cut_responses, recent.ended_responses
+                ),
+            ),
+            (
+                "Handshake",
+                create_cell(format_latency(recent.handshake_median_seconds)),
+                format!(
+                    "median; 90% within {}",
+                    format_latency(recent.handshake_p90_seconds)
+                ),
             ),
             (
                 "Cache hit ratio",
@@ -142,18 +216,91 @@ impl OriginStatus {
     }
 }
 
+impl RegionStatus {
+    pub fn create_row(&self) -> Row {
+        let mut row = vec![
+            ("Region", create_cell(&self.name)),
+            (
+                "Problems",
+                create_checked_cell(self.problem_count, self.problem_count > 0),
+            ),
+            (
+                "Up",
+                create_checked_cell(
+                    format!("{} of {}", self.up_count, self.edge_count),
+                    self.up_count + self.draining_count < self.edge_count,
+                ),
+            ),
+            ("Draining", create_cell(self.draining_count)),
+            (
+                "In DNS",
+                create_checked_cell(
+                    format_option(self.in_dns_count),
+                    self.in_dns_count == Some(0),
+                ),
+            ),
+            ("Connections", create_cell(self.counters.open_connections)),
+            (
+                "Throughput",
+                create_cell(format_rate(self.sent_bytes_per_second)),
+            ),
+        ];
+        row.extend(create_delivery_cells(&self.last_minute, &self.total, false));
+        row.extend([
+            ("Hit ratio", create_cell(format_ratio(self.cache_hit_ratio))),
+            ("Refusals", create_cell(self.counters.refusals)),
+        ]);
+        row
+    }
+}
+
+fn create_delivery_cells(recent: &Deliveries, total: &Deliveries, cuts_downloads: bool) -> Row {
+    let cuts = format!("{} of {}", recent.cut_responses, recent.ended_responses);
+    vec![
+        ("Cut", create_checked_cell(cuts, cuts_downloads)),
+        (
+            "Handshake",
+            create_cell(format_latency(recent.handshake_median_seconds)),
+        ),
+        (
+            "Released",
+            create_cell(ByteSize(total.released_bytes + total.digest_bytes)),
+        ),
+    ]
+}
+
 impl EdgeStatus {
     pub fn create_row(&self) -> Row {
         let counters = &self.counters;
-        vec![
+        let dns_text = self.dns_state.map_or(ABSENT, |state| match state {
+            DnsState::InDns | DnsState::Unverified => "in",
+            DnsState::Draining => "out: draining",
+            DnsState::Saturated => "out: saturated",
+            DnsState::NoUsableOrigin => "out: no origin",
+            DnsState::ProbeFailed => "out: probe failed",
+            DnsState::CutsDownloads => "out: cuts downloads",
+        });
+        let mut row = vec![
             ("Region", create_cell(&self.region)),
             ("Edge", create_cell(&self.name)),
             ("State", create_checked_cell(self.state, self.state != "up")),
+            (
+                "DNS",
+                create_checked_cell(dns_text, self.dns_state > Some(DnsState::Draining)),
+            ),
+            ("Version", create_cell(format_option(self.version.as_ref()))),
             ("Connections", create_cell(counters.open_connections)),
             (
                 "Throughput",
                 create_cell(format_rate(self.sent_bytes_per_second as f64)),
             ),
+        ];
+        row.extend(create_delivery_cells(
+            &self.last_minute,
+            &self.total,
+            self.cuts_downloads,
+        ));
+        row.extend([
             ("Hit ratio", create_cell(format_ratio(self.cache_hit_ratio))),
             ("Cached", create_cell(ByteSize(self.cache_used_bytes))),
             ("Mode mix", create_cell(format_mode_mix(counters))),
@@ -165,11 +312,54 @@ impl EdgeStatus {
                 "MAC failures",
                 create_checked_cell(counters.mac_failures, counters.mac_failures > 0),
             ),
-        ]
+        ]);
+        row
     }
 }
 
-fn format_rate(bytes_per_second: f64) -> String {
+/// Lists the first few names, and the number of the others.
+pub fn format_names<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> String {
+    let omitted_count = names.len().saturating_sub(MAX_LISTED_NAME_COUNT);
+    let list = Vec::from_iter(names.take(MAX_LISTED_NAME_COUNT)).join(", ");
+    match omitted_count {
+        0 => list,
+        _ => format!("{list} and {omitted_count} more"),
+    }
+}
+
+/// Lists the most frequent versions, with their counts if they differ.
+fn format_versions<'a>(versions: impl Iterator<Item = Option<&'a str>>) -> String {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    versions.for_each(|version| *counts.entry(version.unwrap_or("unknown")).or_default() += 1);
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+    match &counts[..] {
+        [] => ABSENT.into(),
+        [(version, _)] => (*version).into(),
+        _ => {
+            let texts = counts
+                .iter()
+                .map(|(version, count)| format!("{version} ({count})"));
+            let ellipsis = (counts.len() > MAX_LISTED_VERSION_COUNT).then(|| "…".into());
+            Vec::from_iter(texts.take(MAX_LISTED_VERSION_COUNT).chain(ellipsis)).join(", ")
+        }
+    }
+}
+
+fn format_option(value: Option<impl ToString>) -> String {
+    value.map_or(ABSENT.into(), |value| value.to_string())
+}
+
+fn format_latency(seconds: Option<f64>) -> String {
+    format_option(seconds.map(|seconds| format!("{:.0} ms", seconds * 1e3)))
+}
+
+fn compute_cut_ratio(deliveries: &Deliveries) -> Option<f64> {
+    (deliveries.ended_responses > 0)
+        .then(|| deliveries.cut_responses as f64 / deliveries.ended_responses as f64)
+}
+
+pub fn format_rate(bytes_per_second: f64) -> String {
     let bits_per_second = bytes_per_second * 8.0;
     let units = [(1e12, "Tbps"), (1e9, "Gbps"), (1e6, "Mbps")];
     let (scale, unit) = units
@@ -179,7 +369,7 @@ fn format_rate(bytes_per_second: f64) -> String {
     format!("{:.1} {unit}", bits_per_second / scale)
 }
 
-fn format_ratio(ratio: Option<f64>) -> String {
+pub fn format_ratio(ratio: Option<f64>) -> String {
     ratio.map_or(ABSENT.into(), |ratio| format!("{:.2}%", ratio * 100.0))
 }
 

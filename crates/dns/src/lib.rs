@@ -5,6 +5,7 @@
 pub mod caa;
 pub mod cidr_map;
 mod config;
+mod evidence;
 mod health;
 mod location;
 mod monitor;
@@ -12,6 +13,7 @@ mod probe;
 mod selection;
 mod server;
 mod udp;
+mod verdicts;
 mod zone;
 
 pub use config::{DnsConfig, HealthConfig, LocationConfig, RegionConfig, ZoneConfig};

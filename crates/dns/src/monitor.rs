@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
+    evidence::EvidenceExchange,
     health::Health,
     selection::{Candidate, EdgeTable},
     server::SteeringState,
@@ -31,6 +32,7 @@ const MAX_OMISSION_COUNT: u32 = 10;
 
 pub(crate) struct Monitor {
     state: Arc<SteeringState>,
+    exchange: Arc<EvidenceExchange>,
     targets: Mutex<HashMap<(String, SocketAddr), Target>>,
 }
 
@@ -44,10 +46,15 @@ struct Target {
 impl Monitor {
     pub async fn run(state: Arc<SteeringState>, client: rpc::Client) {
         let monitor = Self {
+            exchange: EvidenceExchange::new(state.clone(), client.clone()),
             state,
             targets: Mutex::default(),
         };
-        tokio::join!(monitor.poll_origins(client), monitor.publish_tables());
+        tokio::join!(
+            monitor.poll_origins(client),
+            monitor.publish_tables(),
+            monitor.exchange.run()
+        );
     }
 
     /// Asks one origin until it fails, then the next.
@@ -69,6 +76,12 @@ impl Monitor {
                                 .flatten()
                                 .map(|address| address.ip().to_canonical()),
                         );
+                    }
+                    let known_origins =
+                        std::mem::replace(&mut *self.exchange.origins.lock(), fleet.origins);
+                    if known_origins.is_empty() {
+                        // The origins must know the probe token before the first probe.
+                        self.exchange.report_states().await;
                     }
                     self.update_targets(fleet.edges, &origin_addresses);
                 }
@@ -134,7 +147,8 @@ impl Monitor {
                 .lock()
                 .iter()
                 .map(|((_, address), target)| {
-                    Candidate::new(&target.edge, *address, &target.health.lock())
+                    let verdict = self.exchange.verdicts.lock().get_verdict(&target.edge.name);
+                    Candidate::new(&target.edge, *address, &target.health.lock(), verdict)
                 })
                 .collect();
             self.state.table.store(Arc::new(EdgeTable::new(candidates)));

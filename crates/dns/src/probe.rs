@@ -4,7 +4,10 @@ use std::{
     io,
     net::SocketAddr,
     pin::Pin,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        LazyLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -17,15 +20,46 @@ use openssl::{
     ssl::{self, SslConnector, SslMethod, SslOptions, SslVersion},
     x509::{X509, store::X509StoreBuilder},
 };
+use splitkey_admin_api::evidence::{PROBE_FIELD, ProbeToken};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_openssl::SslStream;
 
-use crate::{HealthConfig, health::ProbeError};
+use crate::{
+    HealthConfig,
+    health::ProbeError,
+    verdicts::{Test, TestResult},
+};
 
 /// Allows for three round trips between the edge and a distant origin.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_BODY_LENGTH: usize = 256 << 10;
+const MAX_BODY_LENGTH: u64 = 256 << 10;
+/// A test download that takes longer is inconclusive, unless it has stalled.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SPLIT_CIPHERS: &str = "ECDHE-ECDSA-AES128-SHA256:ECDHE-RSA-AES128-SHA256";
+
+pub(crate) static PROBE_TOKEN: LazyLock<ProbeToken> = LazyLock::new(rand::random);
+
+/// A request, and how far its response has come.
+struct Download<'a> {
+    host: &'a str,
+    path: &'a str,
+    max_length: u64,
+    status: Option<StatusCode>,
+    received_length: u64,
+}
+
+impl<'a> Download<'a> {
+    fn new(host: &'a str, path: &'a str, max_length: u64) -> Self {
+        Self {
+            host,
+            path,
+            max_length,
+            status: None,
+            received_length: 0,
+        }
+    }
+}
 
 pub(crate) struct Prober {
     connector: SslConnector,
@@ -64,7 +98,8 @@ impl Prober {
 
     /// Any authentic response but a 503 passes.
     pub async fn probe_edge(&self, address: SocketAddr) -> Result<(), ProbeError> {
-        let result = timeout(PROBE_TIMEOUT, self.download(address)).await;
+        let mut download = Download::new(&self.hostname, self.path.as_str(), MAX_BODY_LENGTH);
+        let result = timeout(PROBE_TIMEOUT, self.download(address, &mut download)).await;
         let status = result
             .with_context(|| format!("no complete response within {PROBE_TIMEOUT:?}"))
             .flatten()
@@ -82,7 +117,30 @@ impl Prober {
         Ok(())
     }
 
-    async fn download(&self, address: SocketAddr) -> anyhow::Result<StatusCode> {
+    pub async fn run_test_download(&self, address: SocketAddr, test: &Test) -> TestResult {
+        let host = Some(&test.file.host).filter(|host| !host.is_empty());
+        let mut download =
+            Download::new(host.unwrap_or(&self.hostname), &test.file.path, test.length);
+        let result = timeout(TEST_TIMEOUT, self.download(address, &mut download)).await;
+        let Download {
+            status,
+            received_length,
+            ..
+        } = download;
+        match (status, result) {
+            (Some(StatusCode::OK), Ok(Ok(_))) => TestResult::Passed,
+            (Some(StatusCode::OK), Ok(Err(error))) => {
+                TestResult::Failed(format!("after {received_length} bytes: {error:#}"))
+            }
+            _ => TestResult::Inconclusive,
+        }
+    }
+
+    async fn download(
+        &self,
+        address: SocketAddr,
+        download: &mut Download<'_>,
+    ) -> anyhow::Result<StatusCode> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let mut stream = SslStream::new(
@@ -92,16 +150,18 @@ impl Prober {
         Pin::new(&mut stream).connect().await?;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        let request = Request::get(self.path.clone())
-            .header(HOST, &self.hostname)
+        let request = Request::get(download.path)
+            .header(HOST, download.host)
+            .header(PROBE_FIELD, format!("{:032x}", *PROBE_TOKEN))
             .header("user-agent", "splitkey-dns");
         let exchange = async move {
             let mut response = sender.send_request(request.body(Body::empty())?).await?;
-            let mut length = 0;
-            while length < MAX_BODY_LENGTH
-                && let Some(frame) = response.frame().await
+            download.status = Some(response.status());
+            while download.received_length < download.max_length
+                && let Some(frame) = (timeout(STALL_TIMEOUT, response.frame()).await)
+                    .with_context(|| format!("no data for {STALL_TIMEOUT:?}"))?
             {
-                length += frame?.data_ref().map_or(0, |data| data.len());
+                download.received_length += frame?.data_ref().map_or(0, |data| data.len() as u64);
             }
             Ok(response.status())
         };

@@ -6,11 +6,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::Serialize;
+use splitkey_admin_api::evidence::DnsState;
 use splitkey_link::fleet::EdgeStatus;
 
-use crate::health::Health;
+use crate::{health::Health, verdicts::Verdict};
 
 /// Neighbouring regions are added until a client has this many addresses to fail over between.
 const MIN_ANSWER_SIZE: usize = 2;
@@ -33,7 +34,10 @@ pub(crate) struct Candidate {
     has_usable_origin: bool,
     saturated: bool,
     draining: bool,
+    cuts_downloads: bool,
     error: Option<String>,
+    #[serde(skip)]
+    is_unverified: bool,
     #[serde(skip)]
     is_refusing: bool,
     #[serde(skip)]
@@ -43,9 +47,14 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
-    pub fn new(edge: &EdgeStatus, address: SocketAddr, health: &Health) -> Self {
+    pub fn new(edge: &EdgeStatus, address: SocketAddr, health: &Health, verdict: Verdict) -> Self {
         let is_near_limit = |value: u64, limit: u64| {
             limit > 0 && value as f64 >= SATURATION_THRESHOLD * limit as f64
+        };
+        let is_unverified = verdict == Verdict::Unverified;
+        let exclusion = match verdict {
+            Verdict::Excluded(reason) => Some(reason),
+            Verdict::Accepted | Verdict::Unverified => None,
         };
         Self {
             name: edge.name.clone(),
@@ -61,7 +70,9 @@ impl Candidate {
                     edge.capacity_bytes_per_second.unwrap_or(0),
                 ),
             draining: edge.load.is_draining,
-            error: health.error.clone(),
+            cuts_downloads: exclusion.is_some(),
+            error: exclusion.or_else(|| health.error.clone()),
+            is_unverified,
             // An edge whose heartbeats are missing resets clients because it is cut off, not because
             // the origins are overloaded.
             is_refusing: (health.is_refusing || health.is_healthy() && !health.has_usable_origin())
@@ -72,7 +83,21 @@ impl Candidate {
     }
 
     fn is_serving(&self) -> bool {
-        self.healthy && self.has_usable_origin
+        self.healthy && self.has_usable_origin && !self.cuts_downloads
+    }
+
+    /// Returns `None` before the first probe has ended.
+    fn get_state(&self) -> Option<DnsState> {
+        Some(match self {
+            _ if self.cuts_downloads => DnsState::CutsDownloads,
+            _ if self.in_dns && self.is_unverified => DnsState::Unverified,
+            _ if self.in_dns => DnsState::InDns,
+            _ if self.draining => DnsState::Draining,
+            _ if self.error.is_none() && self.last_success_time.is_none() => return None,
+            _ if !self.healthy => DnsState::ProbeFailed,
+            _ if !self.has_usable_origin => DnsState::NoUsableOrigin,
+            _ => DnsState::Saturated,
+        })
     }
 }
 
@@ -88,6 +113,9 @@ impl EdgeTable {
         candidates
             .sort_by(|left, right| (&left.name, left.address).cmp(&(&right.name, right.address)));
         for addresses in candidates.chunk_by_mut(|left, right| left.name == right.name) {
+            for address in &mut *addresses {
+                address.is_refusing &= !address.cuts_downloads;
+            }
             if addresses.iter().any(|address| address.is_quarantined) {
                 for address in addresses {
                     (address.healthy, address.is_refusing) = (false, false);
@@ -152,6 +180,40 @@ impl EdgeTable {
         self.families.iter().all(BTreeMap::is_empty)
     }
 
+    fn iterate_edges(&self) -> impl Iterator<Item = &[Candidate]> {
+        self.candidates
+            .chunk_by(|left, right| left.name == right.name)
+    }
+
+    pub fn count_edges(&self) -> usize {
+        self.iterate_edges().count()
+    }
+
+    /// Returns the state of each edge's best address.
+    pub fn list_states(&self) -> Vec<(String, DnsState)> {
+        let states = self.iterate_edges().filter_map(|addresses| {
+            let state = addresses.iter().filter_map(Candidate::get_state).min()?;
+            Some((addresses[0].name.clone(), state))
+        });
+        states.collect()
+    }
+
+    /// Draws a healthy address of the edge, and one of another edge that serves clients.
+    pub fn select_test_addresses(
+        &self,
+        edge_name: &str,
+    ) -> (Option<SocketAddr>, Option<SocketAddr>) {
+        let select_address = |condition: &dyn Fn(&Candidate) -> bool| {
+            let candidates = self.candidates.iter().filter(|edge| condition(edge));
+            let edge = candidates.choose(&mut rand::rng())?;
+            Some(SocketAddr::new(edge.address, edge.port))
+        };
+        (
+            select_address(&|edge| edge.name == edge_name && edge.healthy),
+            select_address(&|edge| edge.name != edge_name && edge.is_serving()),
+        )
+    }
+
     /// Draws edges from the nearest regions, and one address of each. Regions at equal distance are
     /// drawn from together.
     pub fn select_addresses(
@@ -204,7 +266,9 @@ mod tests {
                 has_usable_origin: true,
                 saturated: false,
                 draining: false,
+                cuts_downloads: false,
                 error: None,
+                is_unverified: false,
                 is_refusing: false,
                 is_quarantined: false,
                 last_success_time: Some(now),

@@ -14,8 +14,8 @@ use splitkey_link::{
     Credentials, Endpoint, PeerIdentity, Placement, Role,
     digest::{TOKEN_LIFETIME, TokenKey, TokenKeyId},
     fleet::{
-        Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Member,
-        MembershipDelta, SendHeartbeat,
+        AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply,
+        Member, MembershipDelta, SendHeartbeat, VERSION_INTERVAL,
     },
     rpc,
 };
@@ -179,17 +179,26 @@ impl HeartbeatSender {
     async fn send_heartbeats(self: Arc<Self>, origin: Endpoint) {
         let mut source_guard = None;
         let mut is_failing = false;
+        // The origin process, by its token key, that was last told the version, and when.
+        let mut announcement: Option<(TokenKeyId, Instant)> = None;
         loop {
             if source_guard.is_none() && !is_failing {
                 source_guard = self.membership_source.try_lock().ok();
             }
             let result = self.send_heartbeat(&origin, source_guard.is_some()).await;
             match &result {
-                Ok(()) if is_failing => tracing::info!(%origin, "heartbeats resumed"),
+                Ok(_) if is_failing => tracing::info!(%origin, "heartbeats resumed"),
                 Err(error) if !is_failing => tracing::warn!(%origin, "heartbeat failed: {error:#}"),
                 _ => {}
             }
             is_failing = result.is_err();
+            if let Ok(key_id) = result
+                && announcement
+                    .is_none_or(|(id, time)| id != key_id || time.elapsed() >= VERSION_INTERVAL)
+            {
+                announcement = Some((key_id, Instant::now()));
+                tokio::spawn(self.clone().announce_version(origin.clone()));
+            }
             source_guard = source_guard.filter(|_| !is_failing);
             let is_starting =
                 self.start_time.elapsed() < START_UP_TIME && (is_failing || source_guard.is_some());
@@ -202,7 +211,18 @@ impl HeartbeatSender {
         }
     }
 
-    async fn send_heartbeat(&self, origin: &Endpoint, is_source: bool) -> anyhow::Result<()> {
+    /// A failure only leaves the version out of the status.
+    async fn announce_version(self: Arc<Self>, origin: Endpoint) {
+        let version = env!("CARGO_PKG_VERSION").to_owned();
+        let call = self.client.invoke(AnnounceVersion, &origin, &version);
+        let _ = timeout(HEARTBEAT_TIMEOUT, call).await;
+    }
+
+    async fn send_heartbeat(
+        &self,
+        origin: &Endpoint,
+        is_source: bool,
+    ) -> anyhow::Result<TokenKeyId> {
         let heartbeat = Heartbeat {
             placement: self.placement.clone(),
             capacity_bytes_per_second: self.config.capacity.map(|capacity| capacity.as_u64()),
@@ -218,7 +238,7 @@ impl HeartbeatSender {
         if let Some(delta) = delta {
             self.apply_delta(delta);
         }
-        Ok(())
+        Ok(token_key.id())
     }
 
     fn apply_delta(&self, delta: MembershipDelta) {

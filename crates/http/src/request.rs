@@ -56,6 +56,8 @@ pub struct Request<'a> {
     pub keep_alive: bool,
     pub user_agent: Option<&'a [u8]>,
     pub referer: Option<&'a [u8]>,
+    /// The `splitkey-probe` field, with which a DNS server identifies itself.
+    pub probe_token: Option<&'a [u8]>,
     /// Bytes of input that the head occupies.
     pub length: usize,
     /// In lowercase and without a port. It is empty if an HTTP/1.0 request names none.
@@ -138,6 +140,7 @@ impl<'a> Request<'a> {
                 b"user-agent" => request.user_agent = Some(value),
                 b"want-digest" if !value.is_empty() => request.want_digest = Some(value),
                 b"referer" => request.referer = Some(value),
+                b"splitkey-probe" => request.probe_token = Some(value),
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {
                     for option in split_list(value) {
@@ -180,6 +183,10 @@ impl<'a> Request<'a> {
     pub(super) fn has_user_agent(&self, prefix: &str) -> bool {
         (self.user_agent.unwrap_or_default().get(..prefix.len()))
             .is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()))
+    }
+
+    pub fn get_host(&self) -> &str {
+        &self.host
     }
 
     pub fn get_protocol(&self) -> &'static str {

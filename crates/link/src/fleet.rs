@@ -22,6 +22,20 @@ impl Rpc for SendHeartbeat {
     type Reply = HeartbeatReply;
 }
 
+/// An edge states its release to each new origin process, and then every [`VERSION_INTERVAL`].
+/// Origins of release 0.1.0 answer 404.
+pub struct AnnounceVersion;
+
+impl Rpc for AnnounceVersion {
+    const ROUTE: Route = Route {
+        path: "/edge/version",
+        roles: &[Role::Edge],
+        limits: Limits::CONTROL,
+    };
+    type Request = String;
+    type Reply = ();
+}
+
 pub struct GetFleetStatus;
 
 impl Rpc for GetFleetStatus {
@@ -45,6 +59,7 @@ impl Rpc for GetFleetStatus {
 }
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+pub const VERSION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// An edge, as its peers know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

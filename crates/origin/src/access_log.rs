@@ -1,4 +1,4 @@
-//! The access log. Workers format lines, and one thread writes them.
+//! The access log and the outcome log. Workers format lines, and one thread per file writes them.
 
 use std::{
     fs::File,
@@ -6,12 +6,13 @@ use std::{
     net::IpAddr,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, Serializer};
+use splitkey_admin_api::evidence::Outcome;
 
 use crate::metrics::METRICS;
 
@@ -29,6 +30,8 @@ pub struct AccessLogConfig {
     pub path: Option<PathBuf>,
     /// `combined` (as nginx and Apache write it) or `json` (one object per line).
     pub format: AccessLogFormat,
+    /// A second file, which gets one JSON object when each response ends.
+    pub outcome_path: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,56 +49,74 @@ enum Message {
 
 struct Destination {
     path: PathBuf,
-    format: AccessLogFormat,
     file: Arc<Mutex<File>>,
     sender: mpsc::SyncSender<Message>,
 }
 
-/// The default value is a disabled log.
-#[derive(Clone, Default)]
-pub struct AccessLog(Option<Arc<Destination>>);
-
-impl AccessLog {
-    pub fn open(config: &AccessLogConfig) -> anyhow::Result<Self> {
-        let Some(path) = config.path.clone() else {
-            return Ok(Self(None));
-        };
-        let file = Arc::new(Mutex::new(open_file(&path)?));
+impl Destination {
+    fn open(path: &Path) -> anyhow::Result<Arc<Self>> {
+        let file = Arc::new(Mutex::new(open_file(path)?));
         let (sender, receiver) = mpsc::sync_channel(QUEUE_CAPACITY);
         let writer_file = file.clone();
         std::thread::Builder::new()
             .name("access-log".into())
             .spawn(move || write_messages(&receiver, &writer_file))?;
-        Ok(Self(Some(Arc::new(Destination {
-            path,
-            format: config.format,
+        Ok(Arc::new(Self {
+            path: path.to_owned(),
             file,
             sender,
-        }))))
+        }))
+    }
+}
+
+/// The default value is a disabled log.
+#[derive(Clone, Default)]
+pub struct AccessLog {
+    format: AccessLogFormat,
+    starts: Option<Arc<Destination>>,
+    outcomes: Option<Arc<Destination>>,
+}
+
+impl AccessLog {
+    pub fn open(config: &AccessLogConfig) -> anyhow::Result<Self> {
+        let open = |path: &Option<PathBuf>| path.as_deref().map(Destination::open).transpose();
+        anyhow::ensure!(
+            config.path.is_none() || config.path != config.outcome_path,
+            "key `access_log.outcome_path`: expected another file than access_log.path"
+        );
+        Ok(Self {
+            format: config.format,
+            starts: open(&config.path).context("key `access_log.path`")?,
+            outcomes: open(&config.outcome_path).context("key `access_log.outcome_path`")?,
+        })
     }
 
-    /// Opens the path again, after log rotation.
+    /// Opens the paths again, after log rotation. A failure of one does not affect the other.
     pub fn reopen(&self) -> anyhow::Result<()> {
-        if let Some(destination) = &self.0 {
-            *destination.file.lock() = open_file(&destination.path)?;
-        }
-        Ok(())
+        let reopen = |destination: &Option<Arc<Destination>>| {
+            if let Some(destination) = destination {
+                *destination.file.lock() = open_file(&destination.path)?;
+            }
+            anyhow::Ok(())
+        };
+        (reopen(&self.starts).context("key `access_log.path`"))
+            .and(reopen(&self.outcomes).context("key `access_log.outcome_path`"))
     }
 
     /// Blocks until the batches that workers have handed over are written.
     pub(crate) fn wait_until_written(&self) {
-        let (sender, receiver) = mpsc::channel();
-        if let Some(destination) = &self.0
-            && destination.sender.send(Message::Flush(sender)).is_ok()
-        {
-            let _ = receiver.recv();
+        for destination in self.starts.iter().chain(&self.outcomes) {
+            let (sender, receiver) = mpsc::channel();
+            if destination.sender.send(Message::Flush(sender)).is_ok() {
+                let _ = receiver.recv();
+            }
         }
     }
 }
 
 fn open_file(path: &Path) -> anyhow::Result<File> {
     let file = File::options().create(true).append(true).open(path);
-    file.with_context(|| format!("cannot open access_log.path {path:?}"))
+    file.with_context(|| format!("cannot open {path:?}"))
 }
 
 fn write_messages(receiver: &mpsc::Receiver<Message>, file: &Mutex<File>) {
@@ -173,6 +194,63 @@ impl Entry<'_> {
         serde_json::to_writer(&mut *output, &Line { time, entry: self })?;
         output.write_all(b"\n")
     }
+
+    /// Returns the members of an outcome's object that are known at the start, without the closing brace.
+    fn format_outcome_prefix(&self, host: &str) -> Box<[u8]> {
+        #[derive(Serialize)]
+        struct Prefix<'a> {
+            host: &'a str,
+            edge: &'a str,
+            claimed_client_address: IpAddr,
+            mode: &'a str,
+            method: &'a str,
+            target: &'a str,
+            status: u16,
+            body_length: u64,
+        }
+        let prefix = Prefix {
+            host,
+            edge: self.edge,
+            claimed_client_address: self.client_address,
+            mode: self.mode,
+            method: self.method,
+            target: self.target,
+            status: self.status,
+            body_length: self.body_length,
+        };
+        let mut output = Vec::with_capacity(256 + self.target.len());
+        serde_json::to_writer(&mut output, &prefix).expect("writing to a Vec cannot fail");
+        output[..output.len() - 1].into()
+    }
+}
+
+/// The end of a response. The byte counts are those of its body.
+pub(crate) struct End {
+    pub duration: Duration,
+    pub released_bytes: u64,
+    pub claimed_sent_bytes: u64,
+    pub outcome: Outcome,
+}
+
+impl End {
+    fn write_json(
+        &self,
+        prefix: &[u8],
+        time: SystemTime,
+        output: &mut Vec<u8>,
+    ) -> std::io::Result<()> {
+        output.write_all(prefix)?;
+        writeln!(
+            output,
+            r#","released_bytes":{},"claimed_sent_bytes":{},"outcome":"{}","duration_seconds":{}.{:03},"time":"{}"}}"#,
+            self.released_bytes,
+            self.claimed_sent_bytes,
+            self.outcome.as_str(),
+            self.duration.as_secs(),
+            self.duration.subsec_millis(),
+            humantime::format_rfc3339_millis(time),
+        )
+    }
 }
 
 /// Escapes as nginx does: quotes, backslashes and all but printable ASCII become `\xNN`.
@@ -183,33 +261,62 @@ fn write_escaped(text: &[u8], output: &mut Vec<u8>) -> std::io::Result<()> {
     })
 }
 
-/// One worker's unwritten lines.
+/// One worker's unwritten lines of both logs.
 pub(crate) struct LogBuffer {
+    format: AccessLogFormat,
+    starts: Option<LineBuffer>,
+    outcomes: Option<LineBuffer>,
+}
+
+impl LogBuffer {
+    pub fn new(log: &AccessLog) -> Self {
+        let create_buffer = |destination| LineBuffer {
+            destination,
+            lines: Vec::new(),
+        };
+        Self {
+            format: log.format,
+            starts: log.starts.clone().map(create_buffer),
+            outcomes: log.outcomes.clone().map(create_buffer),
+        }
+    }
+
+    /// Returns the `prefix` for [`Self::append_end`].
+    pub fn append_start(&mut self, host: &str, entry: &Entry) -> Box<[u8]> {
+        if let Some(buffer) = &mut self.starts {
+            buffer.append(|lines| match self.format {
+                AccessLogFormat::Combined => entry.write_combined(SystemTime::now(), lines),
+                AccessLogFormat::Json => entry.write_json(SystemTime::now(), lines),
+            });
+        }
+        (self.outcomes.as_ref()).map_or_else(Box::default, |_| entry.format_outcome_prefix(host))
+    }
+
+    pub fn append_end(&mut self, prefix: &[u8], end: &End) {
+        if let Some(buffer) = &mut self.outcomes {
+            buffer.append(|lines| end.write_json(prefix, SystemTime::now(), lines));
+        }
+    }
+
+    pub fn flush(&mut self) {
+        (self.starts.iter_mut().chain(&mut self.outcomes)).for_each(LineBuffer::flush);
+    }
+}
+
+struct LineBuffer {
     destination: Arc<Destination>,
     lines: Vec<u8>,
 }
 
-impl LogBuffer {
-    /// Returns `None` if the log is disabled.
-    pub fn new(log: &AccessLog) -> Option<Self> {
-        Some(Self {
-            destination: log.0.clone()?,
-            lines: Vec::new(),
-        })
-    }
-
-    pub fn append(&mut self, entry: &Entry) {
-        let result = match self.destination.format {
-            AccessLogFormat::Combined => entry.write_combined(SystemTime::now(), &mut self.lines),
-            AccessLogFormat::Json => entry.write_json(SystemTime::now(), &mut self.lines),
-        };
-        result.expect("writing to a Vec cannot fail");
+impl LineBuffer {
+    fn append(&mut self, write_line: impl FnOnce(&mut Vec<u8>) -> std::io::Result<()>) {
+        write_line(&mut self.lines).expect("writing to a Vec cannot fail");
         if self.lines.len() >= BATCH_LENGTH {
             self.flush();
         }
     }
 
-    pub fn flush(&mut self) {
+    fn flush(&mut self) {
         let length = self.lines.len();
         let message = Message::Lines(std::mem::take(&mut self.lines));
         if length > 0 && self.destination.sender.try_send(message).is_err() {
@@ -218,7 +325,7 @@ impl LogBuffer {
     }
 }
 
-impl Drop for LogBuffer {
+impl Drop for LineBuffer {
     fn drop(&mut self) {
         self.flush();
     }

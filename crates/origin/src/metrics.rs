@@ -49,6 +49,7 @@ pub(crate) struct Metrics {
     /// Indexed by `Mode`.
     pub handshakes: [IntCounter; Mode::ALL.len()],
     pub responses: IntCounterVec,
+    pub probes: IntCounterVec,
     pub connection_errors: IntCounterVec,
     pub mac_failures: IntCounterVec,
     pub dropped_log_bytes: IntCounter,
@@ -82,6 +83,11 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         responses: register_int_counter_vec!(
             "splitkey_origin_responses_total",
             "Responses started.",
+            &["status"]
+        )?,
+        probes: register_int_counter_vec!(
+            "splitkey_origin_probes_total",
+            "Responses to the probes of DNS servers.",
             &["status"]
         )?,
         connection_errors: register_int_counter_vec!(

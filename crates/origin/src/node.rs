@@ -19,6 +19,7 @@ use crate::{
     access_log::AccessLog,
     admission::Admission,
     config::OriginConfig,
+    evidence::Evidence,
     fill,
     fleet::Fleet,
     lease::LeaseFile,
@@ -52,7 +53,7 @@ fn open_files<'a>(
             format!("key `origins`: no entry has the name in this origin's certificate, {name:?}")
         })?;
     let certificates = SiteCertificates::load(&config.tls).context("key `tls.certificates`")?;
-    let access_log = AccessLog::open(&config.access_log).context("key `access_log.path`")?;
+    let access_log = AccessLog::open(&config.access_log)?;
     Ok((endpoint, certificates, access_log))
 }
 
@@ -100,7 +101,9 @@ impl OriginNode {
         let fleet = Fleet::start(catalog.clone(), token_signer.clone());
         let (sha256_cache, hashing) = relay::Sha256Cache::new(store.clone());
         splitkey_link::spawn_supervised(hashing);
+        let evidence = Evidence::default();
         let dependencies = relay::Dependencies {
+            evidence: evidence.clone(),
             sha256_cache,
             certificates: certificates.clone(),
             http: config.http.clone(),
@@ -120,6 +123,7 @@ impl OriginNode {
         )?;
 
         let reporter = Reporter {
+            evidence,
             catalog: catalog.clone(),
             fleet: fleet.clone(),
             admission: admission.clone(),
@@ -185,7 +189,7 @@ impl OriginNode {
     }
 
     pub fn reopen_access_log(&self) -> anyhow::Result<()> {
-        self.access_log.reopen().context("key `access_log.path`")
+        self.access_log.reopen()
     }
 
     /// Refuses new connections and returns when the responses in progress have finished.

@@ -88,10 +88,14 @@ fn status_and_its_page_show_traffic_and_failures() -> Result<()> {
 }
 
 #[test]
-fn every_metric_is_documented_and_every_alert_has_its_metrics() -> Result<()> {
+fn every_metric_is_documented_and_every_alert_and_panel_has_its_metrics() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     cluster.publish_files(&[("file", "content")])?;
     cluster.get(0, "/file")?;
+    wait_until("the origin has counted the edge's response", || {
+        (cluster.read_metrics())
+            .is_ok_and(|metrics| metrics.sum("splitkey_origin_edge_responses_total") > 0.0)
+    })?;
     let metrics = cluster.read_metrics()?;
     assert_eq!(metrics.sum("splitkey_ready"), 2.0);
     let names: Vec<_> = metrics
@@ -111,14 +115,21 @@ fn every_metric_is_documented_and_every_alert_has_its_metrics() -> Result<()> {
             "docs/operations.md lacks {family}"
         );
     }
-    let rules = include_str!("../../../packaging/alerts.yml");
-    let words =
-        rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    for name in words.filter(|word| word.starts_with("splitkey_")) {
-        assert!(
-            names.contains(&name),
-            "packaging/alerts.yml uses {name}, which no node exports"
-        );
+    let dashboard = include_str!("../../../packaging/grafana-dashboard.json");
+    let panels = &serde_json::from_str::<Value>(dashboard)?["panels"];
+    assert_contains(&panels[1]["targets"][0]["expr"].to_string(), &["splitkey_"]);
+    for (file, text) in [
+        ("alerts.yml", include_str!("../../../packaging/alerts.yml")),
+        ("grafana-dashboard.json", dashboard),
+    ] {
+        let words =
+            text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+        for name in words.filter(|word| word.starts_with("splitkey_")) {
+            assert!(
+                names.contains(&name),
+                "packaging/{file} uses {name}, which no node exports"
+            );
+        }
     }
     Ok(())
 }

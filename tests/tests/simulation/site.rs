@@ -100,6 +100,7 @@ impl Site {
             certificates: self.certificates.clone(),
             http: Default::default(),
             admission: Admission::new(admission),
+            evidence: Default::default(),
             access_log: AccessLog::open(&Default::default())?,
             store: self.store.clone(),
             tagging: Tagging::new(&tagging, self.store.clone()),

@@ -35,6 +35,8 @@ struct Shared {
     is_corrupting: AtomicBool,
     is_discarding: AtomicBool,
     is_record_aligned: AtomicBool,
+    /// A connection that reaches its byte limit is closed instead of held.
+    is_cutting: AtomicBool,
     next_byte_limit: Mutex<Option<u64>>,
     default_byte_limit: Mutex<Option<u64>>,
     upload_byte_limit: Mutex<Option<u64>>,
@@ -127,6 +129,12 @@ impl Proxy {
     /// Like [`Self::hold_next_connection_after`], for every later connection.
     pub fn hold_new_connections_after(&self, byte_count: Option<u64>) {
         *self.shared.default_byte_limit.lock() = byte_count;
+    }
+
+    /// Closes every later connection once it has sent `byte_count` bytes to the client.
+    pub fn cut_new_connections_after(&self, byte_count: Option<u64>) {
+        self.shared.is_cutting.store(byte_count.is_some(), SeqCst);
+        self.hold_new_connections_after(byte_count);
     }
 
     /// Makes every later connection stop once it has sent `byte_count` bytes to the server.
@@ -289,9 +297,11 @@ async fn forward_bytes(
     };
     tokio::try_join!(read_chunks, write_chunks)?;
     if reader.limit() == 0 {
-        let cancellation = shared.held_cancellation.lock().clone();
-        shared.held_count.fetch_add(1, SeqCst);
-        cancellation.cancelled().await;
+        if !shared.is_cutting.load(SeqCst) {
+            let cancellation = shared.held_cancellation.lock().clone();
+            shared.held_count.fetch_add(1, SeqCst);
+            cancellation.cancelled().await;
+        }
         return Err(io::ErrorKind::ConnectionAborted.into());
     }
     writer.shutdown().await

@@ -208,6 +208,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     pub fn close_route(&mut self, links: &mut Slab<Link>) {
         if let Some(Route { link_index, id }) = self.route.take() {
             links[link_index].candidate.connection_count -= 1;
+            // Without the last credit, the origin would count a complete response as cut.
+            let drained = self.queue.drained_length;
+            if drained > self.credited_length {
+                links[link_index].send_later(id, EdgeFrame::Credit { drained });
+            }
             links[link_index].send_later(id, EdgeFrame::Close);
         }
     }

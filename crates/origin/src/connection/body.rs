@@ -162,8 +162,11 @@ impl Established {
         }
         if !body.is_finished() {
             self.phase = Phase::Sending(body);
-        } else if body.is_last {
-            self.start_closing(Alert::CloseNotify, context);
+        } else {
+            self.outcomes.set_end(self.transport.get_queued_length());
+            if body.is_last {
+                self.start_closing(Alert::CloseNotify, context);
+            }
         }
         context.peer.share.charge_body(length);
     }

@@ -14,6 +14,7 @@ use super::{FrameQueue, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
     admission::{Controller, EdgeShare, Refusal},
+    evidence::{Evidence, Recorder},
     metrics::{METRICS, ResponseCounts},
     tagging::{LinkId, TagPort},
 };
@@ -30,6 +31,7 @@ pub(crate) struct Peer {
     /// Responses and spliced bytes that have not been reported to `share` yet.
     pub response_count: u64,
     pub offloaded_length: u64,
+    pub recorder: Recorder,
 }
 
 impl Peer {
@@ -40,6 +42,7 @@ impl Peer {
     }
 
     pub fn report_counts(&mut self) {
+        self.recorder.flush();
         let response_count = std::mem::take(&mut self.response_count);
         if response_count > 0 {
             self.share
@@ -60,7 +63,8 @@ pub(crate) struct Environment {
     pub sha256_cache: Sha256Cache,
     pub port: TagPort,
     pub token_signer: Arc<TokenSigner>,
-    pub log: Option<LogBuffer>,
+    pub log: LogBuffer,
+    pub evidence: Evidence,
     pub response_counts: ResponseCounts,
     /// Blobs served since the last new link or read error. They are known to be in the store, and
     /// serving them again probably causes no more fill.

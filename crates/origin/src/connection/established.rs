@@ -17,6 +17,7 @@ use super::{
     body::OriginBody,
     count_error,
     input::{InputWindow, RequestBuffer},
+    outcomes::OutcomeTracker,
     pipeline::PipelineWindow,
     transport::Alert,
     unread::UnreadResponses,
@@ -68,6 +69,7 @@ pub(crate) struct Established {
     pub(super) client_address: IpAddr,
     pub(super) client: ClientShare,
     pub(super) unread: UnreadResponses,
+    pub(super) outcomes: OutcomeTracker,
     pub(super) phase: Phase,
     pub(super) requests: RequestBuffer,
     /// The barriers that were asked for and have not completed. They complete in order.
@@ -89,6 +91,7 @@ impl Established {
         client: ClientShare,
         window: InputWindow,
         burst_length: u64,
+        handshake_duration: Duration,
         now: Instant,
     ) -> Self {
         Self {
@@ -96,6 +99,7 @@ impl Established {
             client_address,
             unread: UnreadResponses::new(&client),
             client,
+            outcomes: OutcomeTracker::new(handshake_duration),
             phase: Phase::IDLE,
             requests: RequestBuffer::default(),
             pending_barrier_count: 0,
@@ -135,6 +139,7 @@ impl Established {
         if progress > 0 {
             self.pipeline_window.record_progress(progress, context.now);
             self.unread.apply_credit(drained_length);
+            self.record_progress(context);
             self.progressed_at = context.now;
         }
         Ok(())
@@ -185,6 +190,7 @@ impl Established {
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
+        self.record_progress(context);
         self.pipeline_window.record_progress(0, context.now);
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();

@@ -130,6 +130,7 @@ impl Handshaking {
                     self.client.clone(),
                     self.window,
                     burst_length,
+                    context.now - self.started_at,
                     context.now,
                 )))
             }

@@ -9,6 +9,7 @@ mod established;
 mod frame_queue;
 mod handshake;
 mod input;
+mod outcomes;
 mod pipeline;
 mod requests;
 mod sha256_cache;
@@ -27,6 +28,7 @@ pub(crate) use self::{
     established::Established,
     frame_queue::FrameQueue,
     input::InputOffset,
+    outcomes::Ending,
     transport::Transport,
 };
 use crate::{admission::ConnectionPermit, metrics::METRICS, tagging::TagPort};
@@ -173,6 +175,13 @@ impl Connection {
         };
         self.is_scheduled = !matches!(need, Need::Event | Need::Barrier(_));
         Ok(need)
+    }
+
+    /// Gives each response that has not ended its outcome.
+    pub fn record_ending(&mut self, ending: Ending, context: &mut Context) {
+        if let State::Established(established) = &mut self.state {
+            established.record_ending(ending, context);
+        }
     }
 
     /// Discards the connection's keys.

@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
+use splitkey_admin_api::evidence::ByteKind;
 use splitkey_catalog::FreshState;
 use splitkey_http::{Body, ListingBody, Request, RequestError, Response};
 use splitkey_link::{
@@ -19,7 +20,6 @@ use super::{
     unread::{HEAD_COST, estimate_cost},
 };
 use crate::{
-    access_log::Entry,
     admission::{BodyPermit, Queue, Refusal, Stage, Work},
     tagging::INLINE_LIMIT,
 };
@@ -265,11 +265,14 @@ impl Established {
                 None
             }
         };
+        let body_length = response.body.get_length();
         if let Body::Blob(blob, parts) = &mut response.body
             && self.transport.get_mode() == Mode::Digest
             && request.method != "HEAD"
         {
             context.environment.store.grant_lease(*blob);
+            let counts = &mut context.peer.recorder.get_observations().counts;
+            counts.bytes[ByteKind::Digest as usize] += body_length;
             let signer = &context.environment.token_signer;
             let manifest = signer.create_manifest(&context.peer.identity, *blob, mem::take(parts));
             response.body =
@@ -358,30 +361,7 @@ impl Established {
         permit: Option<BodyPermit>,
         context: &mut Context,
     ) {
-        let mode = self.transport.get_mode();
-        context.peer.response_count += 1;
-        context
-            .environment
-            .response_counts
-            .increment(response.status);
-        if let Some(log) = &mut context.environment.log {
-            log.append(&Entry {
-                client_address: self.client_address,
-                edge: &context.peer.identity.name,
-                mode: mode.as_str(),
-                method: request.method,
-                target: request.target,
-                protocol: request.get_protocol(),
-                status: response.status.as_u16(),
-                body_length: if request.method == "HEAD" {
-                    0
-                } else {
-                    response.body.get_length()
-                },
-                referer: request.referer,
-                user_agent: request.user_agent,
-            });
-        }
+        let open_response = self.record_start(request, &response, context);
         (self.progressed_at, self.deferred_since) = (context.now, None);
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
         let (site, date) = (&context.environment.site, &context.environment.date);
@@ -390,7 +370,9 @@ impl Established {
         self.transport.write(head.into(), context);
         // A record's overhead in an ordinary session makes the real end slightly later.
         let end = self.transport.get_queued_length() + body.get_length();
-        self.unread.add_response(end, cost);
+        let log_cost =
+            (self.outcomes).add_response(open_response, self.transport.get_queued_length());
+        self.unread.add_response(end, cost + log_cost);
         if is_refusal {
             self.transport
                 .prioritize_output(&mut context.environment.port);
@@ -418,7 +400,10 @@ impl Established {
         if let Some(mut body) = origin_body {
             body.is_last = !request.keep_alive;
             self.phase = Phase::Sending(Box::new(body));
-        } else if !request.keep_alive {
+            return;
+        }
+        self.outcomes.set_end(self.transport.get_queued_length());
+        if !request.keep_alive {
             self.start_closing(Alert::CloseNotify, context);
         }
     }

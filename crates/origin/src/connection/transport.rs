@@ -140,6 +140,10 @@ impl Transport {
         self.lengths.queued
     }
 
+    pub(super) fn get_emitted_length(&self) -> u64 {
+        self.lengths.emitted
+    }
+
     pub(super) fn get_drained_length(&self) -> u64 {
         self.lengths.drained
     }

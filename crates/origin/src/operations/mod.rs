@@ -1,5 +1,7 @@
 //! Status, revocation and credential renewal.
 
+mod chart;
+mod history;
 mod page;
 mod renewal;
 mod report;

@@ -24,23 +24,27 @@ pub struct TrafficWindow {
 
 impl TrafficWindow {
     /// Takes this origin's and each edge's cumulative count of sent bytes. The first count of an
-    /// edge adds nothing, and neither does one that a restart has reset.
+    /// edge adds nothing, and neither does one that a restart has reset. Returns the
+    /// increases of the origin's count and of the edges' sum.
     pub fn record_counters(
         &mut self,
         now: Instant,
         origin_counter: u64,
         edge_counters: HashMap<String, u64>,
-    ) {
+    ) -> (f64, f64) {
         let increases = (edge_counters.iter())
             .filter_map(|(name, counter)| counter.checked_sub(*self.edge_counters.get(name)?));
+        let sent_bytes = (origin_counter - self.origin_counter) as f64;
+        let delivered_bytes = increases.fold(0.0, |sum, increase| sum + increase as f64);
         self.intervals.push_back(Interval {
             end: now,
-            sent_bytes: (origin_counter - self.origin_counter) as f64,
-            delivered_bytes: increases.fold(0.0, |sum, increase| sum + increase as f64),
+            sent_bytes,
+            delivered_bytes,
         });
         self.intervals
             .retain(|interval| now - interval.end < WINDOW);
         (self.origin_counter, self.edge_counters) = (origin_counter, edge_counters);
+        (sent_bytes, delivered_bytes)
     }
 
     /// Returns the means over the whole [`WINDOW`], so that the rates of origins with different

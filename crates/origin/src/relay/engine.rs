@@ -31,7 +31,7 @@ use crate::{
     access_log::LogBuffer,
     admission::{Admission, EdgeIndex, Queue, Stage, Work, count_items_ahead},
     connection::{
-        Connection, Context, Environment, Established, InputOffset, Need, Peer, Transition,
+        Connection, Context, Ending, Environment, Established, InputOffset, Need, Peer, Transition,
     },
     metrics::{METRICS, SentKind, add_link_overhead},
 };
@@ -101,6 +101,7 @@ impl Engine {
                 port: dependencies.tagging.create_port(waker),
                 token_signer: dependencies.token_signer.clone(),
                 log: LogBuffer::new(&dependencies.access_log),
+                evidence: dependencies.evidence.clone(),
                 response_counts: Default::default(),
                 served_blobs: quick_cache::unsync::Cache::new(Environment::MAX_SERVED_BLOB_COUNT),
                 listing_lengths: quick_cache::unsync::Cache::new(
@@ -148,6 +149,7 @@ impl Engine {
         let peer = Peer {
             share: self.admission.get_edge_share(&identity.name),
             tag_link: self.environment.port.open_link(&identity.name),
+            recorder: self.environment.evidence.create_recorder(&identity.name),
             identity,
             output: Default::default(),
             is_draining: false,
@@ -165,9 +167,17 @@ impl Engine {
 
     /// Drops the link's connections and their keys. They never move to another link.
     pub fn remove_link(&mut self, index: LinkIndex) {
-        let link = self.links.remove(index);
-        self.connections
-            .retain(|_, (link_index, _)| *link_index != index);
+        let mut link = self.links.remove(index);
+        let context = &mut Context {
+            now: link.received_at,
+            peer: &mut link.peer,
+            environment: &mut self.environment,
+        };
+        for key in link.connections.values() {
+            if let Some((_, mut connection)) = self.connections.remove(*key) {
+                connection.record_ending(Ending::LinkLost, context);
+            }
+        }
         self.environment.port.close_link(link.peer.tag_link);
         self.scheduler
             .remove_link(link.get_edge_index(), index, link.handshake_queue.len());
@@ -226,7 +236,9 @@ impl Engine {
                 }
                 // The frame crossed this origin's Close.
                 (_, None) => {}
-                (EdgeFrame::Close, Some(key)) => self.remove_connection(key),
+                (EdgeFrame::Close, Some(key)) => {
+                    self.remove_connection(key, Ending::ClosedByEdge, now)
+                }
                 (EdgeFrame::ClientEof, Some(key)) => {
                     self.update(key, now, |connection, _| connection.handle_client_eof())
                 }
@@ -283,9 +295,15 @@ impl Engine {
         Ok(())
     }
 
-    fn remove_connection(&mut self, key: ConnectionKey) {
-        if let Some((index, connection)) = self.connections.remove(key) {
+    fn remove_connection(&mut self, key: ConnectionKey, ending: Ending, now: Instant) {
+        if let Some((index, mut connection)) = self.connections.remove(key) {
             self.links[index].connections.remove(&connection.id);
+            let context = &mut Context {
+                now,
+                peer: &mut self.links[index].peer,
+                environment: &mut self.environment,
+            };
+            connection.record_ending(ending, context);
             connection.close(&mut self.environment.port);
             METRICS.open_connections.dec();
         }
@@ -336,7 +354,7 @@ impl Engine {
                 link.peer
                     .output
                     .push(SentKind::Control, id, OriginFrame::Close(reason));
-                self.remove_connection(key);
+                self.remove_connection(key, Ending::ClosedByOrigin(reason), now);
             }
         }
     }
@@ -591,7 +609,7 @@ impl Engine {
             });
         }
         self.environment.response_counts.flush();
-        self.environment.log.iter_mut().for_each(LogBuffer::flush);
+        self.environment.log.flush();
         (self.links.iter_mut())
             .filter_map(|(index, link)| {
                 Some((

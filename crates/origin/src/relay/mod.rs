@@ -36,6 +36,7 @@ pub use crate::connection::Sha256Cache;
 use crate::{
     access_log::AccessLog,
     admission::{Admission, MAX_LINKS_PER_EDGE},
+    evidence::Evidence,
     tagging::Tagging,
 };
 
@@ -46,6 +47,7 @@ pub struct Dependencies {
     pub http: HttpConfig,
     pub admission: Admission,
     pub access_log: AccessLog,
+    pub evidence: Evidence,
     pub store: BlobStore,
     pub sha256_cache: Sha256Cache,
     pub tagging: Tagging,

@@ -16,6 +16,7 @@ impl ConfigFile for OriginConfig {
         paths.push(&mut self.data_directory);
         paths.extend(&mut self.ca_private_key);
         paths.extend(&mut self.access_log.path);
+        paths.extend(&mut self.access_log.outcome_path);
         for files in &mut self.tls.certificates {
             paths.extend([&mut files.certificate_chain, &mut files.private_key]);
         }

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::ensure;
 use splitkey_admin_api::{
-    status::{EdgeStatus, OriginStatus, SiteStatus, collect_status},
+    status::{EdgeStatus, OriginStatus, RegionStatus, SiteStatus, collect_status},
     view::{Cell, Row},
 };
 
@@ -48,14 +48,11 @@ fn format_status(status: &SiteStatus) -> String {
             ]
         })
         .collect();
-    let errors = (status.origins.iter()).filter_map(|origin| {
-        Some(format!(
-            "{}: {}\n",
-            origin.endpoint.name,
-            origin.error.as_ref()?
-        ))
-    });
+    let problems = status.summarize_problems().into_iter();
     let mut sections = vec![
+        String::from_iter(
+            problems.map(|(subjects, message)| format!("(!) {subjects}: {message}\n")),
+        ),
         format_table(&figures),
         format_rows(
             status
@@ -64,7 +61,13 @@ fn format_status(status: &SiteStatus) -> String {
                 .map(OriginStatus::create_row)
                 .collect(),
         ),
-        errors.collect(),
+        format_rows(
+            status
+                .regions
+                .iter()
+                .map(RegionStatus::create_row)
+                .collect(),
+        ),
         format_rows(status.edges.iter().map(EdgeStatus::create_row).collect()),
     ];
     sections.retain(|section| !section.is_empty());

@@ -16,6 +16,8 @@ use futures::{StreamExt, future::join_all, stream};
 use rustix::process::{Resource, getrlimit};
 use splitkey_admin_api::{
     credentials::ProbeQuorum,
+    evidence::DnsState,
+    problems::{EdgeProblem, find_edge_problem},
     status::{CertificateStatus, EdgeStatus, collect_status},
 };
 use splitkey_edge::config::EdgeConfig;
@@ -305,8 +307,23 @@ async fn check_edges(findings: &mut Findings, credentials: &Credentials, edges: 
         .collect()
         .await;
     for (edge, result) in edges.iter().zip(&results) {
-        if let Err(error) = result {
-            findings.report(Severity::Warning, &edge.name, error);
+        match (result, find_edge_problem(edge)) {
+            (_, Some((EdgeProblem::CutsDownloads, message))) => {
+                // Without a failed test download, one aborting client can be the cause.
+                let is_certain = edge.dns_state == Some(DnsState::CutsDownloads)
+                    || edge
+                        .cut_finding
+                        .is_some_and(|finding| finding.is_widespread());
+                let severity = if is_certain {
+                    Severity::Failure
+                } else {
+                    Severity::Warning
+                };
+                findings.report(severity, &edge.name, message);
+            }
+            (Err(error), _) => findings.report(Severity::Warning, &edge.name, error),
+            (Ok(()), Some((_, message))) => findings.report(Severity::Warning, &edge.name, message),
+            (Ok(()), None) => {}
         }
     }
     let reachable_count = results.iter().flatten().count();

@@ -1,5 +1,7 @@
 //! `splitkey dns` in front of a running cluster, queried with dig.
 
+mod evidence;
+
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
@@ -25,7 +27,11 @@ struct Deployment {
 
 impl Deployment {
     fn start(origin_count: usize) -> Result<Self> {
-        let cluster = Cluster::start_with(ClusterOptions::new(origin_count, 4).with_regions(2))?;
+        Self::start_with(ClusterOptions::new(origin_count, 4))
+    }
+
+    fn start_with(options: ClusterOptions) -> Result<Self> {
+        let cluster = Cluster::start_with(options.with_regions(2))?;
         cluster.publish_seeded_file("/probe", 1, 40_000)?;
         let mut proxies = Vec::new();
         for (index, edge) in cluster.edges.iter().enumerate() {
@@ -246,7 +252,7 @@ fn authentic_503_counts_as_healthy() -> Result<()> {
     origins[2].kill()?;
     wait_until("several rounds of probes get 503", || {
         origins[0].read_metrics().is_ok_and(|metrics| {
-            metrics.sum(r#"splitkey_origin_responses_total{status="503"}"#) >= 12.0
+            metrics.sum(r#"splitkey_origin_probes_total{status="503"}"#) >= 12.0
         })
     })?;
     wait_until("every edge is healthy", || {

@@ -1,0 +1,236 @@
+//! Follows each response from its start to its outcome, for the logs and the edge's evidence.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use http::StatusCode;
+use splitkey_admin_api::{
+    cuts::{MIN_THRESHOLD, NetworkHash, SampleFile},
+    evidence::{ByteKind, Outcome},
+};
+use splitkey_http::{Body, Request, Response};
+use splitkey_link::frame::CloseReason;
+use splitkey_tls::Mode;
+
+use super::{Context, Established};
+use crate::{
+    access_log::{End, Entry},
+    metrics::METRICS,
+};
+
+const MAX_SAMPLE_PATH_LENGTH: usize = 1024;
+
+/// Why a connection ends.
+#[derive(Clone, Copy)]
+pub(crate) enum Ending {
+    ClosedByEdge,
+    ClosedByOrigin(CloseReason),
+    LinkLost,
+}
+
+/// A response that has started. Offsets count the connection's output, as credits do.
+pub(super) struct OpenResponse {
+    body_start: u64,
+    /// `u64::MAX` until the whole body is queued.
+    end: u64,
+    body_length: u64,
+    started_at: Instant,
+    /// The start of its line in the outcome log, if that is enabled.
+    log_prefix: Box<[u8]>,
+}
+
+pub(super) struct OutcomeTracker {
+    responses: VecDeque<OpenResponse>,
+    /// Until the first request shows whether the client is a DNS server.
+    handshake_duration: Option<Duration>,
+    is_probe: bool,
+    counted_released_length: u64,
+    counted_drained_length: u64,
+}
+
+impl OutcomeTracker {
+    pub fn new(handshake_duration: Duration) -> Self {
+        Self {
+            responses: VecDeque::new(),
+            handshake_duration: Some(handshake_duration),
+            is_probe: false,
+            counted_released_length: 0,
+            counted_drained_length: 0,
+        }
+    }
+
+    /// Returns the memory that `response` occupies until it ends.
+    pub fn add_response(&mut self, response: Option<OpenResponse>, body_start: u64) -> u64 {
+        response.map_or(0, |response| {
+            let cost = response.log_prefix.len() as u64;
+            self.responses.push_back(OpenResponse {
+                body_start,
+                ..response
+            });
+            cost
+        })
+    }
+
+    /// Records that the last response is queued up to its `end`.
+    pub fn set_end(&mut self, end: u64) {
+        if let Some(response) = self.responses.back_mut() {
+            response.end = response.end.min(end);
+        }
+    }
+}
+
+impl Established {
+    /// Logs and counts the start of `response`. Returns `None` for a probe.
+    pub(super) fn record_start(
+        &mut self,
+        request: &Request,
+        response: &Response,
+        context: &mut Context,
+    ) -> Option<OpenResponse> {
+        let (environment, peer) = (&mut *context.environment, &mut *context.peer);
+        let (tracker, mode) = (&mut self.outcomes, self.transport.get_mode());
+        let handshake_duration = tracker.handshake_duration.take();
+        tracker.is_probe =
+            (request.probe_token).is_some_and(|token| environment.evidence.is_probe_token(token));
+        if tracker.is_probe {
+            (METRICS
+                .probes
+                .with_label_values(&[response.status.as_str()]))
+            .inc();
+            if handshake_duration.is_some() && mode == Mode::Split {
+                (peer.share).update_statistics(|statistics| statistics.split_connections -= 1);
+            }
+            return None;
+        }
+        let body_length = match request.method {
+            "HEAD" => 0,
+            _ => response.body.get_length(),
+        };
+        peer.response_count += 1;
+        environment.response_counts.increment(response.status);
+        let observations = peer.recorder.get_observations();
+        handshake_duration.inspect(|duration| observations.counts.add_handshake(*duration));
+        if body_length >= MIN_THRESHOLD {
+            let cuts = &mut observations.cuts;
+            cuts.add_start(NetworkHash::new(self.client_address), body_length);
+            if (cuts.sample_file.as_ref()).is_none_or(|file| file.length < body_length)
+                && let Some(file) = create_sample_file(request, response)
+            {
+                cuts.sample_file = Some(file);
+            }
+        }
+        let log_prefix = environment.log.append_start(
+            request.get_host(),
+            &Entry {
+                client_address: self.client_address,
+                edge: &peer.identity.name,
+                mode: mode.as_str(),
+                method: request.method,
+                target: request.target,
+                protocol: request.get_protocol(),
+                status: response.status.as_u16(),
+                body_length,
+                referer: request.referer,
+                user_agent: request.user_agent,
+            },
+        );
+        Some(OpenResponse {
+            body_start: 0,
+            end: u64::MAX,
+            body_length,
+            started_at: context.now,
+            log_prefix,
+        })
+    }
+
+    /// Counts the bytes since the last call, and ends the responses that the edge has drained.
+    pub(super) fn record_progress(&mut self, context: &mut Context) {
+        let tracker = &mut self.outcomes;
+        let (released_length, drained_length) = (
+            self.transport.get_emitted_length(),
+            self.transport.get_drained_length(),
+        );
+        let released = released_length - tracker.counted_released_length;
+        let drained = drained_length - tracker.counted_drained_length;
+        if (released, drained) == (0, 0) || tracker.handshake_duration.is_some() {
+            return;
+        }
+        tracker.counted_released_length = released_length;
+        tracker.counted_drained_length = drained_length;
+        let bytes = &mut context.peer.recorder.get_observations().counts.bytes;
+        if tracker.is_probe {
+            bytes[ByteKind::Probe as usize] += released;
+        } else {
+            bytes[ByteKind::Released as usize] += released;
+            bytes[ByteKind::Claimed as usize] += drained;
+        }
+        while let Some(response) =
+            (self.outcomes.responses).pop_front_if(|response| response.end <= drained_length)
+        {
+            self.record_outcome(&response, Outcome::ClaimedSent, context);
+        }
+        // A long pipeline's capacity is no longer charged to the client.
+        let responses = &mut self.outcomes.responses;
+        responses.shrink_to(4 * responses.len().max(8));
+    }
+
+    /// Ends every response of a connection that is about to be dropped.
+    pub(super) fn record_ending(&mut self, ending: Ending, context: &mut Context) {
+        self.record_progress(context);
+        let send_timeout = context.environment.site.get_config().send_timeout;
+        let is_stalled = context.has_elapsed(self.progressed_at, send_timeout)
+            && self.transport.get_emitted_length() > self.transport.get_drained_length();
+        let outcome = match ending {
+            Ending::ClosedByEdge | Ending::ClosedByOrigin(CloseReason::BadRecordMac) => {
+                Outcome::Cut
+            }
+            Ending::ClosedByOrigin(CloseReason::Finished) => Outcome::Released,
+            Ending::ClosedByOrigin(_) if is_stalled => Outcome::Stalled,
+            Ending::ClosedByOrigin(_) => Outcome::Aborted,
+            Ending::LinkLost => Outcome::LinkLost,
+        };
+        for response in std::mem::take(&mut self.outcomes.responses) {
+            self.record_outcome(&response, outcome, context);
+        }
+    }
+
+    fn record_outcome(&self, response: &OpenResponse, outcome: Outcome, context: &mut Context) {
+        let to_body_length =
+            |offset: u64| (offset.saturating_sub(response.body_start)).min(response.body_length);
+        let claimed_sent_bytes = to_body_length(self.transport.get_drained_length());
+        let duration = context.now - response.started_at;
+        let observations = context.peer.recorder.get_observations();
+        observations.counts.responses[outcome as usize] += 1;
+        observations.counts.response_seconds += duration.as_secs_f64();
+        if matches!(outcome, Outcome::Cut | Outcome::Stalled) {
+            let network = NetworkHash::new(self.client_address);
+            (observations.cuts).add_cut(network, response.body_length, claimed_sent_bytes);
+        }
+        let end = End {
+            duration,
+            released_bytes: to_body_length(self.transport.get_emitted_length()),
+            claimed_sent_bytes,
+            outcome,
+        };
+        (context.environment.log).append_end(&response.log_prefix, &end);
+    }
+}
+
+fn create_sample_file(request: &Request, response: &Response) -> Option<SampleFile> {
+    let Body::Blob(blob, _) = &response.body else {
+        return None;
+    };
+    let path = request.target.split('?').next()?;
+    let is_usable = matches!(
+        response.status,
+        StatusCode::OK | StatusCode::PARTIAL_CONTENT
+    ) && path.starts_with('/')
+        && path.len() <= MAX_SAMPLE_PATH_LENGTH;
+    is_usable.then(|| SampleFile {
+        length: blob.size,
+        host: request.get_host().to_owned(),
+        path: path.to_owned(),
+    })
+}

@@ -1,0 +1,130 @@
+//! The evidence as Prometheus metrics.
+
+use std::collections::HashMap;
+
+use prometheus::{
+    CounterVec, IntCounterVec, IntGaugeVec, register_counter_vec, register_int_counter_vec,
+    register_int_gauge_vec,
+};
+use splitkey_admin_api::evidence::{
+    ByteKind, Counts, DnsState, HANDSHAKE_BOUNDS_MILLISECONDS, Outcome,
+};
+use splitkey_link::fleet::EdgeStatus;
+
+pub(crate) struct EvidenceMetrics {
+    responses: IntCounterVec,
+    bytes: IntCounterVec,
+    handshakes: IntCounterVec,
+    handshake_seconds: CounterVec,
+    response_seconds: CounterVec,
+    handshake_buckets: IntCounterVec,
+    excluded: IntGaugeVec,
+    /// The `region` label of each edge that has series.
+    regions: HashMap<String, String>,
+}
+
+impl EvidenceMetrics {
+    pub fn register() -> prometheus::Result<Self> {
+        Ok(Self {
+            responses: register_int_counter_vec!(
+                "splitkey_origin_edge_responses_total",
+                "Responses that have ended.",
+                &["edge", "region", "outcome"]
+            )?,
+            bytes: register_int_counter_vec!(
+                "splitkey_origin_edge_bytes_total",
+                "Bytes that the origin released to an edge, and those that the edge claims to have sent.",
+                &["edge", "region", "kind"]
+            )?,
+            handshakes: register_int_counter_vec!(
+                "splitkey_origin_edge_handshakes_total",
+                "Handshakes of the client connections that sent a request.",
+                &["edge", "region"]
+            )?,
+            handshake_seconds: register_counter_vec!(
+                "splitkey_origin_edge_handshake_seconds_total",
+                "The sum of those handshakes' durations.",
+                &["edge", "region"]
+            )?,
+            response_seconds: register_counter_vec!(
+                "splitkey_origin_edge_response_seconds_total",
+                "The sum of the ended responses' durations.",
+                &["edge", "region"]
+            )?,
+            handshake_buckets: register_int_counter_vec!(
+                "splitkey_origin_region_handshake_seconds_bucket",
+                "Handshakes that took at most `le` seconds.",
+                &["region", "le"]
+            )?,
+            excluded: register_int_gauge_vec!(
+                "splitkey_origin_edge_cuts_downloads",
+                "1 while a DNS server reports that the edge cuts downloads.",
+                &["edge", "region"]
+            )?,
+            regions: HashMap::new(),
+        })
+    }
+
+    /// `counts` are the increases since the last call.
+    pub fn update_edge(
+        &mut self,
+        edge: &EdgeStatus,
+        counts: Option<&Counts>,
+        dns_state: Option<DnsState>,
+    ) {
+        let labels = [edge.name.as_str(), &edge.region];
+        if self.regions.get(&edge.name) != Some(&edge.region) {
+            if let Some(region) = self.regions.insert(edge.name.clone(), edge.region.clone()) {
+                self.remove_series(&edge.name, &region);
+            }
+            // Prometheus sees the first counts as an increase only if a series starts at zero.
+            self.add_counts(labels, &Counts::default());
+        }
+        counts.inspect(|counts| self.add_counts(labels, counts));
+        let is_excluded = dns_state == Some(DnsState::CutsDownloads);
+        (self.excluded.with_label_values(&labels)).set(is_excluded.into());
+    }
+
+    /// Removes the series of revoked and expired edges. `edges` is sorted by name.
+    pub fn remove_other_edges(&mut self, edges: &[EdgeStatus]) {
+        let removed: Vec<_> = (self.regions)
+            .extract_if(|name, _| edges.binary_search_by(|edge| edge.name.cmp(name)).is_err())
+            .collect();
+        for (name, region) in removed {
+            self.remove_series(&name, &region);
+        }
+    }
+
+    fn add_counts(&self, labels @ [name, region]: [&str; 2], counts: &Counts) {
+        for (outcome, count) in Outcome::LABELS.into_iter().zip(counts.responses) {
+            (self.responses.with_label_values(&[name, region, outcome])).inc_by(count);
+        }
+        for (kind, count) in ByteKind::LABELS.into_iter().zip(counts.bytes) {
+            (self.bytes.with_label_values(&[name, region, kind])).inc_by(count);
+        }
+        let mut handshake_count = 0;
+        for (index, count) in counts.handshakes.iter().enumerate() {
+            handshake_count += count;
+            let bound = (HANDSHAKE_BOUNDS_MILLISECONDS.get(index))
+                .map_or("+Inf".into(), |bound| (f64::from(*bound) / 1e3).to_string());
+            (self.handshake_buckets.with_label_values(&[region, &bound])).inc_by(handshake_count);
+        }
+        (self.handshakes.with_label_values(&labels)).inc_by(handshake_count);
+        (self.handshake_seconds.with_label_values(&labels)).inc_by(counts.handshake_seconds);
+        (self.response_seconds.with_label_values(&labels)).inc_by(counts.response_seconds);
+    }
+
+    /// Each series exists, so no removal fails.
+    fn remove_series(&self, name: &str, region: &str) {
+        for outcome in Outcome::LABELS {
+            let _ = self.responses.remove_label_values(&[name, region, outcome]);
+        }
+        for kind in ByteKind::LABELS {
+            let _ = self.bytes.remove_label_values(&[name, region, kind]);
+        }
+        let _ = self.handshakes.remove_label_values(&[name, region]);
+        let _ = self.handshake_seconds.remove_label_values(&[name, region]);
+        let _ = self.response_seconds.remove_label_values(&[name, region]);
+        let _ = self.excluded.remove_label_values(&[name, region]);
+    }
+}

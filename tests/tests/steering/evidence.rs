@@ -1,0 +1,223 @@
+//! What the origins' evidence and the DNS server's test downloads reveal about edges.
+
+use std::{
+    fs,
+    net::{SocketAddr, UdpSocket},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use splitkey_harness::{Client, Cluster, ClusterOptions, Mode, Proxy, RunCommand, wait_until};
+
+use crate::Deployment;
+
+/// More than the socket buffers between an edge and its client hold.
+const IMAGE_SIZE: u64 = 16 << 20;
+const CUT_LENGTH: u64 = 500_000;
+/// The required time to detection. The origins' own period and the DNS server's intervals set it.
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Reads `length` bytes of `path` and closes the connection.
+fn download(cluster: &Cluster, address: SocketAddr, path: &str, length: u64) -> Result<()> {
+    let context = Mode::Sha256.create_context_builder(&cluster.ca_certificate)?;
+    let mut client = Client::connect(address, &cluster.hostname, &context.build())?;
+    client.send_request("GET", path, &[])?;
+    assert_eq!(client.read_head()?.status, 200);
+    client.read_bytes(length).map(drop)
+}
+
+fn wait_for_status(
+    cluster: &Cluster,
+    description: &str,
+    condition: impl Fn(&Value) -> bool,
+) -> Result<Value> {
+    let mut status = Value::Null;
+    let result = wait_until(description, || {
+        status = cluster.get_status().unwrap_or_default();
+        condition(&status)
+    });
+    result.inspect_err(|_| println!("{status:#}"))?;
+    Ok(status)
+}
+
+fn list_problem_subjects(status: &Value) -> Vec<&str> {
+    let problems = status["problems"].as_array().into_iter().flatten();
+    Vec::from_iter(problems.flat_map(|problem| problem["subject"].as_str()))
+}
+
+fn run_doctor(cluster: &Cluster) -> Result<String> {
+    let mut command = cluster.create_admin_command("doctor");
+    // The resolver library answers for `localhost` itself.
+    let socket = UdpSocket::bind("127.0.0.1:0")?;
+    let resolver = format!("--resolver={}", socket.local_addr()?);
+    Ok(command.arg(resolver).run_unchecked()?.stdout)
+}
+
+#[test]
+fn status_alone_finds_a_cutting_edge_and_not_one_with_aborting_clients() -> Result<()> {
+    let cluster = Cluster::start(3, 3)?;
+    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    cluster.publish_seeded_file("/package", 1, 100_000)?;
+    let proxy = Proxy::start(cluster.addresses[0])?;
+    proxy.cut_new_connections_after(Some(CUT_LENGTH));
+    for _ in 0..3 {
+        for length in [IMAGE_SIZE, 1000] {
+            download(&cluster, cluster.addresses[1], "/image", length)?;
+        }
+    }
+    download(&cluster, cluster.addresses[2], "/image", IMAGE_SIZE)?;
+    let start = Instant::now();
+    for _ in 0..6 {
+        assert!(download(&cluster, proxy.address, "/image", IMAGE_SIZE).is_err());
+        download(&cluster, proxy.address, "/package", 100_000)?;
+    }
+    let status = wait_for_status(&cluster, "every response has ended", |status| {
+        status["total"]["ended_responses"] == 19
+    })?;
+    println!("found after {:.1?}", start.elapsed());
+    assert!(start.elapsed() < DETECTION_TIMEOUT);
+    assert_eq!(list_problem_subjects(&status), ["edge-0"]);
+    let cut_counts = [0, 1, 2].map(|index| &status["edges"][index]["total"]["cut_responses"]);
+    assert_eq!(cut_counts, [6, 3, 0]);
+    assert_eq!(status["regions"][0]["total"]["cut_responses"], 9);
+    assert_eq!(status["edges"][2]["version"], env!("CARGO_PKG_VERSION"));
+    let totals = &status["edges"][2]["total"];
+    for key in ["released_bytes", "claimed_bytes"] {
+        let overhead = totals[key].as_u64().unwrap() - IMAGE_SIZE;
+        assert!(overhead < 4096, "{totals}");
+    }
+    let text = cluster.create_admin_command("status").run_checked()?;
+    println!("{text}");
+    assert!(text.starts_with("(!) edge-0: cuts downloads"), "{text}");
+    let findings = run_doctor(&cluster)?;
+    assert!(
+        findings.contains("WARN  edge-0: cuts downloads"),
+        "{findings}"
+    );
+    assert!(!findings.contains("edge-1"), "{findings}");
+    Ok(())
+}
+
+#[test]
+fn dns_drops_a_cutting_edge_and_keeps_one_whose_only_client_aborts() -> Result<()> {
+    let deployment = Deployment::start(3)?;
+    let (cluster, proxies) = (&deployment.cluster, &deployment.proxies);
+    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    for _ in 0..30 {
+        download(cluster, cluster.addresses[1], "/image", 1000)?;
+    }
+    proxies[0].cut_new_connections_after(Some(CUT_LENGTH));
+    let start = Instant::now();
+    for _ in 0..6 {
+        assert!(download(cluster, proxies[0].address, "/image", IMAGE_SIZE).is_err());
+    }
+    deployment.wait_for_answer("0", &[1, 2, 3])?;
+    let status = wait_for_status(cluster, "both edges have been tested", |status| {
+        let edges = &status["edges"];
+        edges[0]["dns_state"] == "cuts_downloads"
+            && edges[1]["total"]["probe_bytes"].as_u64() >= Some(IMAGE_SIZE)
+    })?;
+    println!("found after {:.1?}", start.elapsed());
+    assert!(start.elapsed() < DETECTION_TIMEOUT);
+    assert_eq!(list_problem_subjects(&status), ["edge-0"]);
+    assert_eq!(status["edges"][1]["total"]["cut_responses"], 30);
+    assert_eq!(status["regions"][0]["in_dns_count"], 1);
+    let findings = run_doctor(cluster)?;
+    assert!(
+        findings.contains("FAIL  edge-0: cuts downloads"),
+        "{findings}"
+    );
+    assert!(!findings.contains("edge-1"), "{findings}");
+    deployment.wait_for_answer("0", &[1, 2, 3])
+}
+
+#[test]
+fn dns_drops_a_cutting_edge_against_which_the_origins_have_no_evidence() -> Result<()> {
+    let deployment = Deployment::start(1)?;
+    let cluster = &deployment.cluster;
+    cluster.publish_seeded_file("/package", 1, 700_000)?;
+    deployment.proxies[3].cut_new_connections_after(Some(CUT_LENGTH));
+    // The origin sees what it would see of an edge whose credits are false.
+    download(cluster, cluster.addresses[3], "/package", 700_000)?;
+    deployment.wait_for_answer("0", &[0, 1, 2])?;
+    let edge = &deployment.fetch_edge_list()?["edges"][3];
+    let error = edge["error"].as_str().unwrap();
+    assert!(
+        error.starts_with("a test download of /package failed"),
+        "{edge}"
+    );
+    Ok(())
+}
+
+#[test]
+fn logs_have_each_client_response_and_its_end_but_no_probe() -> Result<()> {
+    let options = ClusterOptions::new(1, 4)
+        .with_origin_setting("access_log.path=starts.txt")
+        .with_origin_setting("access_log.outcome_path=outcomes.txt");
+    let deployment = Deployment::start_with(options)?;
+    let (cluster, origin) = (&deployment.cluster, &deployment.cluster.origins[0]);
+    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    let forged_fields = [
+        ("User-Agent", "splitkey-dns"),
+        ("splitkey-probe", &"0".repeat(32)),
+    ];
+    for mode in [Mode::Sha1, Mode::Tls13] {
+        let mut client = cluster.connect(2, mode)?;
+        client.get("/probe?forged", &forged_fields)?;
+        client.head("/image?head", &[])?;
+    }
+    download(cluster, cluster.addresses[2], "/image?aborted", 1000)?;
+    let mut client = cluster.connect(3, Mode::Sha256)?;
+    client.send_request("GET", "/image?killed", &[])?;
+    client.read_head()?;
+    cluster.edges[3].kill()?;
+
+    let read_log = |name| fs::read_to_string(origin.config.with_file_name(name)).unwrap();
+    wait_until("the last response is logged", || {
+        read_log("outcomes.txt").matches('?').count() == 6
+    })?;
+    let status = cluster.get_status()?;
+    let metrics = origin.read_metrics()?;
+    origin.terminate()?;
+    let (starts, outcomes) = (read_log("starts.txt"), read_log("outcomes.txt"));
+    assert_eq!(starts.matches("GET /probe").count(), 2, "{starts}");
+    assert_eq!(starts.matches("splitkey-dns").count(), 2, "{starts}");
+    assert_eq!(starts.lines().count(), outcomes.lines().count());
+    assert!(metrics.sum("splitkey_origin_probes_total") >= 4.0);
+    assert_eq!(status["responses"], starts.lines().count());
+
+    for line in outcomes.lines().filter(|line| line.contains('?')) {
+        let line: Value = serde_json::from_str(line)?;
+        let (edge, outcome, body_length) = match line["target"].as_str().unwrap() {
+            "/probe?forged" => ("edge-2", "claimed_sent", 40_000),
+            "/image?head" => ("edge-2", "claimed_sent", 0),
+            "/image?aborted" => ("edge-2", "cut", IMAGE_SIZE),
+            _ => ("edge-3", "link_lost", IMAGE_SIZE),
+        };
+        // The origin may close a passthrough connection before the edge's last credit.
+        let outcome = match (line["mode"].as_str(), line["outcome"].as_str()) {
+            (Some("passthrough"), Some("released")) => "released",
+            _ => outcome,
+        };
+        let fields = ["host", "edge", "outcome", "body_length"].map(|key| &line[key]);
+        assert_eq!(
+            json!(fields),
+            json!(["localhost", edge, outcome, body_length]),
+            "{line}"
+        );
+        let get_count = |key| line[key].as_u64().unwrap();
+        let (claimed, released) = (get_count("claimed_sent_bytes"), get_count("released_bytes"));
+        assert!(claimed <= released && released <= body_length, "{line}");
+        match outcome {
+            "claimed_sent" => assert_eq!(claimed, body_length, "{line}"),
+            "released" => assert_eq!(released, body_length, "{line}"),
+            _ => assert!(claimed < body_length, "{line}"),
+        }
+        assert!(
+            line["duration_seconds"].is_f64() && line["time"].is_string(),
+            "{line}"
+        );
+    }
+    Ok(())
+}
