@@ -182,6 +182,7 @@ impl Credentials {
                 .map_err(io::Error::other)?;
             let socket = TcpStream::connect(&endpoint.address).await?;
             configure_socket(&socket)?;
+            select_congestion_control(&socket, protocol);
             let connector = TlsConnector::from(self.0.load().client.clone());
             connector
                 .with_alpn(vec![protocol.alpn().into()])
@@ -229,6 +230,7 @@ impl Credentials {
             anyhow::Ok((protocol?, stream?))
         };
         let (protocol, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        select_congestion_control(stream.get_ref().0, protocol);
         let certificate = stream
             .get_ref()
             .1
@@ -240,6 +242,14 @@ impl Credentials {
             ..PeerIdentity::from_certificate(certificate)?
         };
         Ok((protocol, peer, stream))
+    }
+}
+
+/// Fills come in bursts over long paths. CUBIC, the usual default, would begin each burst in slow
+/// start and collapse under loss (journal/pipelines.md). A kernel without BBR keeps its default.
+fn select_congestion_control(socket: &TcpStream, protocol: Protocol) {
+    if protocol == Protocol::Http {
+        SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
     }
 }
 
