@@ -2,20 +2,22 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::{BufReader, Read, Write},
     net::{SocketAddr, TcpStream},
     path::Path,
     process::Command,
     thread,
+    time::Duration,
 };
 
 use anyhow::Result;
 use openssl::ssl::{SslConnector, SslMethod, SslVerifyMode};
 use splitkey_harness::{
     Cluster, ClusterOptions, CommandOutput, Content, Direction, Mode, Proxy, RunCommand,
+    http::format_request,
     identify_version,
     programs::{Apt, Dnf, write_apt_repository, write_dnf_repository},
-    wait_until,
+    read_head, wait_until,
 };
 use splitkey_link::digest::{BLOB_ALPN, MANIFEST_ALPN, Manifest};
 
@@ -388,6 +390,39 @@ fn proxy_gives_the_bodies_of_split_mode_on_pooled_connections() -> Result<()> {
 }
 
 /// Returns the whole response as text.
+#[test]
+fn proxy_starts_a_pipeline_at_once_and_revalidates_responses_that_waited() -> Result<()> {
+    const SIZE: u64 = 48 << 20;
+    let cluster = Cluster::start(1, 1)?;
+    cluster.publish_seeded_file(IMAGE, 1, SIZE)?;
+    cluster.publish_files(&[("changed", "old"), ("unchanged", "same")])?;
+    let url = cluster.start_local_proxy(&cluster.addresses)?;
+    let count_sessions = || {
+        let metrics = cluster.origins[0].read_metrics().unwrap();
+        metrics.sum("splitkey_origin_handshakes_total{mode=\"digest\"}")
+    };
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://"))?;
+    let paths = [IMAGE, "/changed", "/unchanged", "/added"];
+    let requests = paths.map(|path| format_request("GET", path, "localhost", &[]));
+    socket.write_all(requests.concat().as_bytes())?;
+    wait_until("each request has a session", || count_sessions() == 4.0)?;
+
+    cluster.publish_files(&[("changed", "new"), ("added", "added")])?;
+    // The proxy sends a response without revalidation for this long.
+    thread::sleep(Duration::from_secs(2));
+    let mut reader = BufReader::new(socket);
+    let mut read_body = || -> Result<Vec<u8>> {
+        let mut body = vec![0; read_head(&mut reader)?.get_body_length()? as usize];
+        reader.read_exact(&mut body)?;
+        Ok(body)
+    };
+    assert_eq!(identify_version(IMAGE, 0, &read_body()?)?, 1);
+    for expected in ["new", "same", "added"] {
+        assert_eq!(read_body()?, expected.as_bytes());
+    }
+    Ok(())
+}
+
 fn send_request(address: SocketAddr, alpn: &str, target: &str, headers: &str) -> Result<String> {
     let mut builder = SslConnector::builder(SslMethod::tls_client())?;
     builder.set_verify(SslVerifyMode::NONE);

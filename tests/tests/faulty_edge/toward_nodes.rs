@@ -77,8 +77,8 @@ fn receive_frames(link: &mut RawLink) -> io::Result<Received> {
             OriginFrame::Splice(splice) => received.tagged_length += u64::from(splice.length),
             OriginFrame::Close(reason) => received.close_reason = Some(reason),
             OriginFrame::Pong(_) => break,
-            OriginFrame::InputCredit { .. } | OriginFrame::Status { .. } | OriginFrame::Load(_) => {
-            }
+            OriginFrame::InputCredit { .. } | OriginFrame::Status { .. } => {}
+            OriginFrame::Load(_) => panic!("an edge whose pings lack the flag got a Load frame"),
         }
     }
     Ok(received)

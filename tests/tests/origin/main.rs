@@ -2,6 +2,7 @@
 
 mod admission;
 mod bad_input;
+mod choice;
 mod serving;
 mod tls_options;
 
