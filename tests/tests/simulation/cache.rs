@@ -22,6 +22,9 @@ const MISS_INTERVAL: usize = 17;
 #[derive(Default)]
 pub struct Misses {
     read_count: Cell<usize>,
+    /// Every read misses, as if no fill completed.
+    pub is_stalled: Cell<bool>,
+    pub prefetch_count: Cell<usize>,
     pub wakers: RefCell<Vec<Waker>>,
 }
 
@@ -34,13 +37,17 @@ impl ContentSource for Cache<'_> {
         (self.0.contents[&blob].clone(), self.1.clone())
     }
 
+    fn prefetch((_, misses): &mut Self::Reader) {
+        misses.prefetch_count.update(|count| count + 1);
+    }
+
     fn poll_read(
         (content, misses): &mut Self::Reader,
         context: &mut Context,
         offset: u64,
     ) -> Poll<io::Result<Bytes>> {
         misses.read_count.update(|count| count + 1);
-        if misses.read_count.get().is_multiple_of(MISS_INTERVAL) {
+        if misses.is_stalled.get() || misses.read_count.get().is_multiple_of(MISS_INTERVAL) {
             misses.wakers.borrow_mut().push(context.waker().clone());
             return Poll::Pending;
         }

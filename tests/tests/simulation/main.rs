@@ -6,6 +6,7 @@ mod cache;
 mod client;
 mod outages;
 mod overload;
+mod pipelines;
 mod site;
 mod world;
 

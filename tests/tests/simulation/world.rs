@@ -40,7 +40,7 @@ pub struct World<'a> {
     pub clients: Vec<Client>,
     /// Each client's index in `edge`.
     connection_indexes: Vec<usize>,
-    misses: Rc<Misses>,
+    pub misses: Rc<Misses>,
     woken_indexes: (mpsc::Sender<usize>, mpsc::Receiver<usize>),
     trace: DefaultHasher,
 }

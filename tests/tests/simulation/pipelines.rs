@@ -1,0 +1,55 @@
+//! How far a pipeline runs ahead of a response that waits for a fill.
+
+use anyhow::{Result, ensure};
+use splitkey_harness::Mode;
+
+use crate::{
+    LARGE_FILE, MEDIUM_FILE, SECOND, SMALL_FILE, client::Request, run_seeds, world::World,
+};
+
+#[test]
+fn fast_client_has_every_queued_response_filled_while_the_first_one_waits() -> Result<()> {
+    run_seeds(8, |site, seed| {
+        let mut world = World::start(site, seed, &[1000])?;
+        let requests = vec![Request::for_file(LARGE_FILE); 4];
+        let client = world.add_client_with_buffer(Mode::Sha1, requests, 1 << 20)?;
+        (client.is_persistent, client.pipeline_depth) = (true, 10);
+        world.run_until("the first files have arrived", 5 * SECOND, |world| {
+            world.clients[0].is_complete()
+        })?;
+
+        world.misses.is_stalled.set(true);
+        world.misses.prefetch_count.set(0);
+        for file_index in [LARGE_FILE, SMALL_FILE, LARGE_FILE, MEDIUM_FILE, SMALL_FILE] {
+            world.clients[0].add_request(Request::for_file(file_index));
+        }
+        world.run_until("the four later fills have started", SECOND / 2, |world| {
+            world.misses.prefetch_count.get() == 4
+        })?;
+        world.misses.is_stalled.set(false);
+        world.run_until("every file has arrived", 5 * SECOND, |world| {
+            world.clients[0].is_complete()
+        })
+    })
+}
+
+#[test]
+fn window_closes_while_a_client_reads_nothing() -> Result<()> {
+    run_seeds(4, |site, seed| {
+        let mut world = World::start(site, seed, &[1000])?;
+        let requests = vec![Request::for_file(LARGE_FILE); 4];
+        let client = world.add_client_with_buffer(Mode::Sha1, requests, 1 << 20)?;
+        (client.is_persistent, client.pipeline_depth) = (true, 10);
+        world.run_for(20 * SECOND)?;
+        ensure!(world.clients[0].is_complete());
+
+        world.clients[0].is_stalled = true;
+        world.misses.prefetch_count.set(0);
+        for file_index in [LARGE_FILE, SMALL_FILE] {
+            world.clients[0].add_request(Request::for_file(file_index));
+        }
+        world.run_for(10 * SECOND)?;
+        ensure!(world.misses.prefetch_count.get() == 0);
+        Ok(())
+    })
+}
