@@ -27,7 +27,8 @@ path's change date equals the recorded one. Loops (`ubuntu -> .`) make the set o
 The first version had a record for every file and fell back to the change date without one, which is safe however the table is
 filled. Moving a symlink then took 487 ms for 400,000 files and 2.6 s for 2 million (development build), and responses wait for a commit.
 Now a path that meets no further symlink defaults to its file's date, and the comparison of those paths is complete: a merge of two
-sorted directories that records only exceptions. Other paths keep the safe default and a budget.
+sorted directories that records only exceptions. Other paths keep the safe default and a budget. The same moves take 52 ms and 231 ms
+in that build, and 20 ms and 107 ms in a release build. A snapshot whose files all have new times still needs a record for each.
 
 ## Wrong guesses
 
@@ -35,6 +36,7 @@ sorted directories that records only exceptions. Other paths keep the safe defau
   same content may have been served with a later date, which the next content could then repeat. The test is whether the path has ever held anything.
 - A transparent symlink's own date could count, as before. Then a replaced target with an older time lowers the date.
 - A target such as `a/../b` can be transparent. `a` may have been a symlink.
+- A file that one publication writes twice can take the second date from the first. The first may be the draft's date, which the commit raises. The seeded test found this one.
 
 `concurrent_publications_never_reuse_a_date` checks 121 request paths after every commit of 300 seeded histories.
 
@@ -53,3 +55,15 @@ that `bootstrap` writes would be lost together with the publishing host, which f
 
 It is stored in the file's node, at 32 bytes per path. A map by blob would need its own collection. The publisher computes it
 beside BLAKE3 for files that miss the hash cache, so the file is read from disk once. The hash cache keeps its format.
+
+It cannot be computed in parallel, and it precedes the upload. Three alternating runs on a loaded machine, with three origins on tmpfs:
+
+| Publish | 0.1.0 | With dates and SHA-256 |
+|---|---|---|
+| A 1 GB image | 1.6-2.7 s | 2.7-4.5 s |
+| 20,000 files of 4 KiB | 1.3-2.4 s | 1.8-2.4 s |
+| 400,000 hard links | 2.6-3.7 s | 3.5-6.1 s |
+| The same, unchanged | 0.5-0.7 s | 0.6-0.8 s |
+
+The second build also has every other change of the release, so these are upper bounds. Overlapping the SHA-256 with the upload
+would need a change that is staged after the upload; it was not built.

@@ -1,6 +1,6 @@
 //! Validators and the resume guard after confirmed generations were lost.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use anyhow::{Context, Result};
 use splitkey_harness::{Cluster, Mode, RunCommand, wait_until};
@@ -96,4 +96,29 @@ fn second_bootstrap_reuses_no_date_and_guards_resumes() -> Result<()> {
         206
     );
     Ok(())
+}
+
+#[test]
+fn single_origin_from_a_backup_reuses_no_date_once_the_loss_is_accepted() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let (origin, backup) = (
+        &cluster.origins[0],
+        cluster.create_directory()?.join("backup"),
+    );
+    origin.terminate()?;
+    Command::new("cp")
+        .arg("-a")
+        .args([&origin.data_directory, &backup])
+        .run_checked()?;
+    origin.restart()?;
+    let dates = publish_lost_versions(&cluster)?;
+    origin.kill()?;
+    fs::remove_dir_all(&origin.data_directory)?;
+    fs::rename(backup, &origin.data_directory)?;
+    origin.restart()?;
+    cluster
+        .create_admin_command("recover --accept-data-loss")
+        .run_checked()?;
+    cluster.publish_files(&[("file", "new content")])?;
+    assert_unrelated_to_lost_versions(&cluster, "/file", &dates)
 }

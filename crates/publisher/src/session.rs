@@ -186,7 +186,10 @@ impl Session {
     pub async fn get_capabilities(&self) -> Result<Capabilities> {
         match self.call(GetCapabilities {}).await {
             Err(error) if error.is_unknown_route() => Ok(Capabilities {
-                upgrade_obstacle: Some("an origin runs release 0.1.0".into()),
+                upgrade_obstacle: Some(format!(
+                    "{} runs release 0.1.0",
+                    self.origins[self.origin_index.load(Ordering::Relaxed)].name
+                )),
                 time: get_unix_time(),
             }),
             result => result,

@@ -23,7 +23,7 @@ use self::{
     survey::Survey,
 };
 use super::{
-    messages::{Fence, IncarnationRequest, RecoveryOverride, Request},
+    messages::{Fence, IncarnationRequest, LeaderRequest, RecoveryOverride, Request},
     metrics::METRICS,
     node::Node,
     storage::DiskCondition,
@@ -47,6 +47,11 @@ pub struct Recovered {
 pub enum SiteHistory {
     None,
     Lost,
+}
+
+fn create_history_loss_command() -> anyhow::Result<Command> {
+    let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    Ok(Command::RecordHistoryLoss { time })
 }
 
 impl Node {
@@ -93,6 +98,18 @@ impl Node {
                 survey.endpoints.contains_key(name),
                 "{name} is not an origin of this cluster"
             );
+        }
+        // A single origin restarts by itself, even from a backup, so only the record is left to make.
+        if options.accept_data_loss
+            && survey.endpoints.len() == 1
+            && let Err(Obstacle::QuorumIsRunning) = plan_recovery(&survey.reports, options)
+        {
+            let proposal = Proposal::new(&create_history_loss_command()?, None);
+            let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
+            return Ok(Recovered {
+                coordinator: self.endpoint.name.clone(),
+                generation: outcome.context("the loss was not recorded")??,
+            });
         }
         let make_plan = |reports: &_| plan_recovery(reports, options);
         let coordinator = make_plan(&survey.reports)?.coordinator;
@@ -206,11 +223,10 @@ impl Node {
             };
             // It precedes the membership, so no log can elect a leader of this epoch without it.
             if site_history == SiteHistory::Lost {
-                let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
                 self.storage.log.append_entry(Entry {
                     log_id: LogId::new(leader_id, index),
                     payload: EntryPayload::Normal(Proposal::new(
-                        &Command::RecordHistoryLoss { time },
+                        &create_history_loss_command()?,
                         None,
                     )),
                 });
