@@ -1,6 +1,12 @@
 //! The bounded memory cache of verified content. All tagged blob bytes are read through it.
 
-use std::{hash::BuildHasher, sync::LazyLock};
+use std::{
+    hash::BuildHasher,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use prometheus::{IntCounter, register_int_counter};
@@ -12,10 +18,6 @@ use super::WINDOW_SIZE;
 
 /// Memory that an entry needs beside its content: key, table slot, ghost entry and reference count.
 const ENTRY_OVERHEAD: u64 = 256;
-
-/// A window is inserted once it has missed this often. Until then it is read from the kernel's page
-/// cache, which costs less than the first write to new memory (journal/verified-loading.md).
-pub(super) const ADMISSION_MISS_COUNT: u8 = 4;
 
 static DISK_READ_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -48,8 +50,10 @@ pub(super) struct ScanBuffer {
 pub(super) struct WindowCache {
     store: BlobStore,
     windows: Cache<WindowKey, Bytes, WindowWeighter>,
-    /// The windows that have missed recently, by the hash of their key.
-    miss_counts: Cache<u64, u8>,
+    /// The bytes that can be inserted before evictions begin.
+    unused_capacity: AtomicU64,
+    /// A direct-mapped table of the key hashes of windows that bypassed the cache.
+    bypassed_hashes: Box<[AtomicU64]>,
 }
 
 impl WindowCache {
@@ -59,7 +63,8 @@ impl WindowCache {
         Self {
             store,
             windows: Cache::with_weighter(window_count, capacity, WindowWeighter),
-            miss_counts: Cache::new(window_count),
+            unused_capacity: capacity.into(),
+            bypassed_hashes: (0..=window_count).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 
@@ -76,6 +81,7 @@ impl WindowCache {
         let window = self.windows.get_or_insert_with(&(blob, start), || {
             let mut buffer = ScanBuffer::default();
             self.read_window(blob, start, &mut buffer)?;
+            self.charge_capacity(&buffer.content);
             Ok::<_, ReadError>(buffer.content.into())
         })?;
         Ok(skip_to_offset(window, offset))
@@ -91,24 +97,26 @@ impl WindowCache {
         let range = start..blob.size.min(start + WINDOW_SIZE);
         let window = Bytes::from(self.store.try_read_verified(blob, range)?);
         DISK_READ_BYTES.inc_by(window.len() as u64);
-        if self.record_miss(blob, start, 1) {
+        if !self.should_bypass(blob, start) {
+            self.charge_capacity(&window);
             self.windows.insert((blob, start), window.clone());
         }
         Some(skip_to_offset(window, offset))
     }
 
-    /// Records that `connection_count` connections missed the window at `start`. Returns true if it
-    /// should now be inserted.
-    pub fn record_miss(&self, blob: BlobRef, start: u64, connection_count: usize) -> bool {
-        let hash = FxBuildHasher.hash_one((blob, start));
-        let count = usize::from(self.miss_counts.get(&hash).unwrap_or(0)) + connection_count;
-        let is_admitted = count >= usize::from(ADMISSION_MISS_COUNT);
-        if is_admitted {
-            self.miss_counts.remove(&hash);
-        } else {
-            self.miss_counts.insert(hash, count as u8);
+    fn charge_capacity(&self, window: &[u8]) {
+        let weight = window.len() as u64 + ENTRY_OVERHEAD;
+        (self.unused_capacity).update(Relaxed, Relaxed, |unused| unused.saturating_sub(weight));
+    }
+
+    /// Returns true if inserting the window at `start` would evict another one, and it has not
+    /// bypassed the cache recently. Content that is read only once is then never inserted.
+    pub fn should_bypass(&self, blob: BlobRef, start: u64) -> bool {
+        if self.unused_capacity.load(Relaxed) > 0 || self.contains_window(blob, start) {
+            return false;
         }
-        is_admitted
+        let hash = FxBuildHasher.hash_one((blob, start));
+        self.bypassed_hashes[hash as usize % self.bypassed_hashes.len()].swap(hash, Relaxed) != hash
     }
 
     pub fn contains_window(&self, blob: BlobRef, start: u64) -> bool {

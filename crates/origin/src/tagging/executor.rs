@@ -75,9 +75,7 @@ impl BulkExecutor {
             .collect();
         for (index, offset) in task.range.clone().step_by(WINDOW_LENGTH).enumerate() {
             let cached;
-            let content = if !cache.contains_window(task.blob, offset)
-                && !cache.record_miss(task.blob, offset, task.members.len())
-            {
+            let content = if task.members.len() == 1 && cache.should_bypass(task.blob, offset) {
                 cache.read_window(task.blob, offset, &mut self.scan_buffer)?
             } else {
                 cached = cache.load_content(task.blob, offset)?;

@@ -18,8 +18,7 @@ use splitkey_store::{BlobRef, BlobStore};
 use super::create_tagger;
 use crate::tagging::{
     ContentError, LinkId, StreamId, TagPort, TagSink, Tagging, TaggingConfig, WINDOW_SIZE,
-    cache::{ADMISSION_MISS_COUNT, WindowCache},
-    scheduler::Queue,
+    cache::WindowCache, scheduler::Queue,
 };
 
 const MIB: u64 = 1 << 20;
@@ -332,13 +331,12 @@ fn cached_content_survives_corruption_of_the_disk() {
     let fixture = Fixture::new(&[4 * MIB]);
     let blob = fixture.get_first_blob();
     let mut download = SingleDownload::start(&fixture);
-    for count in 1..=u64::from(ADMISSION_MISS_COUNT) {
-        assert_eq!(download.run_until_blocked(u64::MAX), count * blob.size);
-        (download.checker).push_range(&mut download.port, 0, blob, 0, blob.size);
-    }
+    download.run_until_blocked(u64::MAX);
     corrupt_blob(&fixture, MIB);
-    let expected_length = u64::from(ADMISSION_MISS_COUNT + 1) * blob.size;
-    assert_eq!(download.run_until_blocked(u64::MAX), expected_length);
+    download
+        .checker
+        .push_range(&mut download.port, 0, blob, 0, blob.size);
+    assert_eq!(download.run_until_blocked(u64::MAX), 2 * blob.size);
     let content = download
         .port
         .read_content(1, &fixture.store.pin(blob), MIB + 3);
@@ -346,18 +344,16 @@ fn cached_content_survives_corruption_of_the_disk() {
 }
 
 #[test]
-fn a_window_is_admitted_after_several_misses_or_one_shared_miss() {
-    let fixture = Fixture::new(&[MIB]);
+fn only_the_first_miss_bypasses_a_full_cache() {
+    let fixture = Fixture::new(&[9 * MIB]);
     let blob = fixture.get_first_blob();
     let cache = WindowCache::new(fixture.store.clone(), 8 * MIB);
-    for miss_count in 1..=ADMISSION_MISS_COUNT {
-        assert_eq!(
-            cache.record_miss(blob, 0, 1),
-            miss_count == ADMISSION_MISS_COUNT
-        );
+    for offset in (0..8 * MIB).step_by(WINDOW_SIZE as usize) {
+        assert!(!cache.should_bypass(blob, offset));
+        cache.load_content(blob, offset).unwrap();
     }
-    assert!(!cache.record_miss(blob, 0, 1));
-    assert!(cache.record_miss(blob, WINDOW_SIZE, ADMISSION_MISS_COUNT.into()));
+    assert!(cache.should_bypass(blob, 8 * MIB));
+    assert!(!cache.should_bypass(blob, 8 * MIB));
 }
 
 #[test]
