@@ -37,6 +37,13 @@ const REFUSAL_RATE: Rate = Rate::new(200, 2000);
 /// The period at which a connection is checked for a revocation and for stalled responses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Returns the next multiple of [`CHECK_INTERVAL`], so that all connections share one wake-up.
+fn get_next_check_time() -> tokio::time::Instant {
+    static EPOCH: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
+    let interval_count = EPOCH.elapsed().div_duration_f64(CHECK_INTERVAL).floor() + 1.0;
+    *EPOCH + CHECK_INTERVAL.mul_f64(interval_count)
+}
+
 /// The `route` label of the paths without a declaration.
 const UNDECLARED_LABEL: &str = "undeclared";
 
@@ -209,7 +216,7 @@ impl RpcServer {
                 }
             });
             let peer = &connection.peer;
-            if let Ok(result) = tokio::time::timeout(CHECK_INTERVAL, paced_serving).await {
+            if let Ok(result) = tokio::time::timeout_at(get_next_check_time(), paced_serving).await {
                 tracing::debug!(peer = %peer.name, ?result, "link connection closed");
                 return Ok(());
             }
