@@ -76,7 +76,7 @@ fn get_core_count() -> NonZeroUsize {
 }
 
 fn get_default_input_interval() -> Duration {
-    Duration::from_millis(2)
+    Duration::from_millis(4)
 }
 
 fn get_default_drain_timeout() -> Duration {

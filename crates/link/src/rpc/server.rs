@@ -216,7 +216,8 @@ impl RpcServer {
                 }
             });
             let peer = &connection.peer;
-            if let Ok(result) = tokio::time::timeout_at(get_next_check_time(), paced_serving).await {
+            if let Ok(result) = tokio::time::timeout_at(get_next_check_time(), paced_serving).await
+            {
                 tracing::debug!(peer = %peer.name, ?result, "link connection closed");
                 return Ok(());
             }

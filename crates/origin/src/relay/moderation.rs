@@ -1,14 +1,14 @@
 //! Input moderation, which is to links what interrupt moderation is to a network card.
 //!
-//! A wake-up costs as much as several requests, so a worker whose connections would wake it at least
-//! twice per interval reads its links only once per interval. A lone client is never delayed, and
+//! A wake-up costs as much as several requests, so a worker whose connections would wake it more than
+//! three times per interval reads its links only once per interval. A lone client is never delayed, and
 //! neither is input for a saturated worker. journal/light-load.md has the measurements.
 
 use std::time::{Duration, Instant};
 
 /// The rate of input is counted over this many intervals.
-const INTERVALS_PER_SAMPLE: u32 = 16;
-const MIN_INPUTS_PER_INTERVAL: u32 = 2;
+const INTERVALS_PER_SAMPLE: u32 = 8;
+const MIN_INPUTS_PER_INTERVAL: u32 = 3;
 
 /// Output waits this long for a barrier's responses, so that both share a write.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_millis(1);

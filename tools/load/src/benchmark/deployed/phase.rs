@@ -16,7 +16,7 @@ use crate::benchmark::measurement::{Figures, SENT_BYTES, sum_cpu_seconds};
 use crate::generator::sessions::{Arrivals, Plan, SessionLoad, SessionReport, Site, Traffic};
 
 /// Concurrent sessions of the closed loop, for each client thread.
-const SATURATING_CLIENTS_PER_THREAD: u64 = 16;
+const SATURATING_CLIENTS_PER_THREAD: u64 = 48;
 /// Sessions that the closed loop draws. It repeats them if it needs more.
 const SATURATING_SESSION_COUNT: f64 = 200_000.0;
 
