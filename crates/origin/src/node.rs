@@ -148,7 +148,7 @@ impl OriginNode {
             .merge(reporter.start()?)
             .merge(operations::create_routes(catalog.clone()))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
-            .merge(splitkey_replication::router(replicator, prefetch));
+            .merge(splitkey_replication::create_routes(replicator, prefetch));
         let revocations = Revocations::start(&config.data_directory, &catalog)?;
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         splitkey_link::spawn_supervised(listener.serve(

@@ -14,7 +14,7 @@ mod replicator;
 
 use std::time::Duration;
 
-pub use admin::create_routes as router;
+pub use admin::create_routes;
 use bytesize::ByteSize;
 pub use replicator::Replicator;
 use serde::{Deserialize, Serialize};
