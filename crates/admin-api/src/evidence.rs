@@ -20,7 +20,9 @@ pub const PROBE_FIELD: &str = "splitkey-probe";
 pub type ProbeToken = u128;
 
 /// The upper bounds of [`Counts::handshakes`] but the last.
-pub const HANDSHAKE_BOUNDS_MILLISECONDS: [u32; 10] = [2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000];
+pub const HANDSHAKE_BOUNDS_MILLISECONDS: [u32; 14] = [
+    2, 5, 10, 20, 35, 50, 75, 100, 150, 200, 300, 500, 1000, 2000,
+];
 
 /// Several DNS servers may share one credential.
 const STEERING_LIMITS: Limits = Limits {

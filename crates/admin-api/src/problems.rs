@@ -10,14 +10,19 @@ use crate::{
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Problem {
+    pub kind: ProblemKind,
     /// The name of a node, or `site`.
     pub subject: String,
     pub message: String,
 }
 
 /// The most serious first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum EdgeProblem {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    NoQuorum,
+    NoEdge,
+    OriginFailed,
     CutsDownloads,
     Down,
     OutOfDns,
@@ -25,17 +30,17 @@ pub enum EdgeProblem {
 }
 
 /// Returns the edge's most serious problem and its description. Draining is none.
-pub fn find_edge_problem(edge: &EdgeStatus) -> Option<(EdgeProblem, String)> {
+pub fn find_edge_problem(edge: &EdgeStatus) -> Option<(ProblemKind, String)> {
     if edge.cuts_downloads {
-        return Some((EdgeProblem::CutsDownloads, describe_cuts(edge)));
+        return Some((ProblemKind::CutsDownloads, describe_cuts(edge)));
     }
     let (problem, message) = match edge.dns_state {
-        _ if edge.state == "down" => (EdgeProblem::Down, "down; no heartbeat arrives"),
-        Some(DnsState::ProbeFailed) => (EdgeProblem::OutOfDns, "out of DNS; probes fail"),
-        Some(DnsState::NoUsableOrigin) => (EdgeProblem::OutOfDns, "out of DNS; probes get 503"),
-        Some(DnsState::Saturated) => (EdgeProblem::OutOfDns, "out of DNS; above 90% of a limit"),
+        _ if edge.state == "down" => (ProblemKind::Down, "down; no heartbeat arrives"),
+        Some(DnsState::ProbeFailed) => (ProblemKind::OutOfDns, "out of DNS; probes fail"),
+        Some(DnsState::NoUsableOrigin) => (ProblemKind::OutOfDns, "out of DNS; probes get 503"),
+        Some(DnsState::Saturated) => (ProblemKind::OutOfDns, "out of DNS; above 90% of a limit"),
         _ if edge.counters.mac_failures > 0 => (
-            EdgeProblem::MacFailures,
+            ProblemKind::MacFailures,
             "clients have reported corrupt records",
         ),
         _ => return None,
@@ -63,26 +68,36 @@ fn describe_cuts(edge: &EdgeStatus) -> String {
 }
 
 pub(crate) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
-    let create_problem = |subject: &str, message: &str| Problem {
+    let create_problem = |kind, subject: &str, message: &str| Problem {
+        kind,
         subject: subject.into(),
         message: message.into(),
     };
     let mut problems = Vec::new();
     if status.generation.is_none() {
-        problems.push(create_problem("site", "no reachable origin has a quorum"));
+        problems.push(create_problem(
+            ProblemKind::NoQuorum,
+            "site",
+            "no reachable origin has a quorum",
+        ));
     }
     if status.edges.iter().all(|edge| edge.state != "up") {
-        problems.push(create_problem("site", "no edge is up"));
+        problems.push(create_problem(ProblemKind::NoEdge, "site", "no edge is up"));
     }
     for origin in &status.origins {
         let error = origin.error.as_ref();
-        problems.extend(error.map(|error| create_problem(&origin.endpoint.name, error)));
+        problems.extend(
+            error.map(|error| {
+                create_problem(ProblemKind::OriginFailed, &origin.endpoint.name, error)
+            }),
+        );
     }
     let mut edge_problems: Vec<_> = (status.edges.iter())
         .filter_map(|edge| Some((find_edge_problem(edge)?, &edge.name)))
         .collect();
     edge_problems.sort();
     let edge_problems = edge_problems.iter();
-    problems.extend(edge_problems.map(|((_, message), name)| create_problem(name, message)));
+    problems
+        .extend(edge_problems.map(|((kind, message), name)| create_problem(*kind, name, message)));
     problems
 }

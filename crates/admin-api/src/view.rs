@@ -6,13 +6,14 @@ use bytesize::ByteSize;
 
 use crate::{
     evidence::DnsState,
+    problems::Problem,
     status::{Counters, Deliveries, EdgeStatus, OriginStatus, RegionStatus, SiteStatus},
 };
 
 /// The share of delivered bytes that the origins are expected to stay under.
 const ORIGIN_SHARE_LIMIT: f64 = 0.05;
 const ABSENT: &str = "-";
-const MAX_PROBLEM_LINE_COUNT: usize = 12;
+const MAX_LINES_PER_PROBLEM_KIND: usize = 4;
 const MAX_LISTED_NAME_COUNT: usize = 8;
 const MAX_LISTED_VERSION_COUNT: usize = 3;
 
@@ -45,16 +46,20 @@ fn create_checked_cell(value: impl ToString, is_problem: bool) -> Cell {
 impl SiteStatus {
     /// Returns the subjects and the message of each line. Problems with the same message share one.
     pub fn summarize_problems(&self) -> Vec<(String, &str)> {
-        let groups = (self.problems).chunk_by(|first, second| first.message == second.message);
-        let format_subjects = |problems: &[crate::problems::Problem]| {
+        let format_subjects = |problems: &[Problem]| {
             format_names(problems.iter().map(|problem| problem.subject.as_str()))
         };
-        let (mut lines, mut rest) = (Vec::new(), &self.problems[..]);
-        for problems in groups.take(MAX_PROBLEM_LINE_COUNT) {
-            lines.push((format_subjects(problems), problems[0].message.as_str()));
-            rest = &rest[problems.len()..];
+        let mut lines = Vec::new();
+        for mut rest in (self.problems).chunk_by(|first, second| first.kind == second.kind) {
+            let groups = rest.chunk_by(|first, second| first.message == second.message);
+            for problems in groups.take(MAX_LINES_PER_PROBLEM_KIND) {
+                lines.push((format_subjects(problems), problems[0].message.as_str()));
+                rest = &rest[problems.len()..];
+            }
+            lines.extend(
+                (!rest.is_empty()).then(|| (format_subjects(rest), "the same kind of problem")),
+            );
         }
-        lines.extend((!rest.is_empty()).then(|| (format_subjects(rest), "further problems")));
         lines
     }
 
@@ -84,7 +89,7 @@ impl SiteStatus {
                 "Edges up",
                 create_checked_cell(
                     format!("{up_count} of {}", self.edges.len()),
-                    up_count < self.edges.len().max(1),
+                    up_count == 0 || up_count + draining_count < self.edges.len(),
                 ),
                 format!(
                     "{draining_count} draining, {} revoked",
@@ -133,7 +138,7 @@ impl SiteStatus {
                     self.edges.iter().any(|edge| edge.cuts_downloads),
                 ),
                 format!(
-                    "{} of {} in the last minute",
+                    "{} of {}, last minute",
                     recent.cut_responses, recent.ended_responses
                 ),
             ),

@@ -126,6 +126,13 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
         assert_eq!(in_dns_counts.sum::<usize>() as u64, edge_count / 100 * 95);
         assert_eq!(status.history[20].refusals_per_second, ORIGIN_COUNT as f64);
 
+        assert!(
+            status
+                .summarize_problems()
+                .iter()
+                .any(|(_, message)| message.starts_with("out of DNS"))
+        );
+
         let page = render_page(&status, None).into_string();
         // A failure's output can be opened in a browser.
         println!("{page}");
@@ -136,7 +143,7 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
 
         let page = render_page(&status, Some("region-12")).into_string();
         assert_eq!(
-            page.matches("<td>edge-").count() as u64,
+            page.matches(">edge-").count() as u64,
             edge_count / REGION_COUNT
         );
     }

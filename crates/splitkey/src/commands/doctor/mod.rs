@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit};
 use splitkey_admin_api::{
     credentials::ProbeQuorum,
     evidence::DnsState,
-    problems::{EdgeProblem, find_edge_problem},
+    problems::{ProblemKind, find_edge_problem},
     status::{CertificateStatus, EdgeStatus, collect_status},
 };
 use splitkey_edge::config::EdgeConfig;
@@ -308,7 +308,7 @@ async fn check_edges(findings: &mut Findings, credentials: &Credentials, edges: 
         .await;
     for (edge, result) in edges.iter().zip(&results) {
         match (result, find_edge_problem(edge)) {
-            (_, Some((EdgeProblem::CutsDownloads, message))) => {
+            (_, Some((ProblemKind::CutsDownloads, message))) => {
                 // Without a failed test download, one aborting client can be the cause.
                 let is_certain = edge.dns_state == Some(DnsState::CutsDownloads)
                     || edge
