@@ -149,16 +149,21 @@ impl OriginNode {
             .merge(operations::create_routes(catalog.clone()))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
             .merge(splitkey_replication::create_routes(replicator, prefetch));
-        let revocations = Revocations::start(&config.data_directory, &catalog)?;
+        let revocations =
+            Revocations::start(&config.data_directory, credentials.clone(), &catalog)?;
+        let stream_revocations = revocations.clone();
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         splitkey_link::spawn_supervised(listener.serve(
             routes,
             move |peer| revocations.is_revoked(peer),
-            move |protocol, peer, stream| match protocol {
-                Protocol::Relay => stream_relay.accept_link(peer, stream),
-                Protocol::Consensus => stream_catalog.serve_connection(stream),
-                // The listener serves HTTP itself.
-                Protocol::Http => {}
+            move |protocol, peer, stream| {
+                match protocol {
+                    Protocol::Relay => stream_relay.accept_link(peer, stream),
+                    Protocol::Consensus => stream_revocations
+                        .watch_connection(peer, stream_catalog.serve_connection(stream)),
+                    // The listener serves HTTP itself.
+                    Protocol::Http => {}
+                }
             },
         ));
         Ok(Self {

@@ -131,7 +131,7 @@ async fn publish_versions(
     )?;
     tokio::spawn(listener.serve(catalog.router(), |_| false, {
         let catalog = catalog.clone();
-        move |_, _, stream| catalog.serve_connection(stream)
+        move |_, _, stream| drop(catalog.serve_connection(stream))
     }));
     admin::bootstrap(&rpc::Client::new(credentials), &origins, TIMEOUT).await?;
     let mut states = Vec::new();

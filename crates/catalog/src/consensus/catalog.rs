@@ -90,11 +90,14 @@ impl Catalog {
     }
 
     /// Serves a `Protocol::Consensus` connection from another origin in the background.
-    pub fn serve_connection(&self, stream: ServerStream) {
+    pub fn serve_connection(
+        &self,
+        stream: ServerStream,
+    ) -> tokio::task::JoinHandle<impl Send + use<>> {
         let serving = self.node.clone().serve_connection(stream);
         self.runtime.spawn(
             serving.map_err(|error| tracing::debug!("consensus connection closed: {error:#}")),
-        );
+        )
     }
 
     /// Sets the check that the leader makes before it changes the voters: is every retained blob on

@@ -200,7 +200,7 @@ impl Cluster {
                     .serve(
                         server.router(),
                         |_| false,
-                        move |_, _, stream| server.serve_connection(stream),
+                        move |_, _, stream| drop(server.serve_connection(stream)),
                     )
                     .await
             });

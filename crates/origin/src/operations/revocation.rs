@@ -8,6 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -19,15 +20,17 @@ use axum::{
 use http::StatusCode;
 use splitkey_admin_api::credentials::RevokeCredential;
 use splitkey_catalog::{Catalog, CatalogState, Command, state::FormatVersion};
-use splitkey_link::{PeerIdentity, Role, rpc::Routes};
-use tokio::sync::watch;
+use splitkey_link::{Credentials, PeerIdentity, Role, rpc::Routes};
+use tokio::{sync::watch, task::JoinHandle};
 
 use super::{Rejection, reject_as_unavailable};
 
 const LIST_FILE: &str = "revoked";
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Revocations {
+    credentials: Credentials,
     state: watch::Receiver<Arc<CatalogState>>,
     /// What earlier processes knew. The log is not applied until there is a quorum, and `recover`
     /// works without one.
@@ -35,7 +38,11 @@ pub struct Revocations {
 }
 
 impl Revocations {
-    pub fn start(data_directory: &Path, catalog: &Catalog) -> anyhow::Result<Self> {
+    pub fn start(
+        data_directory: &Path,
+        credentials: Credentials,
+        catalog: &Catalog,
+    ) -> anyhow::Result<Self> {
         let path = data_directory.join(LIST_FILE);
         let text = match std::fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -43,6 +50,7 @@ impl Revocations {
         };
         let mut keys = BTreeSet::from_iter(String::from_utf8_lossy(&text).lines().map(Into::into));
         let revocations = Self {
+            credentials,
             state: catalog.subscribe(),
             stored_keys: Arc::new(keys.clone()),
         };
@@ -75,6 +83,20 @@ impl Revocations {
     pub fn is_revoked(&self, peer: &PeerIdentity) -> bool {
         let key = peer.format_revocation_key();
         self.stored_keys.contains(&key) || self.state.borrow().is_revoked(&key)
+    }
+
+    /// Aborts the task that serves a connection once its peer is revoked, or its CA is dropped.
+    pub fn watch_connection(&self, peer: PeerIdentity, task: JoinHandle<impl Send + 'static>) {
+        let revocations = self.clone();
+        tokio::spawn(async move {
+            while !task.is_finished()
+                && !revocations.is_revoked(&peer)
+                && revocations.credentials.trusts_issuer(&peer)
+            {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
+            task.abort();
+        });
     }
 }
 

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use splitkey_admin_api::credentials::{ProbeQuorum, RenewCertificate};
 use splitkey_harness::{Cluster, ClusterOptions, Node, RunCommand, Signal, wait_until};
 use splitkey_link::{
-    Authority, CredentialFiles, Credentials, Endpoint, Grant, Role, read_pem, rpc,
+    Authority, CredentialFiles, Credentials, Endpoint, Grant, Protocol, Role, read_pem, rpc,
 };
 use splitkey_load::{
     generator::{Load, LoadOptions},
@@ -24,6 +24,7 @@ fn run_admin_command(cluster: &Cluster, arguments: &str) -> Result<String> {
 struct OpenConnection {
     runtime: tokio::runtime::Runtime,
     client: rpc::Client,
+    credentials: Credentials,
     origin: Endpoint,
 }
 
@@ -38,7 +39,8 @@ impl OpenConnection {
         })?;
         let connection = Self {
             runtime: tokio::runtime::Runtime::new()?,
-            client: rpc::Client::new(credentials),
+            client: rpc::Client::new(credentials.clone()),
+            credentials,
             origin: cluster.origins[0].read_config()?["origins"][0]
                 .clone()
                 .try_into()?,
@@ -52,6 +54,15 @@ impl OpenConnection {
             .runtime
             .block_on(self.client.invoke(ProbeQuorum, &self.origin, &())))
         .is_ok()
+    }
+
+    /// Returns a future that completes when the origin closes a new consensus connection.
+    fn open_consensus_connection(&self) -> Result<impl Future + use<>> {
+        let connect = self
+            .credentials
+            .connect(&self.origin, Role::Origin, Protocol::Consensus);
+        let mut stream = self.runtime.block_on(connect)?;
+        Ok(async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await })
     }
 
     fn can_renew(&self) -> bool {
@@ -123,7 +134,9 @@ fn each_role_is_revoked_at_once_and_on_open_connections() -> Result<()> {
         ] {
             let connection = OpenConnection::open(&cluster, stem)?;
             assert!(connection.can_renew(), "{name}");
+            let mut consensus_closure = None;
             if name == "origin-2" {
+                consensus_closure = Some(connection.open_consensus_connection()?);
                 cluster.origins[2].terminate()?;
                 run_admin_command(&cluster, "origins remove origin-2")?;
             }
@@ -132,6 +145,10 @@ fn each_role_is_revoked_at_once_and_on_open_connections() -> Result<()> {
                 !connection.is_accepted() && !connection.can_renew(),
                 "{name}"
             );
+            if let Some(closure) = consensus_closure {
+                let wait = async { tokio::time::timeout(splitkey_harness::TIMEOUT, closure).await };
+                connection.runtime.block_on(wait)?;
+            }
             wait_for_downloads()?;
         }
         Ok(())
