@@ -48,7 +48,7 @@ SCENARIOS = {
     # Run `republish` beside it, and again with another --seed for warm caches.
     "cold-tail": {
         "images": "--mix image --random-offsets --slow 1 --drain 0s --clients {2000} --ramp 5s --duration 40s",
-        "packages": "--mix package --rate {600} --duration 40s",
+        "packages": "--mix package --rate {300} --duration 40s",
     },
     # Cause faults meanwhile, and name their times to `events`. Run `warm` first.
     "outages": {

@@ -6,7 +6,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU8, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -346,8 +346,14 @@ impl Cache {
                 permit => permit.expect("the semaphore is never closed"),
             },
         };
+        let started_at = Instant::now();
         match self.0.source.fetch_segment(load.clone()).await {
             Ok(()) => {
+                if load.layout.unit.is_bulk() {
+                    self.0
+                        .read_ahead_budget
+                        .record_fill_time(started_at.elapsed());
+                }
                 let chunks = load
                     .progress
                     .borrow()

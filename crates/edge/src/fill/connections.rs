@@ -25,10 +25,10 @@ const CONNECTION_WINDOW: u64 = 3 << 20;
 const SEGMENTS_PER_CONNECTION: u32 = 2;
 /// The rate in bytes per second for which the connections to one site are sized.
 const SITE_RATE: f64 = 125e6;
-/// Padding that one pass over all connections may request.
-const PADDING_BUDGET: usize = 48 << 20;
-/// A few small segments at once.
-const SMALL_PADDING_LENGTH: usize = 1 << 20;
+/// Connections on which one gateway sends padding, on average. Each edge pads its share, nearest first.
+const PADDED_COUNT_PER_GATEWAY: usize = 96;
+/// Connections to further nodes are opened on first use.
+const MAX_OPENED_NODE_COUNT: usize = 64;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The bulk connections to one node.
@@ -115,29 +115,25 @@ impl Clients {
             .filter(|node| node.connections.is_distant())
             .collect();
         nodes.sort_by_key(|node| node.connections.round_trip);
-        let mut budget = PADDING_BUDGET;
-        let mut openings = Vec::new();
-        for node in nodes {
-            let count = node.connections.count_connections();
-            // Slow start reaches a window after sending twice as much.
-            let window = (node.connections.window as usize / count).max(2 << 20);
-            let bulk = self.bulk[..count]
-                .iter()
-                .map(|client| (client, MAX_PADDING_LENGTH.min(window * 3 / 2)));
-            for (client, length) in [(&self.small, SMALL_PADDING_LENGTH)]
-                .into_iter()
-                .chain(bulk)
-            {
-                let length = length.min(budget);
-                budget -= length;
-                if !client.is_connected(&node.endpoint, node.role()) {
-                    openings.push(tokio::time::timeout(
-                        OPEN_TIMEOUT,
-                        open_connection(client, node, length),
-                    ));
-                }
-            }
-        }
+        nodes.truncate(MAX_OPENED_NODE_COUNT);
+        let padded_count = PADDED_COUNT_PER_GATEWAY * view.count_gateways() / view.count_edges();
+        let connections = nodes.into_iter().flat_map(|node| {
+            let bulk = &self.bulk[..node.connections.count_connections()];
+            bulk.iter()
+                .chain([&self.small])
+                .map(move |client| (client, node))
+        });
+        let openings = connections
+            .enumerate()
+            .filter(|(_, (client, node))| !client.is_connected(&node.endpoint, node.role()))
+            .map(|(index, (client, node))| {
+                let length = if index < padded_count {
+                    MAX_PADDING_LENGTH
+                } else {
+                    0
+                };
+                tokio::time::timeout(OPEN_TIMEOUT, open_connection(client, node, length))
+            });
         join_all(openings).await;
     }
 }

@@ -28,6 +28,7 @@ use splitkey_link::{
     fleet::Member,
     rpc, spawn_supervised,
 };
+use splitkey_store::Segment;
 use tokio::sync::{Semaphore, watch};
 
 use self::{
@@ -44,6 +45,10 @@ use crate::cache::{FetchError, Load, ReceiveError, Source};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Connections that have closed are opened again at this interval.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
+/// The start of a large file comes from the nearest origins, which hides the first round trips to
+/// distant ones. It is at most this long, and this fraction of the file.
+const MAX_HEAD_SIZE: u64 = 16 << 20;
+const HEAD_FRACTION_DIVISOR: u64 = 16;
 /// A small segment is at most an eighth of a full one.
 const SMALL_PERMIT_FACTOR: usize = 8;
 
@@ -58,7 +63,7 @@ pub struct FillConfig {
     /// Concurrent fills of 2 MiB from each of the regional owners, the gateways and the origins.
     pub concurrency: std::num::NonZeroU16,
     /// Files up to this size are filled from the nearest origins, so that each site of origins may
-    /// send a copy. Larger ones leave the origins once. Must be the same on every edge.
+    /// send a copy. Larger ones leave the origins once, except for their start unless this is 0. Must be the same on every edge.
     pub nearest_site_limit: ByteSize,
 }
 
@@ -70,6 +75,14 @@ impl Default for FillConfig {
             concurrency: const { std::num::NonZeroU16::new(48).unwrap() },
             nearest_site_limit: ByteSize::mib(1),
         }
+    }
+}
+
+impl FillConfig {
+    fn uses_nearest_site(&self, segment: &Segment) -> bool {
+        let (size, limit) = (segment.blob.size, self.nearest_site_limit.0);
+        size <= limit
+            || limit > 0 && segment.range().end <= MAX_HEAD_SIZE.min(size / HEAD_FRACTION_DIVISOR)
     }
 }
 
@@ -219,7 +232,7 @@ impl Upstream {
         let (is_bulk, min_delay) = (load.layout().unit.is_bulk(), self.0.config.hedge_delay);
         let target = Target {
             segment_id: load.segment_id(),
-            uses_nearest_site: load.segment().blob.size <= self.0.config.nearest_site_limit.0,
+            uses_nearest_site: self.0.config.uses_nearest_site(&load.segment()),
             is_marked: load.is_marked(),
         };
         Hedging::new(self.get_view(), target, is_bulk, min_delay, Instant::now())

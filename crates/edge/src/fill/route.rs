@@ -185,6 +185,10 @@ impl View {
         !(self.regional_peers.iter()).any(|peer| self.outranks_self(peer, segment_id))
     }
 
+    pub fn count_edges(&self) -> usize {
+        self.gateway_sets[2].peers.len() + 1
+    }
+
     pub fn count_gateways(&self) -> usize {
         self.gateway_sets[1].peers.len() + usize::from(self.gateway_sets[1].includes_self)
     }

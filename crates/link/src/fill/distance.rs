@@ -23,7 +23,8 @@ pub const PADDING_ROUTE: Route = Route {
         max_concurrency: 16,
     },
 };
-pub const MAX_PADDING_LENGTH: usize = 8 << 20;
+/// More would often end slow start at a low rate (journal/fill-placement.md).
+pub const MAX_PADDING_LENGTH: usize = 1 << 20;
 
 /// An edge calls it twice in a row, and the origin times the interval. So an edge can appear to be
 /// farther away than it is, but not nearer.

@@ -1,0 +1,78 @@
+# Fill that knows distance
+
+## Problem
+
+With origins 100 ms away, a small cold file took 490 ms longer than a warm one. Its global owner was any edge of the fleet, which asked any origin,
+over connections that were new and in slow start. apt keeps 10 requests in flight, so each 100 ms of a fill added 1.3 s to 135 packages.
+
+## Where the owner is
+
+`experiments/fill-placement`: 30 regions at real coordinates, 4 with origins. Each phase has 2 million requests and 20 publishes that each replace
+0.5% of 60,000 packages. The wait is what fill adds to a package under 1 MB.
+
+| Owner | Cold: mean ms | p99 ms | Origin fill | Warm: mean ms | p99 ms | Origin fill |
+|---|---|---|---|---|---|---|
+| Any edge (release 0.1) | 41.7 | 265 | 3.63% | 22.1 | 243 | 0.35% |
+| Next to any origin | 39.8 | 251 | 3.63% | 21.6 | 246 | 0.35% |
+| Next to the nearest origin, up to 256 KiB | 17.1 | 190 | 3.85% | 9.3 | 145 | 0.41% |
+| **The same up to 1 MiB** | 12.9 | 131 | 4.24% | 7.0 | 121 | 0.50% |
+| The same up to 8 MiB | 12.9 | 131 | 5.43% | 7.0 | 121 | 0.81% |
+| The same for every size | 12.9 | 131 | 11.79% | 7.0 | 121 | 2.41% |
+| In each region (`regional-parent`) | 13.2 | 132 | 36.40% | 7.2 | 122 | 19.37% |
+
+- The guess was that owners next to origins would be enough. They are with one site. With four, the owner's site is usually not the nearest, and p99 barely moves.
+- Small files are most of the requests and few of the bytes, so a copy per site for them halves p99 for 17% more origin fill. That is the default.
+  `fill.nearest_site_limit` selects rows 2 to 6.
+- An owner on the way, which asks the global owner, saves no round trip for a file that nobody holds.
+- No row is under 3% cold here, because this phase downloads each byte only 28 times and has no images.
+
+## Warming
+
+After each publish, the successors of the most popular packages are sent to every region. Warm phase, with the default placement:
+
+| Warmed | Mean ms | p99 ms | Origin fill | Between regions, GB |
+|---|---|---|---|---|
+| None | 7.0 | 121 | 0.50% | 517 |
+| The top 1% | 7.0 | 121 | 0.50% | 517 |
+| The top 10% | 6.7 | 121 | 0.50% | 519 |
+| All (`publish --prefetch`) | 5.5 | 116 | 0.49% | 668 |
+
+A popular file costs each region one miss among thousands of hits, so p99 is made of files that nobody could predict. Warming successors was not built.
+
+## Finding the gateways
+
+| Option | Verdict |
+|---|---|
+| Match the origins' `region` key with the edges' | The key is optional, and the nearest edges may have another region's name |
+| Each edge reports its round trip | A liar becomes a gateway, and a few of them the only ones |
+| The origin times a nonce's echo (chosen) | An edge can only seem farther away. Edges of release 0.1 never probe, so they never become gateways |
+
+One short sample proves that an edge is near, but only five long ones that it is distant. Otherwise a busy machine on a local network would move its owners at random.
+At first a restarted edge kept its old samples for two minutes; its first probe now voids them.
+
+Gateways break the rule that requests go only to higher scores, which was the whole argument against loops. A tier in each request had been rejected
+earlier because single flight joins requests of different tiers (peer-fill.md). The mark works because it changes the fill that it joins: that fill stops
+waiting for anyone who could be waiting for it.
+
+The cost is concentration. With 40 gateways among 300 edges, each sends 7.5 times as much to other regions as before, and the sites' regions hold everyone's long tail.
+
+## Connections and read-ahead
+
+A 256 MiB image through a cold edge, in the emulated wide-area benchmark on a shared machine, one to five runs per cell. A warm edge takes 5.6 to 6.1 s.
+
+| Build | Origins in eu | Origins in eu, us and asia |
+|---|---|---|
+| Gateways, padded connections, 16 MiB of first read-ahead | 8.6-9.5 s | 6.6-7.8 s |
+| Read-ahead by rate and fill time; the first 16 MiB from the nearest site | 6.8 s | 6.7-7.5 s |
+| The window grows by one chunk per chunk, instead of doubling at each wait | 6.5 s | 6.9-10.5 s |
+| No padding on bulk connections | | 6.7-6.9 s |
+| 1 MiB of padding per connection instead of 4 (shipped) | 6.2 s | 5.79-5.82 s |
+
+- HTTP/2's windows (8 MiB per stream, 64 MiB per connection) were never the limit. `tcp_wmem` is: 35 MB/s per connection at 100 ms, and 13 MB/s with 1% loss. Hence up to four connections.
+- Spreading requests evenly over them would keep all four in slow start, so the first take two segments each before the next is used.
+- The old window halved whenever one chunk took its consumer longer than 1 s divided by the window. Consumers take chunks in bursts, so it hovered at 16 to 24 MiB, and was
+  refilled only when half empty. The client then stalled five to eight times. It now follows a moving average, and is refilled a segment at a time.
+- **More padding made connections slower than none.** `ss -ti` showed that BBR had left its start-up at 4 to 11 Mbit/s on some, because all edges padded at once
+  and shared the paths. It then gains only 25% per eight round trips, and a segment took up to 5 s. After 1 MiB it is still in start-up, with a window of 1 MB.
+  Wrong guesses on the way: bursts of read-ahead, the receive window (an 8 MiB `tcp_rmem` default gave 7.9-8.4 s), and staggering the openings by 150 ms (6.2-7.7 s).
+- The first padding budget was 48 MiB per edge, which is 360 MB per gateway when 300 edges restart. It is now set per gateway.
