@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use splitkey_link::{Credentials, Listeners, NodeListener, fleet::EdgeLoad};
-use tokio::sync::mpsc;
+use tokio::{runtime, sync::mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -20,6 +20,8 @@ use crate::{
 
 /// Digest-mode connections that may wait between a worker and the `digest` module.
 const DIGEST_QUEUE_LENGTH: usize = 4096;
+pub const FILL_THREAD_NAME: &str = "fill";
+const MAX_FILL_THREAD_COUNT: usize = 8;
 
 /// A running edge. It serves until the process exits.
 pub struct EdgeNode {
@@ -44,6 +46,8 @@ impl EdgeNode {
             .context("key `link_address`")?;
         let listener = NodeListener::new(listener, credentials.clone());
         let control = Control::new(config.origins.clone());
+        let fill_runtime = start_fill_runtime(config).context("cannot start the fill threads")?;
+        let fill_context = fill_runtime.enter();
         let upstream = Upstream::new(
             &config.fill,
             &*credentials.identity().name,
@@ -54,6 +58,7 @@ impl EdgeNode {
         );
         let cache = Cache::open(config.data_directory.join("cache"), &config.cache, upstream)
             .context("keys `data_directory` and `cache`")?;
+        drop(fill_context);
 
         splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
             cache.clone(),
@@ -99,12 +104,14 @@ impl EdgeNode {
             |_, _, _| (),
         );
         let mut members = control.subscribe_members();
+        let fill_context = fill_runtime.enter();
         splitkey_link::spawn_supervised(async move {
             // The revoked names arrive with the first membership snapshot.
             if members.changed().await.is_ok() {
                 serving.await;
             }
         });
+        drop(fill_context);
 
         let placement = splitkey_link::Placement {
             region: config.region.clone(),
@@ -163,4 +170,22 @@ impl EdgeNode {
         self.digest_drain_signal.cancel();
         self.relay.drain().await;
     }
+}
+
+/// Fills and peers' requests run on few threads, because a request passes through several tasks, and
+/// each hand-off between threads is a wake-up. They then also never delay a heartbeat.
+fn start_fill_runtime(config: &EdgeConfig) -> std::io::Result<&'static runtime::Runtime> {
+    let runtime = runtime::Builder::new_multi_thread()
+        .worker_threads(
+            config
+                .relay
+                .workers
+                .get()
+                .div_ceil(2)
+                .min(MAX_FILL_THREAD_COUNT),
+        )
+        .thread_name(FILL_THREAD_NAME)
+        .enable_all()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)))
 }

@@ -29,7 +29,7 @@ pub use credentials::{
 pub use grant::{Grant, Placement};
 pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
 pub use listener::NodeListener;
-pub use listener_set::{Listener, Listeners};
+pub use listener_set::{ACCEPT_RETRY_DELAY, Listener, Listeners};
 pub use rate::{Rate, RateLimiter};
 pub use relay_stream::RelayStream;
 pub use supervision::spawn_supervised;

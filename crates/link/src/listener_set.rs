@@ -5,21 +5,22 @@
 use std::{
     io,
     net::SocketAddr,
-    os::fd::{AsFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use anyhow::Context;
 use parking_lot::Mutex;
+use rustix::net::SocketFlags;
 use socket2::{Domain, Socket, Type};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::watch,
+    sync::{OnceCell, watch},
 };
 
 /// Pause after a failed `accept`, which usually means that no descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -35,7 +36,7 @@ enum Phase {
 #[derive(Default)]
 pub struct Listeners {
     inherited: Mutex<Vec<Socket>>,
-    open: Mutex<Vec<Weak<TcpListener>>>,
+    open: Mutex<Vec<Weak<Socket>>>,
     phase: watch::Sender<Phase>,
 }
 
@@ -49,7 +50,7 @@ impl Listeners {
         }
     }
 
-    /// Returns the inherited listener on `address`, or else a new one. Must be called on a tokio runtime.
+    /// Returns the inherited listener on `address`, or else a new one.
     pub fn bind(&self, address: SocketAddr) -> anyhow::Result<Listener> {
         self.bind_with(address, |_| Ok(()))
     }
@@ -74,10 +75,11 @@ impl Listeners {
             socket.set_nonblocking(true)?;
             // The kernel lowers the backlog to net.core.somaxconn.
             socket.listen(i32::MAX)?;
-            let socket = Arc::new(TcpListener::from_std(socket.into())?);
+            let socket = Arc::new(socket);
             self.open.lock().push(Arc::downgrade(&socket));
             Ok(Listener {
                 socket,
+                registration: OnceCell::new(),
                 phase: self.phase.subscribe(),
             })
         };
@@ -118,13 +120,42 @@ impl Listeners {
 }
 
 pub struct Listener {
-    socket: Arc<TcpListener>,
+    socket: Arc<Socket>,
+    /// Absent while only [`Self::try_accept`] is used, so that connections do not wake the runtime.
+    registration: OnceCell<TcpListener>,
     phase: watch::Receiver<Phase>,
 }
 
 impl Listener {
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        (self.socket.local_addr()?.as_socket()).ok_or(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns a non-blocking socket. Fails with `WouldBlock` while another process accepts.
+    pub fn try_accept(&self) -> io::Result<(std::net::TcpStream, SocketAddr)> {
+        if *self.phase.borrow() != Phase::Active {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+        let (socket, address) = rustix::net::acceptfrom_with(&*self.socket, flags)?;
+        let address = address.ok_or(io::ErrorKind::NotConnected)?;
+        Ok((socket.into(), address.try_into()?))
+    }
+
+    /// Completes once no predecessor accepts the connections.
+    pub async fn wait_for_activation(&self) {
+        let _ = (self.phase.clone())
+            .wait_for(|phase| *phase != Phase::Standby)
+            .await;
+    }
+
+    async fn accept_on_runtime(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        let register = async || TcpListener::from_std(self.socket.try_clone()?.into());
+        self.registration
+            .get_or_try_init(register)
+            .await?
+            .accept()
+            .await
     }
 
     /// Waits while another process accepts the connections, and retries after errors.
@@ -135,7 +166,7 @@ impl Listener {
             tokio::select! {
                 biased;
                 Ok(()) = phase.changed() => {}
-                result = self.socket.accept(), if is_active => match result {
+                result = self.accept_on_runtime(), if is_active => match result {
                     Ok(connection) => return connection,
                     Err(error) => {
                         tracing::warn!(%error, address = ?self.local_addr().ok(), "cannot accept a connection");
@@ -159,5 +190,11 @@ impl Listener {
                 std::future::pending().await
             }
         }
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }

@@ -31,12 +31,17 @@ pub struct RelayConfig {
     /// How long established downloads wait for a silent origin, or for content.
     #[serde(with = "humantime_serde")]
     pub link_timeout: Duration,
+    /// A busy worker handles its events at this interval, instead of waking for each. Zero turns
+    /// that off.
+    #[serde(with = "humantime_serde")]
+    pub batch_delay: Duration,
 }
 
 impl Default for RelayConfig {
     fn default() -> Self {
         Self {
             workers: thread::available_parallelism().unwrap_or(NonZeroUsize::MIN),
+            batch_delay: Duration::ZERO,
             max_connections: 100_000,
             max_connections_per_client: 1024,
             handshake_timeout: Duration::from_secs(10),

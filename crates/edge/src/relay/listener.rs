@@ -1,13 +1,28 @@
 //! Accepts clients and distributes them over the workers.
+//!
+//! The first worker accepts, and keeps the clients itself while it has no more than the others. A
+//! thread of its own for that would cost each connection two more wake-ups.
 
-use std::{cmp::Reverse, io, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    cmp::Reverse,
+    io::{self, ErrorKind},
+    net::{SocketAddr, TcpStream},
+    os::fd::{AsFd, AsRawFd, RawFd},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use socket2::Socket;
-use splitkey_link::Listener;
+use splitkey_link::{ACCEPT_RETRY_DELAY, Listener};
+use tokio::sync::oneshot;
 
-use super::{Relay, unsent_limit::MIN_UNSENT_LENGTH};
+use super::{ClientPermit, Relay, unsent_limit::MIN_UNSENT_LENGTH, worker::WorkerHandle};
 use crate::metrics::Outcome;
 
+/// Connections accepted in one turn of the worker.
+const MAX_BATCH_SIZE: usize = 256;
+/// The accepting worker keeps a client unless it has this many more than another worker.
+const MAX_CLIENT_SURPLUS: usize = 1;
 /// A starting edge leaves clients in the backlog until it has a link, for at most this long. They
 /// would otherwise be reset, and most clients try no other address after a reset.
 const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -15,10 +30,35 @@ const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// Accepted sockets inherit the listener's options.
 pub(super) fn set_client_options(listener: &Socket) -> io::Result<()> {
     listener.set_tcp_nodelay(true)?;
+    // A connection then needs one wake-up for its acceptance and its ClientHello.
+    defer_accept(listener)?;
     listener.set_tcp_notsent_lowat(MIN_UNSENT_LENGTH)?;
     // If the process dies, its clients get a reset at once. The kernel would otherwise drop many of
     // the orphaned sockets silently, and their clients would wait for their own timeouts.
     listener.set_linger(Some(Duration::ZERO))
+}
+
+/// Keeps a connection from `accept` until it has data, for at most a second. Neither socket2 nor rustix has this option.
+#[allow(unsafe_code)]
+fn defer_accept(listener: &Socket) -> io::Result<()> {
+    let seconds: libc::c_int = 1;
+    let (value, size) = (
+        (&raw const seconds).cast(),
+        size_of_val(&seconds) as libc::socklen_t,
+    );
+    // SAFETY: `value` points to `size` initialized bytes.
+    match unsafe {
+        libc::setsockopt(
+            listener.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            value,
+            size,
+        )
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Returns when a drain has begun and the backlog is empty.
@@ -29,39 +69,85 @@ pub(super) async fn accept_clients(listener: Listener, relay: &Relay) {
         }
     };
     let _ = tokio::time::timeout(FIRST_LINK_TIMEOUT, wait_for_link).await;
-    let mut last_worker_index = 0;
-    loop {
-        let (socket, address) = tokio::select! {
-            biased;
-            connection = listener.accept() => connection,
-            () = relay.drain_signal.cancelled() => return,
-        };
-        let Ok(socket) = socket.into_std() else {
-            continue;
-        };
-        let workers = relay.workers.iter().enumerate();
-        let (worker_index, worker) = workers
-            .max_by_key(|&(index, worker)| {
-                (
-                    worker.health.load(Relaxed),
-                    !worker.is_overloaded.load(Relaxed),
-                    Reverse(worker.client_count.load(Relaxed)),
-                    index < last_worker_index,
-                )
-            })
-            .expect("there is at least one worker");
-        let admission = if worker.is_overloaded.load(Relaxed) {
-            Err(Outcome::Refused)
-        } else {
-            relay.limits.acquire_permit(address.ip())
-        };
-        match admission {
-            Ok(permit) => {
-                last_worker_index = worker_index;
-                worker.add_client(socket, address, permit);
+    (relay
+        .drain_signal
+        .run_until_cancelled(listener.wait_for_activation()))
+    .await;
+    let (closed_sender, closed_receiver) = oneshot::channel();
+    relay.workers[0].start_accepting(Acceptor {
+        listener,
+        relay: relay.clone(),
+        last_worker_index: 0,
+        ready_at: Some(Instant::now()),
+        _closed_sender: closed_sender,
+    });
+    relay.drain_signal.cancelled().await;
+    relay.workers[0].stop_accepting();
+    let _ = closed_receiver.await;
+}
+
+pub(super) struct Acceptor {
+    listener: Listener,
+    relay: Relay,
+    last_worker_index: usize,
+    /// When to call [`Self::accept_batch`]. `None` while the backlog is empty.
+    pub ready_at: Option<Instant>,
+    _closed_sender: oneshot::Sender<()>,
+}
+
+impl AsRawFd for Acceptor {
+    fn as_raw_fd(&self) -> RawFd {
+        self.listener.as_fd().as_raw_fd()
+    }
+}
+
+impl Acceptor {
+    /// Passes each admitted client, with the worker that is to serve it, to `add_client`.
+    pub fn accept_batch(
+        &mut self,
+        now: Instant,
+        mut add_client: impl FnMut(&Arc<WorkerHandle>, TcpStream, SocketAddr, ClientPermit),
+    ) {
+        for _ in 0..MAX_BATCH_SIZE {
+            let (socket, address) = match self.listener.try_accept() {
+                Ok(connection) => connection,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return self.ready_at = None,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    return self.ready_at = Some(now + ACCEPT_RETRY_DELAY);
+                }
+            };
+            let worker_index = self.choose_worker();
+            let worker = &self.relay.workers[worker_index];
+            let admission = if worker.is_overloaded.load(Relaxed) {
+                Err(Outcome::Refused)
+            } else {
+                self.relay.limits.acquire_permit(address.ip())
+            };
+            match admission {
+                Ok(permit) => {
+                    self.last_worker_index = worker_index;
+                    add_client(worker, socket, address, permit);
+                }
+                // With the inherited linger time, dropping the socket resets it.
+                Err(outcome) => outcome.get_counter().inc(),
             }
-            // With the inherited linger time, dropping the socket resets it.
-            Err(outcome) => outcome.get_counter().inc(),
         }
+    }
+
+    fn choose_worker(&self) -> usize {
+        let get_rank = |index: &usize| {
+            let worker = &self.relay.workers[*index];
+            let surplus = if *index == 0 { 0 } else { MAX_CLIENT_SURPLUS };
+            (
+                worker.health.load(Relaxed),
+                !worker.is_overloaded.load(Relaxed),
+                Reverse(worker.client_count.load(Relaxed) + surplus),
+                *index < self.last_worker_index,
+            )
+        };
+        (0..self.relay.workers.len())
+            .max_by_key(get_rank)
+            .unwrap_or(0)
     }
 }

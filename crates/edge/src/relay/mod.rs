@@ -2,6 +2,7 @@
 //! instructions into TLS records.
 
 mod assignment;
+mod batching;
 mod config;
 mod connection;
 mod connector;

@@ -27,12 +27,15 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
+    batching::Batching,
+    listener::Acceptor,
     unsent_limit::{MAX_UNSENT_LENGTH, UnsentLimit},
 };
 
 /// A client's token is its index, and a link's token is its index plus this value.
 const FIRST_LINK_TOKEN: usize = 1 << 30;
 const INBOX_TOKEN: usize = usize::MAX;
+const LISTENER_TOKEN: usize = INBOX_TOKEN - 1;
 
 /// The part of a worker that other threads use.
 pub(super) struct WorkerHandle {
@@ -61,6 +64,8 @@ pub(super) type LinkPreference = Arc<Mutex<Option<(Duration, u8)>>>;
 
 enum Message {
     Client(Client, SocketAddr),
+    StartAccepting(Box<Acceptor>),
+    StopAccepting,
     Link(Box<LinkSocket>),
     RetireLinks,
     Wake(usize),
@@ -97,6 +102,8 @@ impl WorkerHandle {
         let worker_handle = Arc::clone(&handle);
         let create_worker = move || Worker {
             handle: worker_handle,
+            acceptor: None,
+            batching: Batching::new(config.batch_delay, Instant::now()),
             engine: Engine::new(config, cache, Instant::now()),
             links: FxHashMap::default(),
             link_buffer: vec![0; 64 << 10].into(),
@@ -107,20 +114,13 @@ impl WorkerHandle {
         Ok(handle)
     }
 
-    pub fn add_client(
-        self: &Arc<Self>,
-        stream: TcpStream,
-        address: SocketAddr,
-        permit: ClientPermit,
-    ) {
-        self.client_count.fetch_add(1, Relaxed);
-        let client = Client {
-            stream,
-            unsent_limit: UnsentLimit::new(Instant::now()),
-            permit,
-            assignment: Assignment(Arc::clone(self)),
-        };
-        self.send(Message::Client(client, address));
+    pub fn start_accepting(&self, acceptor: Acceptor) {
+        self.send(Message::StartAccepting(Box::new(acceptor)));
+    }
+
+    /// The worker drops its [`Acceptor`] once the backlog is empty.
+    pub fn stop_accepting(&self) {
+        self.send(Message::StopAccepting);
     }
 
     /// Uses `stream` until it fails or is retired.
@@ -171,6 +171,8 @@ impl WorkerHandle {
 
 struct Worker<Source: ContentSource> {
     handle: Arc<WorkerHandle>,
+    acceptor: Option<Box<Acceptor>>,
+    batching: Batching,
     engine: Engine<Client, Source>,
     links: FxHashMap<usize, LinkSocket>,
     link_buffer: Box<[u8]>,
@@ -192,6 +194,11 @@ impl<Source: ContentSource> Worker<Source> {
                 let is_readable = event.is_readable() || is_hung_up;
                 match event.token().0 {
                     INBOX_TOKEN => std::mem::swap(&mut messages, &mut self.handle.inbox.lock()),
+                    LISTENER_TOKEN => {
+                        if let Some(acceptor) = &mut self.acceptor {
+                            acceptor.ready_at.get_or_insert(now);
+                        }
+                    }
                     token @ FIRST_LINK_TOKEN.. if is_readable => {
                         self.read_link(token - FIRST_LINK_TOKEN, is_hung_up, now);
                     }
@@ -209,6 +216,7 @@ impl<Source: ContentSource> Worker<Source> {
             for message in messages.drain(..) {
                 self.handle_message(message, now);
             }
+            self.accept_clients(now);
             // This worker's own links may have fallen silent since it last counted itself.
             let own_count = usize::from(self.handle.is_accepting());
             self.engine.is_edge_accepting = self.handle.accepting_count.load(Relaxed) > own_count;
@@ -221,9 +229,56 @@ impl<Source: ContentSource> Worker<Source> {
             self.write_links(now);
             self.report_health();
             (self.handle.is_overloaded).store(self.engine.is_overloaded(), Relaxed);
-            deadline = has_output
+            let accept_time = self
+                .acceptor
+                .as_ref()
+                .and_then(|acceptor| acceptor.ready_at);
+            let engine_time = has_output
                 .then_some(now)
                 .or_else(|| self.engine.get_deadline());
+            deadline = accept_time.into_iter().chain(engine_time).min();
+            if let Some(time) = self.batching.record_turn(events.iter().count(), now)
+                && deadline.is_none_or(|deadline| deadline > time)
+            {
+                thread::sleep(time - Instant::now());
+            }
+        }
+    }
+
+    fn accept_clients(&mut self, now: Instant) {
+        let is_ready =
+            |acceptor: &mut Box<Acceptor>| acceptor.ready_at.is_some_and(|time| time <= now);
+        let Some(mut acceptor) = self.acceptor.take_if(is_ready) else {
+            return;
+        };
+        acceptor.accept_batch(now, |worker, stream, address, permit| {
+            worker.client_count.fetch_add(1, Relaxed);
+            let client = Client {
+                stream,
+                unsent_limit: UnsentLimit::new(now),
+                permit,
+                assignment: Assignment(Arc::clone(worker)),
+            };
+            if Arc::ptr_eq(worker, &self.handle) {
+                self.handle_message(Message::Client(client, address), now);
+            } else {
+                worker.send(Message::Client(client, address));
+            }
+        });
+        self.acceptor = Some(acceptor);
+    }
+
+    /// Accepts the backlog, and then closes the listener.
+    fn stop_accepting(&mut self, now: Instant) {
+        self.acceptor
+            .iter_mut()
+            .for_each(|acceptor| acceptor.ready_at = Some(now));
+        while (self.acceptor.as_ref()).is_some_and(|acceptor| acceptor.ready_at == Some(now)) {
+            self.accept_clients(now);
+        }
+        // A successor may hold the socket too, so closing it would not remove it from the poll.
+        if let Some(acceptor) = self.acceptor.take() {
+            let _ = (self.handle.registry).deregister(&mut SourceFd(&acceptor.as_raw_fd()));
         }
     }
 
@@ -256,6 +311,12 @@ impl<Source: ContentSource> Worker<Source> {
     fn handle_message(&mut self, message: Message, now: Instant) {
         match message {
             Message::Wake(index) => self.engine.handle_writable(index),
+            Message::StartAccepting(acceptor) => {
+                (self.handle.register(&*acceptor, LISTENER_TOKEN))
+                    .expect("an epoll instance takes one more socket");
+                self.acceptor = Some(acceptor);
+            }
+            Message::StopAccepting => self.stop_accepting(now),
             Message::Drain => self.engine.start_drain(),
             Message::Client(client, address) => {
                 let index = self.engine.get_next_client_index();

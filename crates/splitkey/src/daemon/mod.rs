@@ -203,7 +203,10 @@ fn abort_on_data_path_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
         print_panic(information);
-        if std::thread::current().name() != Some(crate::CONTROL_THREAD_NAME) {
+        if !matches!(
+            std::thread::current().name(),
+            Some(crate::CONTROL_THREAD_NAME | splitkey_edge::node::FILL_THREAD_NAME)
+        ) {
             std::process::abort();
         }
     }));
