@@ -84,7 +84,16 @@ sent them again, so we left that alone. With the bytes held back instead, a publ
 ## Election timeouts across continents
 
 openraft's leader refuses writes, and falls silent, once its quorum's last acknowledgement is half an election timeout old. It
-sends one heartbeat at a time, so that age reaches two round trips, and 500 ms fails from about 125 ms up.
+sends one heartbeat at a time, so that age reaches two round trips. We ran the `regions` benchmark once for 30 s with equal distances
+between all 8 origins and a publish every 0.7 s:
+
+| Round trip | Fixed 500 ms: elections, median publish, barrier p99 | Six round trips |
+|---|---|---|
+| 100 ms | 0, 315 ms, 109 ms | 0, 316 ms, 108 ms |
+| 140 ms | 2, 1,210 ms, 212 ms | 0, 435 ms, 151 ms |
+| 180 ms | 22, 2,930 ms, 704 ms | 0, 557 ms, 189 ms |
+
+With the leader 90 ms from its majority and only a minority at 180 ms, the fixed timeout was stable too.
 
 | Option | Result |
 |---|---|
@@ -94,3 +103,7 @@ sends one heartbeat at a time, so that age reaches two round trips, and 500 ms f
 
 The restart keeps the node ID, which is safe because the vote and the log never leave memory. The round trip is the minimum of four
 consecutive probes, so that a pause does not count. Origins measure their configured peers before the first election.
+
+The price is a slower failover. With three origins all 180 ms apart (`failover 180 4 pause`), a publish lost 2.1 to 3.1 s to a paused
+leader, which misses the 2 s that we aim for: 1.1 s of timeout, three round trips for the election, and the publisher's retry. Reads
+that arrived during a write waited 1.7 s and were refused at 1.5 s, so the barrier timeout now grows with the election timeout.

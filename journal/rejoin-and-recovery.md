@@ -58,6 +58,9 @@ The cost is availability: a full restart with one dead learner now needs `recove
 forgets a configured origin whose removal it has applied, or each removal would need a restart of all others.
 All origins are fenced, not only voters, because a survey is not atomic and because read groups need it.
 
+A fault run during a rolling upgrade (`--seed 102 --previous-binary`) still lost four generations, because the origin that had not been
+upgraded coordinated. An upgraded origin now refuses that release's fence while an origin that it knows is silent.
+
 What remains undetectable is an added origin that no answering disk and no configuration file knows. We
 considered a list of origins beside the credentials, but a restored machine has an old copy of that too.
 

@@ -33,8 +33,10 @@ pub enum IncarnationRequest {
     TransferLeader(TransferLeaderRequest<Types>),
     /// Followed on the stream by a snapshot in its file format.
     InstallSnapshot(Vote),
-    Fence(Fence),
+    /// From or to release 0.1.0, whose coordinators do not wait for every known origin.
+    FenceUnchecked(Fence),
     DiscardStorage,
+    Fence(Fence),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -116,6 +116,9 @@ impl Node {
             IncarnationRequest::Fence(fence) => {
                 send_reply(output, self.handle_fence(node_id, fence).await).await?
             }
+            IncarnationRequest::FenceUnchecked(fence) => {
+                send_reply(output, self.handle_unchecked_fence(node_id, fence).await).await?
+            }
             IncarnationRequest::DiscardStorage => {
                 send_reply(output, self.discard_storage(node_id).await).await?
             }

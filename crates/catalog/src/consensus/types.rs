@@ -29,6 +29,8 @@ pub type Membership = openraft::Membership<NodeId, Member>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type RaftMetrics = openraft::RaftMetrics<Types>;
 
+pub const MAX_VOTERS: usize = 5;
+
 /// Each recovery starts a new epoch, whose terms exceed all terms of earlier epochs. Only the epoch
 /// is stored on disk, so an election needs no disk write.
 pub const TERMS_PER_EPOCH: u64 = 1_000_000_000;

@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::consensus::types::{
-    Member, Membership, NodeId, get_name, get_newest_members, is_majority,
+    MAX_VOTERS, Member, Membership, NodeId, get_name, get_newest_members, is_majority,
 };
-
-pub const MAX_VOTERS: usize = 5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Health {

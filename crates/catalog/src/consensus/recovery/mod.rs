@@ -183,10 +183,11 @@ impl Node {
         let old_node_id = reports[&plan.coordinator].node_id;
         let append_membership = async {
             let fence_origin = async |name: String| {
-                let request = Request::ToIncarnation(
-                    reports[&name].node_id,
-                    IncarnationRequest::Fence(fence),
-                );
+                let request = match reports[&name].details {
+                    Some(_) => IncarnationRequest::Fence(fence),
+                    None => IncarnationRequest::FenceUnchecked(fence),
+                };
+                let request = Request::ToIncarnation(reports[&name].node_id, request);
                 let report = match name == plan.coordinator {
                     true => self.enter_epoch(fence).await?,
                     false => {
@@ -257,6 +258,22 @@ impl Node {
     pub async fn handle_fence(&self, node_id: NodeId, fence: Fence) -> anyhow::Result<Report> {
         self.restart_incarnation(node_id, self.enter_epoch(fence))
             .await?
+    }
+
+    /// Makes the check that a coordinator of release 0.1.0 omits, so that one upgraded voter protects
+    /// the cluster. Such a coordinator does not say which origins an operator has declared lost.
+    pub async fn handle_unchecked_fence(
+        &self,
+        node_id: NodeId,
+        fence: Fence,
+    ) -> anyhow::Result<Report> {
+        let silent = self.list_silent_origins().await;
+        ensure!(
+            silent.is_empty(),
+            "recovery waits for {}; to recover without an origin, first upgrade all others",
+            silent.join(", ")
+        );
+        self.handle_fence(node_id, fence).await
     }
 
     /// Durably promises to reject leaders of earlier epochs. Raft must be stopped.

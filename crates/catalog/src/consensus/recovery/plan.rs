@@ -6,10 +6,11 @@ use splitkey_link::Endpoint;
 
 use super::report::{Reports, find_newest_report, list_diverged_origins};
 use crate::consensus::{
-    membership::plan::MAX_VOTERS,
     messages::RecoveryOverride,
     storage::DiskCondition,
-    types::{Member, Membership, NodeId, get_newest_members, get_voter_names, is_majority},
+    types::{
+        MAX_VOTERS, Member, Membership, NodeId, get_newest_members, get_voter_names, is_majority,
+    },
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]

@@ -11,7 +11,8 @@ use super::{
     report::{Report, ReportDetails, Reports},
 };
 use crate::consensus::{
-    messages::Request, node::Node, transport::run_with_timeout, types::get_newest_members,
+    messages::Request, node::Node, position::Position, transport::run_with_timeout,
+    types::get_newest_members,
 };
 
 /// The origins that one origin knows of, by name, and the reports of those that answered.
@@ -92,6 +93,22 @@ impl Node {
         run_with_timeout(transport.request_timeout, exchange)
             .await
             .inspect_err(|_| transport.close_idle_connections(endpoint))
+    }
+
+    /// Returns the known origins that do not run. Unlike a report, a position is available during a fence.
+    pub(super) async fn list_silent_origins(&self) -> Vec<String> {
+        let reports = Reports::from([(self.endpoint.name.clone(), self.build_report())]);
+        let mut peers = list_known_origins(&reports);
+        peers.remove(self.endpoint.name.as_str());
+        let probes = peers.into_values().map(async |peer| {
+            let (request, timeout) = (Request::GetPosition, self.transport.request_timeout);
+            let reply = self
+                .transport
+                .call::<Position>(peer, &request, timeout)
+                .await;
+            reply.is_err().then(|| peer.name.clone())
+        });
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
     /// Asks the members, the configured origins and `other_origins` for their reports, and then the
