@@ -48,6 +48,26 @@ A test of the cap failed once on a busy machine with a reset. One passthrough do
 slice at once, and connections are refused at an excess of 1.8%. At 10 Mbit/s every slice did that, also in 0.1.0. The burst is now
 0.8% and a slice 0.3%.
 
+Release 0.1.0 against this design, alternately, three runs each on an idle machine, without LTO. The new side also has the other
+changes of its release up to then.
+
+| Overload | 0.1.0 | New |
+|---|---|---|
+| `uplink`: goodput; capacity per second | 92.8-94.1%; 1,950-1,959 | 93.2-93.9%; 1,919-1,926 |
+| `passthrough` | 100% | 100% |
+| `handshake`: goodput; downloads per second | 84-106%; 3,470-4,050 | 92-105%; 3,580-4,250 |
+| `handshake-burst` p99, all served | 0.84-0.90 s | 0.83-0.94 s |
+| `package-tag` | 91-107% | 102-105% |
+| `image-tag`: goodput; downloads per second | 136-168%; 298-330 | 121-144%; 254-288 |
+| `edge` | 75-79% | 78-91% |
+| Fleet `overload`, MB/s | 473-476 | 469-471 |
+| `kill-half`, MB/s | 99-100 | 99-100 |
+| `restart-empty` over 20 s, MB/s | 166-171 | 173-174 |
+
+Two figures fell. The 1-2% under a saturated uplink matches the 11 bytes that `max-age=0` adds to about 640 per download. The
+cause of the 12% in `image-tag` is not established. Its limit of 2 s did not change, and the outage reserve arrived in the same
+interval. A run with the reserve off recorded only the capacity, which was the same, and not the goodput.
+
 ## The cap
 
 A token bucket emits its rate plus its burst in a second, so they are 96% and 3% of the cap. The end-to-end test still
