@@ -230,10 +230,13 @@ impl MemoryTier {
             return;
         }
         let hash = FxBuildHasher.hash_one(chunk.key);
-        let read_count = u64::from(self.read_counts.get(&hash).unwrap_or(0))
+        let earlier_count = self.read_counts.get(&hash).unwrap_or(0);
+        // A second fill shows that the disk is too small to keep the chunk.
+        let is_refill = chunk.provenance == Provenance::Fill && earlier_count > 0;
+        let read_count = u64::from(earlier_count)
             + chunk.reader_count.load(Relaxed)
             + BLOCKING_READ_WEIGHT * u64::from(chunk.provenance == Provenance::Disk);
-        if read_count < RETENTION_READ_COUNT {
+        if read_count < RETENTION_READ_COUNT && !is_refill {
             self.read_counts.insert(hash, read_count as u8);
             self.chunks.remove(&chunk.key);
         } else {

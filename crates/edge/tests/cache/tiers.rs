@@ -527,3 +527,19 @@ async fn stored_content_stays_in_memory_only_once_it_is_popular() {
     }
     assert!(cache.get_statistics().memory_used_bytes > 2 * SEGMENT_SIZE + 1000);
 }
+
+#[tokio::test]
+async fn content_that_the_disk_cannot_keep_stays_in_memory() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(8, 256);
+    let contents = fixture.insert_contents(30, 1 << 20);
+    for _ in 0..2 {
+        fixture.count_fills(&cache, &contents).await;
+    }
+    let earlier_count = fixture.fetch_count.load(SeqCst);
+    for _ in 0..5 {
+        fixture.count_fills(&cache, &contents).await;
+    }
+    // Those that were on disk during the second pass may be filled once more.
+    assert!(fixture.fetch_count.load(SeqCst) <= earlier_count + 8);
+}
