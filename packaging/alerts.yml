@@ -58,7 +58,7 @@ groups:
         annotations: { summary: "{{ $labels.edge }} cuts downloads and has left DNS; see `splitkey status`." }
 
       - record: splitkey:cut_responses:ratio_rate10m
-        expr: sum by (edge, region) (rate(splitkey_origin_edge_responses_total{outcome=~"cut|stalled"}[10m])) / (sum by (edge, region) (rate(splitkey_origin_edge_responses_total[10m])) > 0.1)
+        expr: sum by (edge, region) (rate(splitkey_origin_edge_responses_total{outcome=~"cut|reset|stalled"}[10m])) / (sum by (edge, region) (rate(splitkey_origin_edge_responses_total[10m])) > 0.1)
 
       # Clients' aborts count too, so the edge must also stand out from the fleet.
       - alert: SplitkeyManyCutResponses

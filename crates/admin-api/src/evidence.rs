@@ -98,6 +98,9 @@ pub enum Outcome {
     Released,
     /// The edge or the client ended the connection first.
     Cut,
+    /// The edge claims every byte, but the connection was then reset, which discards what socket
+    /// buffers held.
+    Reset,
     /// The edge held released bytes and claimed no progress for `http.send_timeout`.
     Stalled,
     /// The origin ended the connection with an error.
@@ -107,10 +110,11 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    pub const LABELS: [&str; 6] = [
+    pub const LABELS: [&str; 7] = [
         "claimed_sent",
         "released",
         "cut",
+        "reset",
         "stalled",
         "aborted",
         "link_lost",
@@ -166,9 +170,13 @@ impl Counts {
         self.responses.iter().sum()
     }
 
-    /// Includes stalled responses.
+    /// Includes reset and stalled responses.
     pub fn get_cut_count(&self) -> u64 {
-        self.responses[Outcome::Cut as usize] + self.responses[Outcome::Stalled as usize]
+        let outcomes = [Outcome::Cut, Outcome::Reset, Outcome::Stalled];
+        outcomes
+            .map(|outcome| self.responses[outcome as usize])
+            .iter()
+            .sum()
     }
 
     /// Interpolates within a bucket, as Prometheus does.

@@ -100,6 +100,32 @@ fn status_alone_finds_a_cutting_edge_and_not_one_with_aborting_clients() -> Resu
 }
 
 #[test]
+fn status_finds_cuts_of_responses_that_fit_into_socket_buffers() -> Result<()> {
+    const SIZE: u64 = 600_000;
+    let cluster = Cluster::start(1, 2)?;
+    cluster.publish_seeded_file("/package", 1, SIZE)?;
+    let context = Mode::Sha256
+        .create_context_builder(&cluster.ca_certificate)?
+        .build();
+    for _ in 0..4 {
+        let mut client = Client::connect(cluster.addresses[0], &cluster.hostname, &context)?;
+        client.send_request("GET", "/package", &[])?;
+        client.read_head()?;
+        // As if a middlebox had buffered the whole response, and then reset the connection.
+        client.read_bytes(SIZE)?;
+        rustix::net::sockopt::set_socket_linger(client.get_socket(), Some(Duration::ZERO))?;
+        drop(client);
+        download(&cluster, cluster.addresses[1], "/package", SIZE)?;
+    }
+    let status = wait_for_status(&cluster, "every response has ended", |status| {
+        status["total"]["ended_responses"] == 8
+    })?;
+    assert_eq!(list_problem_subjects(&status), ["edge-0"]);
+    assert_eq!(status["total"]["cut_responses"], 4);
+    Ok(())
+}
+
+#[test]
 fn dns_drops_a_cutting_edge_and_keeps_one_whose_only_client_aborts() -> Result<()> {
     let deployment = Deployment::start(3)?;
     let (cluster, proxies) = (&deployment.cluster, &deployment.proxies);

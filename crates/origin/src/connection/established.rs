@@ -76,7 +76,7 @@ pub(crate) struct Established {
     pub(super) pending_barrier_count: u8,
     /// The end of the input that the last of them covers.
     barrier_end: InputOffset,
-    window: InputWindow,
+    pub(super) window: InputWindow,
     pipeline_window: PipelineWindow,
     /// When the handshake ended, a response started or the client last made progress.
     pub(super) progressed_at: Instant,

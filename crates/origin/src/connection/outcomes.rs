@@ -14,13 +14,17 @@ use splitkey_http::{Body, Request, Response};
 use splitkey_link::frame::CloseReason;
 use splitkey_tls::Mode;
 
-use super::{Context, Established};
+use super::{Context, Established, established::Phase};
 use crate::{
     access_log::{End, Entry},
     metrics::METRICS,
 };
 
 const MAX_SAMPLE_PATH_LENGTH: usize = 1024;
+
+/// Socket buffers can hold megabytes that the edge claims as sent. So a long response that is the
+/// connection's last stays open for this long after the claim, and a reset still counts against it.
+const RESET_PERIOD: Duration = Duration::from_secs(1);
 
 /// Why a connection ends.
 #[derive(Clone, Copy)]
@@ -37,6 +41,8 @@ pub(super) struct OpenResponse {
     end: u64,
     body_length: u64,
     started_at: Instant,
+    /// When the edge claimed to have sent all of it.
+    claimed_at: Option<Instant>,
     /// The start of its line in the outcome log, if that is enabled.
     log_prefix: Box<[u8]>,
 }
@@ -141,12 +147,36 @@ impl Established {
             end: u64::MAX,
             body_length,
             started_at: context.now,
+            claimed_at: None,
             log_prefix,
         })
     }
 
     /// Counts the bytes since the last call, and ends the responses that the edge has drained.
     pub(super) fn record_progress(&mut self, context: &mut Context) {
+        self.count_bytes(context);
+        let drained_length = self.transport.get_drained_length();
+        loop {
+            let is_last = self.outcomes.responses.len() == 1;
+            let has_ended = |response: &mut OpenResponse| {
+                response.end <= drained_length && {
+                    let claimed_at = *response.claimed_at.get_or_insert(context.now);
+                    !is_last
+                        || response.body_length < MIN_THRESHOLD
+                        || context.has_elapsed(claimed_at, RESET_PERIOD)
+                }
+            };
+            let Some(response) = self.outcomes.responses.pop_front_if(has_ended) else {
+                break;
+            };
+            self.record_outcome(&response, Outcome::ClaimedSent, context);
+        }
+        // A long pipeline's capacity is no longer charged to the client.
+        let responses = &mut self.outcomes.responses;
+        responses.shrink_to(4 * responses.len().max(8));
+    }
+
+    fn count_bytes(&mut self, context: &mut Context) {
         let tracker = &mut self.outcomes;
         let (released_length, drained_length) = (
             self.transport.get_emitted_length(),
@@ -166,14 +196,6 @@ impl Established {
             bytes[ByteKind::Released as usize] += released;
             bytes[ByteKind::Claimed as usize] += drained;
         }
-        while let Some(response) =
-            (self.outcomes.responses).pop_front_if(|response| response.end <= drained_length)
-        {
-            self.record_outcome(&response, Outcome::ClaimedSent, context);
-        }
-        // A long pipeline's capacity is no longer charged to the client.
-        let responses = &mut self.outcomes.responses;
-        responses.shrink_to(4 * responses.len().max(8));
     }
 
     /// Ends every response of a connection that is about to be dropped.
@@ -191,7 +213,15 @@ impl Established {
             Ending::ClosedByOrigin(_) => Outcome::Aborted,
             Ending::LinkLost => Outcome::LinkLost,
         };
+        let is_reset = matches!(ending, Ending::ClosedByEdge)
+            && !self.window.has_ended
+            && !matches!(self.phase, Phase::Closing);
         for response in std::mem::take(&mut self.outcomes.responses) {
+            let outcome = match response.claimed_at {
+                Some(_) if is_reset => Outcome::Reset,
+                Some(_) => Outcome::ClaimedSent,
+                None => outcome,
+            };
             self.record_outcome(&response, outcome, context);
         }
     }
@@ -200,13 +230,19 @@ impl Established {
         let to_body_length =
             |offset: u64| (offset.saturating_sub(response.body_start)).min(response.body_length);
         let claimed_sent_bytes = to_body_length(self.transport.get_drained_length());
-        let duration = context.now - response.started_at;
+        let duration = response.claimed_at.unwrap_or(context.now) - response.started_at;
         let observations = context.peer.recorder.get_observations();
         observations.counts.responses[outcome as usize] += 1;
         observations.counts.response_seconds += duration.as_secs_f64();
-        if matches!(outcome, Outcome::Cut | Outcome::Stalled) {
+        let cut_offset = match outcome {
+            Outcome::Cut | Outcome::Stalled => Some(claimed_sent_bytes),
+            // The offset is unknown, so the response fails only its greatest threshold.
+            Outcome::Reset => Some(response.body_length / 2),
+            _ => None,
+        };
+        if let Some(cut_offset) = cut_offset {
             let network = NetworkHash::new(self.client_address);
-            (observations.cuts).add_cut(network, response.body_length, claimed_sent_bytes);
+            (observations.cuts).add_cut(network, response.body_length, cut_offset);
         }
         let end = End {
             duration,
