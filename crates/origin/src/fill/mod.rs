@@ -27,7 +27,10 @@ use parking_lot::Mutex;
 use splitkey_catalog::state::CatalogState;
 use splitkey_link::{
     PeerIdentity,
-    fill::{FillUnit, Hedge, Layout, SEGMENT_ROUTE, SegmentPath, SegmentQuery, hold_until_sent},
+    fill::{
+        CHUNK_SIZE, FillUnit, Hedge, Layout, SEGMENT_ROUTE, SegmentPath, SegmentQuery,
+        hold_until_sent,
+    },
     rpc::Routes,
 };
 use splitkey_store::{BlobStore, ReadError, stream::get_encoded_size};
@@ -80,7 +83,7 @@ struct Edge {
     /// Small and bulk chunks that have been granted the uplink.
     turn_counts: [AtomicU64; 2],
     /// This edge's refused hedges.
-    deferrals: Mutex<HashMap<FillUnit, Deferral>>,
+    deferrals: quick_cache::sync::Cache<FillUnit, Deferral>,
 }
 
 impl Edge {
@@ -90,6 +93,7 @@ impl Edge {
 }
 
 /// The edge whose transfer a refused hedge waits for, and that edge's turn at which the wait ends.
+#[derive(Clone)]
 struct Deferral {
     owner: Arc<Edge>,
     last_turn: u64,
@@ -117,7 +121,7 @@ impl Server {
                 permits: TRANSFER_LIMITS.map(|limit| Arc::new(Semaphore::new(limit))),
                 throttled_counts: Default::default(),
                 turn_counts: Default::default(),
-                deferrals: Mutex::default(),
+                deferrals: quick_cache::sync::Cache::new(MAX_DEFERRAL_COUNT),
             })
         };
         self.edges
@@ -142,17 +146,14 @@ impl Server {
         let Some(&owner) = owners.peek() else {
             return false;
         };
-        let mut deferrals = requester.deferrals.lock();
-        if deferrals.len() == MAX_DEFERRAL_COUNT {
-            deferrals.clear();
-        }
         // Each turn counts as a full chunk, so requests for short segments cannot extend the wait.
-        let chunk_length = owner.share.get_max_fill_length().min(256 << 10) as u64;
-        let deferral = deferrals.entry(unit).or_insert_with(|| Deferral {
+        let chunk_length = owner.share.get_max_fill_length().min(CHUNK_SIZE as usize) as u64;
+        let deferral = requester.deferrals.get(&unit).unwrap_or_else(|| Deferral {
             owner: owner.clone(),
             last_turn: owner.turn_counts[size_class].load(Relaxed)
                 + MAX_DEFERRAL_LENGTH / chunk_length,
         });
+        requester.deferrals.insert(unit, deferral.clone());
         owners.any(|owner| {
             Arc::ptr_eq(owner, &deferral.owner)
                 && owner.turn_counts[size_class].load(Relaxed) < deferral.last_turn
