@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::{SocketAddr, UdpSocket},
+    process::Command,
     time::{Duration, Instant},
 };
 
@@ -246,4 +247,27 @@ fn logs_have_each_client_response_and_its_end_but_no_probe() -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[test]
+fn stalled_responses_and_digest_mode_content_are_counted() -> Result<()> {
+    let options = ClusterOptions::new(1, 1).with_origin_setting("http.send_timeout=3s");
+    let cluster = Cluster::start_with(options)?;
+    // More than the origin tags ahead of a client that does not read.
+    cluster.publish_seeded_file("/image", 1, 4 * IMAGE_SIZE)?;
+    cluster.publish_seeded_file("/package", 1, 100_000)?;
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    client.send_request("GET", "/image", &[])?;
+    Command::new(&cluster.binary)
+        .args(["get", &cluster.get_url(0, "/package"), "--output"])
+        .arg(cluster.create_directory()?.join("package"))
+        .arg("--cacert")
+        .arg(&cluster.ca_certificate)
+        .run_checked()?;
+    wait_until("the origin has counted both", || {
+        cluster.origins[0].read_metrics().is_ok_and(|metrics| {
+            metrics.sum(r#"splitkey_origin_edge_responses_total{outcome="stalled"}"#) == 1.0
+                && metrics.sum(r#"splitkey_origin_edge_bytes_total{kind="digest"}"#) == 100_000.0
+        })
+    })
 }
