@@ -40,10 +40,10 @@ SCENARIOS = {
         "victims": f"{VICTIMS} --slow-rate 10kB",
         "packages": f"{PACKAGES} --duration 60s",
     },
-    # Kill a region after 40 s and the leader after 55 s. Its downloads' tags last for minutes.
+    # Kill a region after 50 s and the leader after 65 s. Its downloads' tags last for minutes.
     "peak": {
-        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 400s",
-        "packages": f"{PACKAGES} --duration 400s",
+        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 520s",
+        "packages": f"{PACKAGES} --duration 520s",
     },
     # Run `republish` beside it, and again with another --seed for warm caches.
     "cold-tail": {

@@ -3,8 +3,6 @@
 //! Each node listens on one port. ALPN selects the [`Protocol`], and the peer's certificate
 //! gives its [`Role`] and name.
 
-#![forbid(unsafe_code)]
-
 mod authority;
 mod credentials;
 pub mod digest;
@@ -19,6 +17,7 @@ mod rate;
 mod relay_stream;
 pub mod rpc;
 mod supervision;
+mod tcp_option;
 mod trust;
 
 pub use authority::{Authority, IssuedCredential};
@@ -33,3 +32,4 @@ pub use listener_set::{ACCEPT_RETRY_DELAY, Listener, Listeners};
 pub use rate::{Rate, RateLimiter};
 pub use relay_stream::RelayStream;
 pub use supervision::spawn_supervised;
+pub use tcp_option::set_tcp_option;

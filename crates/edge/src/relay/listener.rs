@@ -38,27 +38,9 @@ pub(super) fn set_client_options(listener: &Socket) -> io::Result<()> {
     listener.set_linger(Some(Duration::ZERO))
 }
 
-/// Keeps a connection from `accept` until it has data, for at most a second. Neither socket2 nor rustix has this option.
-#[allow(unsafe_code)]
+/// Keeps a connection from `accept` until it has data, for at most a second.
 fn defer_accept(listener: &Socket) -> io::Result<()> {
-    let seconds: libc::c_int = 1;
-    let (value, size) = (
-        (&raw const seconds).cast(),
-        size_of_val(&seconds) as libc::socklen_t,
-    );
-    // SAFETY: `value` points to `size` initialized bytes.
-    match unsafe {
-        libc::setsockopt(
-            listener.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_DEFER_ACCEPT,
-            value,
-            size,
-        )
-    } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
+    splitkey_link::set_tcp_option(listener, libc::TCP_DEFER_ACCEPT, 1)
 }
 
 /// Returns when a drain has begun and the backlog is empty.

@@ -19,10 +19,16 @@ const MIN_RESERVE: u64 = 512 << 10;
 /// How far ahead a range is tagged only because another waits behind it: the largest pipeline window.
 const MAX_EXTENSION: u64 = 64 << 20;
 
-/// From this age, counted from its first credit, a connection's outage reserve is built along with
-/// that of another. Most aborts happen earlier.
-const OUTAGE_RESERVE_ALLOWED_AGE: Duration = Duration::from_millis(500);
-/// From this age it is built in any case. The delay lets downloads that began together share the work.
+/// A connection's age counts from the credit that reaches this length. A head can precede its content
+/// by seconds.
+const MIN_CONTENT_LENGTH: u64 = 16 << 10;
+/// Until this age, credits report what socket buffers took, not the client's rate. Tags cannot be
+/// taken back, so one overestimate would last. Most aborts happen earlier too.
+const BUFFER_FILL_TIME: Duration = Duration::from_millis(500);
+/// At this age the recent rate no longer includes those bytes.
+const RECENT_RATE_AGE: Duration = Duration::from_secs(10);
+/// Before this age, a connection's outage reserve is built only along with that of another, which lets
+/// downloads that began together share the work.
 const OUTAGE_RESERVE_DUE_AGE: Duration = Duration::from_millis(2750);
 /// The outage reserve is at most this multiple of the drained bytes, which bounds what an abort
 /// wastes. It lets a download build two minutes in its first 4 s.
@@ -101,9 +107,11 @@ pub(super) struct DrainMeter {
     /// Drained bytes, decaying exponentially with [`RESERVE_DURATION`] as the time constant.
     recent_bytes: f64,
     updated_at: Option<Instant>,
-    /// Time from the first credit to the latest.
+    /// At the latest credit.
     age: Duration,
-    /// Bytes per second after the first credit, which mostly reports what socket buffers took.
+    /// The part of `age` that `mean_rate` covers.
+    measured_time: Duration,
+    /// Bytes per second.
     mean_rate: f64,
 }
 
@@ -114,21 +122,34 @@ impl DrainMeter {
         // The new bytes drained over the whole interval, so they have partly decayed too.
         let new_bytes = drained.saturating_sub(self.drained);
         self.recent_bytes = (self.recent_bytes + new_bytes as f64) / (1.0 + periods);
+        self.update_mean_rate(new_bytes, elapsed);
         self.drained += new_bytes;
-        if !self.age.is_zero() || !elapsed.is_zero() {
-            let earlier = self.age.min(MEAN_RATE_PERIOD).as_secs_f64();
+    }
+
+    fn update_mean_rate(&mut self, new_bytes: u64, elapsed: Duration) {
+        if self.drained < MIN_CONTENT_LENGTH {
+            return;
+        }
+        if self.age >= BUFFER_FILL_TIME && !elapsed.is_zero() {
+            let earlier = self.measured_time.min(MEAN_RATE_PERIOD).as_secs_f64();
             self.mean_rate =
                 (self.mean_rate * earlier + new_bytes as f64) / (earlier + elapsed.as_secs_f64());
-            self.age += elapsed;
+            self.measured_time += elapsed;
+        } else if !self.measured_time.is_zero() {
+            self.mean_rate +=
+                new_bytes as f64 / self.measured_time.min(MEAN_RATE_PERIOD).as_secs_f64();
         }
+        self.age += elapsed;
     }
 
     fn compute_outage_reserve(&self, config: &TaggingConfig) -> u64 {
-        if self.age < OUTAGE_RESERVE_ALLOWED_AGE {
-            return 0;
-        }
         // The recent rate takes over when a download starts on a connection that was idle.
-        let rate = (self.mean_rate).max(self.recent_bytes / RESERVE_DURATION.as_secs_f64());
+        let recent_rate = self.recent_bytes / RESERVE_DURATION.as_secs_f64();
+        let rate = if self.age < RECENT_RATE_AGE {
+            self.mean_rate
+        } else {
+            self.mean_rate.max(recent_rate)
+        };
         let length = rate * config.outage_reserve.as_secs_f64();
         (length as u64)
             .min(self.drained.saturating_mul(OUTAGE_RESERVE_FACTOR))
@@ -141,7 +162,15 @@ impl DrainMeter {
         let lookahead = (INITIAL_LOOKAHEAD + self.burst_length + drained)
             .min(max_lookahead.max(INITIAL_LOOKAHEAD));
         let ideal_reserve = MIN_RESERVE + self.recent_bytes as u64;
-        let reserve = (ideal_reserve + self.burst_length).min(lookahead / 2);
+        // Only a client that has shown its speed is owed the burst. A new one gets it from spare
+        // capacity, since most of a release day's clients would need minutes to read it.
+        let owed_burst = self.burst_length.min(2 * self.recent_bytes as u64);
+        let optional_burst = if self.age < BUFFER_FILL_TIME {
+            self.burst_length - owed_burst
+        } else {
+            0
+        };
+        let reserve = (ideal_reserve + owed_burst).min(lookahead / 2);
         let shared_lookahead =
             INITIAL_SHARED_LOOKAHEAD + drained - drained.min(SLOW_GROWTH_LENGTH) / 2;
         Demand {
@@ -152,8 +181,59 @@ impl DrainMeter {
             shared_limit: drained + shared_lookahead.clamp(2 * reserve, lookahead),
             limit: drained + lookahead,
             bytes_per_second: ideal_reserve as f64 / RESERVE_DURATION.as_secs_f64(),
-            outage_reserve: self.compute_outage_reserve(config),
-            is_outage_reserve_due: self.age >= OUTAGE_RESERVE_DUE_AGE,
+            outage_reserve: self.compute_outage_reserve(config).max(optional_burst),
+            is_outage_reserve_due: self.age >= OUTAGE_RESERVE_DUE_AGE || optional_burst > 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_that_socket_buffers_take_do_not_enlarge_the_outage_reserve() {
+        const RATE: u64 = 30_000;
+        let (mut meter, start) = (DrainMeter::default(), Instant::now());
+        // The head, and after a slow fill a burst that two credits report.
+        let burst = [(0, 300), (4000, 300_000), (4200, 600_000)];
+        let paced = (1..30).map(|second| (4000 + 1000 * second, 600_000 + RATE * second));
+        let mut largest_reserve = 0;
+        for (milliseconds, drained) in burst.into_iter().chain(paced) {
+            meter.record_credit(drained, start + Duration::from_millis(milliseconds));
+            let demand = meter.get_demand(&TaggingConfig::default());
+            largest_reserve = largest_reserve.max(demand.outage_reserve);
+        }
+        assert!(
+            (119..130).contains(&(largest_reserve / RATE)),
+            "{largest_reserve}"
+        );
+    }
+
+    #[test]
+    fn only_a_fast_client_is_owed_its_burst() {
+        const BURST_LENGTH: u64 = 8 << 20;
+        let config = TaggingConfig {
+            outage_reserve: Duration::ZERO,
+            ..TaggingConfig::default()
+        };
+        for (bytes_per_second, is_fast) in [(30_000, false), (20_000_000, true)] {
+            let mut meter = DrainMeter {
+                burst_length: BURST_LENGTH,
+                ..DrainMeter::default()
+            };
+            let (demand, start) = (meter.get_demand(&config), Instant::now());
+            assert!(demand.refill <= 1 << 20 && demand.is_outage_reserve_due);
+            assert!(demand.add_outage_reserve().due > BURST_LENGTH);
+            for second in 1..=3 {
+                meter.record_credit(
+                    bytes_per_second * second,
+                    start + Duration::from_secs(second),
+                );
+            }
+            let demand = meter.get_demand(&config).add_outage_reserve();
+            assert_eq!(demand.due - demand.drained > BURST_LENGTH, is_fast);
+            assert_eq!(demand.refill - demand.drained > 2 << 20, is_fast);
         }
     }
 }

@@ -1,0 +1,20 @@
+//! TCP options that neither socket2 nor rustix has.
+
+use std::{
+    io,
+    os::fd::{AsFd, AsRawFd},
+};
+
+#[allow(unsafe_code)]
+pub fn set_tcp_option(socket: impl AsFd, option: i32, value: i32) -> io::Result<()> {
+    let (descriptor, size) = (
+        socket.as_fd().as_raw_fd(),
+        size_of_val(&value) as libc::socklen_t,
+    );
+    let pointer = (&raw const value).cast();
+    // SAFETY: `pointer` points to `size` initialized bytes.
+    match unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, pointer, size) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
