@@ -118,6 +118,15 @@ impl EdgeNode {
             link_address: config.advertised_link_address.clone(),
             public_addresses: config.public_addresses.clone(),
         };
+        if let splitkey_link::Grant::Placement(enrolled) = &*credentials.identity().grant
+            && *enrolled != placement
+        {
+            tracing::warn!(
+                ?enrolled,
+                "keys `region`, `public_addresses` and `advertised_link_address` differ from the certificate, \
+                 which origins use unless `splitkey edges set` has changed this edge"
+            );
+        }
         let drain_signal = CancellationToken::new();
         let node = Self {
             relay: relay.clone(),
