@@ -106,4 +106,5 @@ consecutive probes, so that a pause does not count. Origins measure their config
 
 The price is a slower failover. With three origins all 180 ms apart (`failover 180 4 pause`), a publish lost 2.1 to 3.1 s to a paused
 leader, which misses the 2 s that we aim for: 1.1 s of timeout, three round trips for the election, and the publisher's retry. Reads
-that arrived during a write waited 1.7 s and were refused at 1.5 s, so the barrier timeout now grows with the election timeout.
+that arrived during a write waited 1.7 s and were refused at 1.5 s, so the barrier timeout now grows with the election timeout. Four more trials then
+had no refusal, and a publish lost 1.7 to 3.4 s.

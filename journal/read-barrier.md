@@ -116,6 +116,9 @@ The first simulation found waste that no test on sockets had shown. A round aske
 proof, and it counted any position. So a near learner's reply to the periodic probe made 25 pending rounds ask every continent. A
 round now waits for the peers that it asked.
 
+The split costs little: `barrier 3 0 2000 1000 1000 50000`, run five times side by side with the old driver on a loaded host, used about
+3% more CPU per call (from 4% less to 11% more), with the same system calls. Three idle origins use 1.5% of a core instead of 1.3%.
+
 Rounds had always overlapped, but one connection's barriers had not: a pipelined request that arrived during a barrier waited for
 that one and then for its own. It now starts its barrier on arrival, up to 32 per connection.
 

@@ -22,7 +22,7 @@ No clock-free design both reads locally and publishes past a silent region, so t
 
 `crates/catalog/src/consensus/model/regions.rs` calls the shipped state, acknowledgement and rule. The chosen design has no
 stale read in 1.7 million states with two prepares, an abort, two changes and a restart, and neither has the lease while
-clocks run (2.0 million). Each defect below is a test that must find a stale read.
+clocks run (2.0 million). The tests use smaller budgets, and a third prepare did not finish in 400 s. Each defect below is a test that must find a stale read.
 
 | Defect | Shortest cause |
 |---|---|
