@@ -90,3 +90,18 @@ Commit 7c03207, a quiet 32-core AMD EPYC guest, one origin and one edge with one
 
 nginx does the same work in the first two rows, and its medians differ by 22%. Rounds of 3 s are good for finding a
 bottleneck; a figure to publish needs `--rounds 5 -- --duration 10s`.
+
+## The deployed shape
+
+`bench` saturates one worker with a closed loop, which hides every cost that batching removes. `bench-deployed` sends seeded
+sessions to three origins and six edges with default settings; [performance.md](../docs/performance.md) defines it.
+
+- **Fixed work.** Every server gets the same plan, and CPU time is read before its first session and after its last, so
+  tags that run ahead and a slow tail are both counted.
+- **Cold is a multiple of the corpus,** not a duration. Otherwise a faster machine would spread the same fills over more bytes.
+- **Capacity** is splitkey's closed-loop rate on the machine that the client shares. nginx's is higher, mostly because its
+  clients decrypt GCM, and 80% of that would overload the client against splitkey. At "30%" an origin therefore uses a
+  quarter of a core or less, which is the case that a mirror is in most of the time.
+- **A mistake that flattered us.** For four minutes the benchmark gave nginx rcgen's default key, which is P-384. Small files
+  then showed 1.57x instead of 0.54x. A profile of the peer found it; profile the peer whenever a ratio looks good.
+- This build of nginx has no slice module, so its caches fetch whole images, under `proxy_cache_lock`.

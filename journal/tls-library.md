@@ -84,3 +84,23 @@ start at a record boundary. A client that splits its 16-byte Finished over sever
 none of the tested clients does.
 
 Freeing the session also cut an origin's memory per download from 25.9 to 3.6 KiB at 10,000 downloads (one run each).
+
+## Third pass: rustls for the common handshake
+
+On three origins with short connections ([light-load.md](light-load.md)), OpenSSL's own functions had 21% of the samples and
+allocation 7%, against 9% for X25519 and the signature. No function of OpenSSL had 0.5%: the cost is the amount of code that
+a handshake runs through with cold caches.
+
+rustls has no CBC suites, but its provider interface can express them: it cuts the key block into two keys and two IVs,
+exactly where CBC has its MAC keys and encryption keys. The suites protect only the two Finished messages, and the client's
+is opened by the same constant-time AWS-LC code as its requests. The master secret comes through `KeyLog`, because secret
+extraction has room only for AEAD keys.
+
+rustls gets a ClientHello only if it arrives as one whole record and selects `split` mode with an ECDSA certificate. If
+rustls then refuses it (no X25519, an invalid name, no signature algorithms), nothing has been sent and OpenSSL starts over.
+RSA stays on OpenSSL, since the signature is most of its cost. The price is two libraries on the path of untrusted input.
+
+RUSTLS
+
+Wrong guess: that the order of `kx_groups` is the server's preference. With P-256 in the list, rustls chose it over X25519,
+and three tests failed. The list now has X25519 alone.

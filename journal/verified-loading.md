@@ -48,3 +48,24 @@ One worker, 40 `tag-load` clients of about 25 MB/s on a cached image, beside 32 
 | The same, and 5 ms added to each read | 0.12-0.14; 1,755-1,899 ms | 0.75-0.84; 4-5 ms |
 
 A link whose disk sweeps are overdue still refuses all new long responses, cached ones included.
+
+## The first write to new memory
+
+Zeroing pages took 2% of one cold run and 41 to 46% of others. The difference is whether the guest had used those pages
+before: the first write to one faults in the host too, and then costs about nine times as much as reading and verifying the
+same bytes from the page cache. So we tried to touch less memory, by inserting a window only at its fourth miss. Ratios to
+nginx on 8-core Zen 5 machines; each row is one machine, with one or two alternating runs:
+
+| Traffic | **First miss** | Fourth miss | Never |
+|---|---|---|---|
+| Long tail, cold | 0.28, 0.40 | 0.38, 0.44 | |
+| Long tail, warm | 0.56, 0.80 | 0.42, 0.59 | |
+| Long tail, cold | | 0.44, 0.44 | 0.44, 0.46 |
+| Long tail, warm | | 0.48, 0.55 | 0.48, 0.68 |
+| Packages, cold | 0.89 | 0.69 | |
+| Packages, warm at 80% | 1.56 | 1.15 | |
+
+It only moved the first write into the warm phases, and added three reads. It was reverted; commit a8f5a6b has it.
+
+Preallocating the cache would move that cost to the start of the process, 8 GiB of it by default, for every origin of
+`splitkey dev` and of each test. A deployed origin pays it once in its life either way, so it was not built.

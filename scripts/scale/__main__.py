@@ -89,6 +89,9 @@ def parse_arguments() -> argparse.Namespace:
     report = commands.add_parser("report", help="print a scenario's results")
     report.add_argument("scenario", choices=SCENARIOS)
     report.add_argument("--timeline", action="store_true")
+    report.add_argument(
+        "--warmup", type=int, default=0, help="seconds to leave out of the costs"
+    )
     report.add_argument("--kill-time", type=float, help="Unix time of edge-0's death")
     commands.add_parser(
         "events", help="print what clients saw after each fault of `outages`"
@@ -176,7 +179,11 @@ def main() -> None:
         case "report":
             sys.exit(
                 not print_report(
-                    arguments.scenario, output, arguments.timeline, arguments.kill_time
+                    arguments.scenario,
+                    output,
+                    arguments.timeline,
+                    arguments.kill_time,
+                    arguments.warmup,
                 )
             )
 

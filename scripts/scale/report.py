@@ -15,7 +15,11 @@ SENT_BYTES = "origin_sent_bytes_total"
 
 
 def print_report(
-    scenario: str, directory: Path, has_timeline: bool, kill_time: float | None
+    scenario: str,
+    directory: Path,
+    has_timeline: bool,
+    kill_time: float | None,
+    warmup_seconds: int,
 ) -> bool:
     """Returns whether the run counts: nothing wrong, stale or reused, and 99.9% complete."""
     is_valid = True
@@ -35,7 +39,11 @@ def print_report(
         raise SystemExit(f"{directory} has no report of scenario {scenario}")
     start_time, end_time = min(verified_bytes), max(verified_bytes) + 2
     print_interruptions(list(directory.rglob(f"{scenario}.*.stalls")), start_time)
-    print_origin_costs(directory, start_time, end_time, verified_bytes.total())
+    start_time += warmup_seconds
+    byte_count = sum(
+        count for second, count in verified_bytes.items() if second >= start_time
+    )
+    print_origin_costs(directory, start_time, end_time, byte_count)
     for role in ("edge", "client"):
         print_machine_costs(directory, role, start_time, end_time)
     return check_histories(scenario, directory, kill_time) and is_valid

@@ -1,0 +1,86 @@
+# An origin below saturation
+
+## Problem
+
+The first release was tuned on one saturated worker. `bench-deployed` ([benchmark-method.md](benchmark-method.md)) showed
+what three origins cost at other loads. Bytes per origin CPU-second, as a ratio to nginx; one run on 8 CPUs of an idle Zen 3:
+
+| Traffic | Cold, 30% | Warm, 30% | Warm, 80% | Saturated |
+|---|---|---|---|---|
+| Packages | 0.59 | 0.79 | 1.27 | 1.78 |
+| Small files | 0.44 | 0.54 | 0.74 | 1.29 |
+| Long tail | 0.24 | 0.28 | 0.43 | 0.59 |
+
+A session of two small files cost an origin 1,280 µs at 30% and 425 µs at saturation, for the same instructions. nginx went
+from 700 to 550 µs. Scheduling took 24% of the samples and the rest of the kernel 19%. The user part had no peak at all:
+X25519's inner loop, the largest function, had 2.5%. Code runs several times slower after each sleep of a virtual CPU. We
+attribute that to cold caches, TLBs and branch predictors; the guests have no hardware counters to confirm it.
+
+So the unit of cost is the wake-up. nginx has about five for such a session. The origin had about twelve: two handshake
+flights, and for each request its arrival, the peer's barrier answer and the reply, then credits and the close. A file that
+was not in memory added a lookup thread and a loader thread, four more.
+
+## Changes
+
+ABLATION
+
+### Loads and lookups on the worker
+
+The worker tries `openat2(RESOLVE_CACHED)` and `preadv2(RWF_NOWAIT)`, and wakes a thread only for the disk. The fill server
+does the same. `long-tail --scale 0.3`, 8-core Zen 5, two alternating runs, ratio to nginx:
+
+| | Cold, 30% | Warm, 30% | Cold p99 |
+|---|---|---|---|
+| Threads for every miss | 0.16, 0.19 | 0.32, 0.45 | 1,130 ms |
+| **Page cache on the worker** | 0.28, 0.40 | 0.56, 0.80 | 844 ms |
+
+tmpfs has no such reads, so a store there still uses the threads. Simulations do too, to stay deterministic.
+
+### Concentration
+
+Edges fill equally near origins in a fixed order ([wide-area.md](../docs/wide-area.md)). The table above predicted 34 to 53%,
+since one origin at 30% has the rate that each of three has at 80%. That guess was too high for origins with one worker:
+bursts are 2.4 times the mean, they take more than half of that worker, and the load spreads again, as it should. On
+packages it gained nothing warm (0.85 against 0.88) and halved the cold cost (0.89 against 0.38 and 0.48), because fewer
+memory caches fill.
+
+### Input moderation
+
+A worker whose connections would wake it more than three times in `input_interval` reads its links once per interval, and
+holds its output for up to 1 ms while a nearby barrier is in flight, so that each link gets one write per round. It counts
+changes of connection between frames, so a lone client is never delayed, however fast it is. Small files, warm, 30%, one run:
+
+| `input_interval` | 1 ms | 2 ms | **4 ms** |
+|---|---|---|---|
+| Ratio to nginx | 0.90 | 0.89 | 1.13 |
+| Session p99, loopback (nginx: 5 ms) | 24 ms | 24 ms | 29 ms |
+
+Under 2 ms nothing changes, because the barrier's own interval already paced the worker. The price is half an interval per
+round trip, on average, for clients that are 20 to 100 ms away. A longer interval would keep gaining, at a cost that
+clients could notice.
+
+### Idle origins
+
+Three idle origins took 0.1 cores, a quarter of their total at 30% of the long tail. Each RPC connection had its own 250 ms
+timer; they now share one. That was not measured apart. Raft's heartbeats, five per election timeout, remain.
+
+## Not kept or not built
+
+| Candidate | Evidence |
+|---|---|
+| Caching a window only at its fourth miss, or never | [verified-loading.md](verified-loading.md#the-first-write-to-new-memory) |
+| One control thread instead of four | Long tail, cold: 0.46 and 0.50 against 0.44 twice. Small files: 0.70 against 0.76. It would limit fill and replication to one core |
+| Packing small blobs into one file | Path lookup has 0.5 to 0.6% of the long tail's samples, and reading 2.5%. Not built |
+| Smaller load and verification units | A small file is already read and hashed alone. BLAKE3 has 3 to 5% on the long tail. Not built |
+| Waiting to fill SIMD lanes | HMAC has 2% on small files and 6 to 8% on the long tail. A round's records already share a batch. Not built |
+| Fill from the tagging cache | Fills go to origins by hash and tagging concentrates, so two of three would miss. Not built |
+| Moving links to fewer workers | A link's connections, keys and scheduled tags belong to one worker. Not built; see the figures with four workers in [performance.md](../docs/performance.md) |
+
+## What remains
+
+- **Packages.** Unshared HMAC-SHA256 runs at 2.5 to 3.2 GB/s on Zen 5 and 1.7 on Zen 3, and nginx at about 1.0. The target
+  of 2.5x is therefore the kernel's roofline with no other cost. At 30% HMAC has 34% of the samples, scheduling 18%, and
+  the consensus and control threads a quarter.
+- **Small files and the long tail.** Wake-ups, as above. Every request needs a barrier, and so a second origin.
+- **Cold long tail.** The origin sends 42% of the delivered bytes over TLS itself, after reading and verifying them, and
+  tags all of them. Its control threads alone cost about as much as nginx does in all.
