@@ -17,6 +17,7 @@ from stalls import write_interruptions
 PUBLISH_INTERVAL_SECONDS = 10
 PACKAGES = "--mix package --rate {500}"
 SLOW_IMAGES = "--mix image --random-offsets --slow 1 --slow-rate 30kB --slow-spread 0.16 --drain 0s"
+FAST_IMAGES = "--mix image --random-offsets --slow 1 --drain 0s --clients {2100} --ramp 30s --duration 110s"
 VICTIMS = f"{SLOW_IMAGES} --clients {{10000}} --ramp 20s --duration 60s"
 
 # Each scenario is a set of concurrent loads. A number in braces is divided among the machines.
@@ -54,6 +55,14 @@ SCENARIOS = {
     "outages": {
         "images": "--mix image --random-offsets --slow 1 --slow-spread 0 --clients {2200} --ramp 20s --duration 400s --drain 0s --retries 0",
         "packages": f"{PACKAGES} --duration 400s --drain 0s --retries 0",
+    },
+    # Report these with --warmup 60, which leaves out the tags that edges still hold at the end.
+    **{
+        f"image-{mac}": {
+            "images": f"{FAST_IMAGES} --modes {mac}",
+            "packages": f"--mix package --rate {{100}} --duration 110s --modes {mac}",
+        }
+        for mac in ("sha1", "sha256")
     },
     "requests": {
         "indexes": "--mix index --conditional 0.5 --rate {52000} --new-connections 0.2 --warmup 10s --duration 20s"
