@@ -47,7 +47,7 @@ round trip). It was 1 s at first. The random simulation then failed where pauses
 for pauses of 1 s, which must close nothing.
 
 TCP's backoff makes the old link useless for new connections for up to as long as the outage lasted, so the edge opens a second link and
-retires the first. `TCP_RTO_MAX_MS` would bound the backoff, but needs Linux 6.15. TCP keepalive ended a silent link after 105 s on the
+retires the first. `TCP_RTO_MAX_MS` bounds the backoff, but needs Linux 6.15, so it was left out at first. TCP keepalive ended a silent link after 105 s on the
 side that had nothing to send, so relay links set a user timeout.
 
 ## The first run on separate machines
@@ -61,3 +61,30 @@ off all of them lost 203 of 2,169, from two causes that the simulation had misse
   second time, and a download that was stalled by then no longer looked established. That judgement now holds until the client's next request.
 
 Both have a simulation case.
+
+## The second run
+
+The same load with origin regions, and faults 55 s apart. Cutting off all origins now lost nothing, but the next cut lost 160 downloads. All had
+begun before the first outage. With a timeout of 220 ms, TCP retransmits after 56 and 112 s, so an outage of 60 s had nearly used up their reserve,
+and some links were still silent when the second began. Ignoring `TCP_RTO_MAX_MS` because it is new was wrong: where it is missing, setting it costs nothing.
+In a test of two sockets that drop everything for 60 s, the one with a limit of 2 s delivered 1.8 s after the end, and the other after 48.2 s.
+
+## 200,000 slow downloads
+
+`peak` was to run until the dead leader's downloads had resumed. The first three attempts, at full size, showed that they would not: every download
+had 14 to 20 MB of tags, 8 to 11 minutes at its rate. Origins also refused 22,000 to 62,000 requests while the clients arrived, and the waits for `Retry-After` were stalls.
+
+| Attempt | Edge caches | Tags per download | 503s | Stalls over 5 s | Of those, after the first 40 s |
+|---|---|---|---|---|---|
+| As built | Cold | 20 MB | 22,430 | 17,836: 6,500 from 503s, the rest from the cold fill; longest 23.7 s | 25 |
+| The rate ignores the first half second of content | Warm | 15 MB | About 32,000 | Not collected | |
+| The reserve capped at 3.6 MB | Warm | 14 MB | 61,705 | 21,240, all but about 130 from 503s | 3 |
+| The burst only from spare capacity; half size, 20 ms | Warm | 8 MB | 0 | 1 | 1 |
+
+The wrong guess was the reserve: socket buffers fill at once, which looks like a high rate, and tags cannot be taken back. That was real, but `ss` showed buffers of
+only 100 kB, and the cap changed nothing. The cause was the burst that saves a fast client a round trip (64 MiB/s times the handshake's duration). It was part of the
+*required* reserve for the connection's whole life, and a refill doubles that. Now a client is owed only twice what it has recently drained, and a new one gets the burst
+once, as optional work. One look at the tags per connection with the reserve turned off would have saved two attempts.
+
+The last attempt had half the edges, and only the near ones, whose burst is smaller, so it does not show the whole gain. Its two busiest origins did admit more downloads in 30 s (34,000) than
+most had at full size. Edges fill equally near origins one after another, so the leader had only 2,446 connections. Not shown: a full-size run to the end, and the cause of the one stall of 5.2 s.

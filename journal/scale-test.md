@@ -76,3 +76,5 @@ Two rehearsal runs measured the wrong binary, because a build had failed and the
 the old load generator recorded no `Content-Length`.
 
 Not examined: the 9.7 s stall in `peak`, and the reconnection of all of a dead leader's 25,000 downloads, whose tags outlasted the run.
+
+In that `peak` run package p99 was 1.61 s before the faults, 1.41 s after the region's loss and 1.52 s after the leader's. journal/outages.md has the later runs.
