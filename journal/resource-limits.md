@@ -44,6 +44,18 @@ rate every 2 s, as a deficit that only unused refill clears.
 A cache of listing lengths alone does not bound `HEAD`, because symbolic links give a directory any number of paths, and the
 path is part of the listing. Measuring is charged too.
 
+## Outage reserves
+
+A reserve is up to 32 times what its client has read, so a client that reads 32 MiB and stalls leaves 2 MiB of tags at its edge,
+and one that aborts has made the origin send them for nothing. Nothing bounded the sum over connections.
+
+Charging them to `connection_memory` would let reserves refuse connections: 14,000 honest downloads fill it. They have a budget of
+their own, whose shortage only shortens reserves. Releasing it at a close would leave aborts free, so undrained tags turn
+into spending, which refills at 5% of the default uplink cap. Downloads under 8 MiB never take the budget's lock.
+
+Pipeline windows needed nothing. A window is at most 8 MiB more than the client has read, its heads and parts are charged as unread
+responses, and its content is not in memory. Its tags stay within the lookahead, which is at most 512 KiB of tags after 256 MiB were read.
+
 ## Routes
 
 A route declares its roles and limits, and the listener enforces them. A layer on each handler would leave a forgotten handler

@@ -15,6 +15,8 @@ pub struct AdmissionConfig {
     pub max_connections: u32,
     /// Memory for connections (32 KiB each), their requests and unread responses, and link buffers.
     pub connection_memory: ByteSize,
+    /// Tags that edges may hold for outage reserves, or that aborted downloads have recently wasted.
+    pub outage_reserve_memory: ByteSize,
     /// Bytes of passthrough bodies and large listings allowed per 100 bytes that edges deliver.
     pub passthrough_percent: u8,
     /// Such bytes allowed per second in addition, so that a site without other traffic serves them.
@@ -30,6 +32,7 @@ impl Default for AdmissionConfig {
             handshakes_per_second: 20_000,
             max_connections: 100_000,
             connection_memory: ByteSize::gib(4),
+            outage_reserve_memory: ByteSize::gib(8),
             passthrough_percent: 3,
             passthrough_base_rate: ByteSize::mib(1),
             passthrough_burst: ByteSize::gib(6),

@@ -9,6 +9,7 @@ mod config;
 mod controller;
 mod edge;
 mod fairness;
+mod outage_reserve;
 mod passthrough;
 mod uplink;
 
@@ -32,6 +33,7 @@ pub(crate) use self::{
     controller::{Controller, Queue, Stage, Work},
     edge::{EdgeIndex, MAX_LINKS_PER_EDGE},
     fairness::count_items_ahead,
+    outage_reserve::OutageReservePermit,
     passthrough::BodyPermit,
 };
 pub use self::{config::AdmissionConfig, edge::EdgeShare};
@@ -39,6 +41,10 @@ pub use self::{config::AdmissionConfig, edge::EdgeShare};
 /// The capacity of [`Resource::UnreadResponses`]: this part of `connection_memory`, or the minimum.
 const UNREAD_FRACTION: f64 = 1.0 / 32.0;
 const MIN_UNREAD_CAPACITY: f64 = (4 << 20) as f64;
+
+/// The time in which [`Resource::OutageReserve`] refills from empty. With the default settings,
+/// wasted tags then take at most 5% of the uplink cap.
+const OUTAGE_RESERVE_REFILL_SECONDS: f64 = 600.0;
 
 /// Why a connection or a request was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +97,8 @@ pub(crate) enum Resource {
     /// The part of `Memory` that queues responses for clients which have not shown that they read.
     UnreadResponses,
     Handshakes,
+    /// Running out of it shortens outage reserves, and refuses nothing.
+    OutageReserve,
     Passthrough,
 }
 
@@ -144,11 +152,13 @@ impl Admission {
         let uplink = (uplink_rate > 0.0).then(|| Uplink::new(uplink_rate));
         let handshake_rate = f64::from(config.handshakes_per_second);
         let memory = config.connection_memory.0 as f64;
+        let tag_memory = config.outage_reserve_memory.0 as f64;
         let resources = [
             Budget::new(config.max_connections.into(), 0.0),
             Budget::new(memory, 0.0),
             Budget::new(MIN_UNREAD_CAPACITY.max(memory * UNREAD_FRACTION), 0.0),
             Budget::new(handshake_rate, handshake_rate),
+            Budget::new(tag_memory, tag_memory / OUTAGE_RESERVE_REFILL_SECONDS),
             Budget::new(
                 config.passthrough_burst.0 as f64,
                 config.passthrough_base_rate.0 as f64,

@@ -26,6 +26,7 @@ use super::{
     stream::{Chunk, Context, Output, Stream},
     task::{LoadTask, Requester},
 };
+use crate::admission::{ClientShare, OutageReservePermit};
 
 /// One call of [`TagPort::run`] takes no more chunks once it has this many bytes: about 0.2 ms.
 const BATCH_SIZE: u64 = 2 * WINDOW_SIZE;
@@ -181,6 +182,13 @@ impl TagPort {
     pub fn set_burst_length(&mut self, id: StreamId, burst_length: u64) {
         if let Some(stream) = find_stream(&mut self.links, id) {
             stream.meter.burst_length = burst_length;
+        }
+    }
+
+    /// Charges the stream's outage reserve to `client`, and keeps it within that client's share.
+    pub(crate) fn limit_outage_reserve(&mut self, id: StreamId, client: ClientShare) {
+        if let Some(stream) = find_stream(&mut self.links, id) {
+            stream.permit = Some(OutageReservePermit::new(client));
         }
     }
 

@@ -19,6 +19,7 @@ use super::{
     scheduler::Download,
     task::{LoadTask, Requester},
 };
+use crate::admission::OutageReservePermit;
 
 /// With this many undrained blob ranges, a stream waits for a credit before it starts another.
 const MAX_UNDRAINED_RANGE_COUNT: usize = 1024;
@@ -81,9 +82,27 @@ pub(super) struct Stream {
     state: State,
     /// Plaintext bytes emitted so far.
     position: u64,
+    /// Plaintext bytes pushed so far.
+    queued_length: u64,
+    drained_length: u64,
     pub meter: DrainMeter,
+    /// Without one, only the configuration limits the outage reserve.
+    pub permit: Option<OutageReservePermit>,
     /// The end position and pin of each blob range whose content the edge may still have to fetch.
     undrained_pins: VecDeque<(u64, BlobPin)>,
+}
+
+/// Returns `meter`'s demand, with the outage reserve that `permit` allows.
+fn get_demand(
+    meter: &DrainMeter,
+    permit: &Option<OutageReservePermit>,
+    shared: &TaggingState,
+) -> Demand {
+    let mut demand = meter.get_demand(&shared.config);
+    if let Some(permit) = permit {
+        demand.outage_reserve = demand.outage_reserve.min(permit.get_max_length());
+    }
+    demand
 }
 
 impl Stream {
@@ -96,17 +115,21 @@ impl Stream {
             outputs: VecDeque::new(),
             state: State::Inline(None),
             position: 0,
+            queued_length: 0,
+            drained_length: 0,
             meter: DrainMeter::default(),
+            permit: None,
             undrained_pins: VecDeque::new(),
         }
     }
 
     pub fn push_output(&mut self, output: Output) {
-        let is_empty = match &output {
-            Output::Literal(_, plaintext) => plaintext.is_empty(),
-            Output::Blob { range, .. } => range.is_empty(),
+        let length = match &output {
+            Output::Literal(_, plaintext) => plaintext.len() as u64,
+            Output::Blob { range, .. } => range.end - range.start,
         };
-        if !is_empty {
+        if length > 0 {
+            self.queued_length += length;
             self.outputs.push_back(output);
         }
     }
@@ -159,7 +182,7 @@ impl Stream {
                 is_started,
             } => {
                 // The end of a long range is inline too, and belongs to its outage reserve.
-                let demand = self.meter.get_demand(&context.shared.config);
+                let demand = get_demand(&self.meter, &self.permit, context.shared);
                 if self.position >= demand.limit + demand.outage_reserve
                     || self.undrained_pins.len() >= MAX_UNDRAINED_RANGE_COUNT
                 {
@@ -196,7 +219,7 @@ impl Stream {
             self.finish_output(plaintext.len() as u64);
         }
         let range = start..start + plaintext.len() as u64;
-        self.position += plaintext.len() as u64;
+        self.advance_position(plaintext.len() as u64);
         let reservation = self.tagger.reserve(count_records(range.clone()));
         Some((
             Chunk {
@@ -210,6 +233,13 @@ impl Stream {
         ))
     }
 
+    fn advance_position(&mut self, length: u64) {
+        self.position += length;
+        if let Some(permit) = &mut self.permit {
+            permit.set_undrained_length(self.position - self.drained_length);
+        }
+    }
+
     /// Removes the first output, which ends `length` bytes after the current position.
     fn finish_output(&mut self, length: u64) {
         if let Some(Output::Blob { pin, .. }) = self.outputs.pop_front() {
@@ -219,7 +249,7 @@ impl Stream {
 
     /// Returns the demand for `range`, which starts at the current position.
     fn get_range_demand(&self, range: &Range<u64>, shared: &TaggingState) -> Demand {
-        let demand = self.meter.get_demand(&shared.config);
+        let demand = get_demand(&self.meter, &self.permit, shared);
         let demand = demand.convert_to_offsets(self.position, range.start);
         // The edge learns of the next range, and starts its fill, only after this one's last tag.
         let is_followed = (self.outputs.iter())
@@ -261,6 +291,12 @@ impl Stream {
     pub fn handle_credit(&mut self, drained: u64, shared: &TaggingState, now: Instant) -> bool {
         let drained = drained.min(self.position);
         self.meter.record_credit(drained, now);
+        self.drained_length = self.drained_length.max(drained);
+        if let Some(permit) = &mut self.permit {
+            let reserve = self.meter.get_demand(&shared.config).outage_reserve;
+            permit.set_undrained_length(self.position - self.drained_length);
+            permit.resize(reserve.min(self.queued_length - self.drained_length), now);
+        }
         while self
             .undrained_pins
             .pop_front_if(|(end, _)| *end <= drained)
@@ -310,10 +346,10 @@ impl Stream {
             scheduled.unemitted.start = range.end;
         }
         let emitted_length = scheduled.unemitted.start - start;
-        self.position += emitted_length;
         if scheduled.unemitted.is_empty() {
             self.replace_state(State::Inline(None), shared);
         }
+        self.advance_position(emitted_length);
         emitted_length
     }
 
