@@ -23,6 +23,28 @@ generation often belongs to another archive. A rollback that would revert severa
 Keeping each archive's last generations beyond `max_generations` was rejected: a generation pins the blobs of the whole
 site, so one quiet archive would keep months of the busy ones.
 
+## Quotas
+
+A credential for one prefix could stage until the origins ran out of memory, and could expire every other archive's history
+with 1,000 empty publishes.
+
+| Option | Result |
+|---|---|
+| Check in the origin's request handler | Concurrent requests to several origins all pass the same check, and each batch needs a read barrier |
+| Constants in the state machine | Exact, but no operator could fit them to an origin's memory |
+| The proposer puts its configured limits in `BeginScoped`, and the state machine applies them | Chosen. Logs of 0.1.0 have no such command, so they replay unchanged |
+| Expire the busiest author's generations first | Not built: a publisher learns its commit's outcome from a history without gaps |
+| Refuse only once the history is full | Not built: by then the next honest publish expires the oldest generation |
+
+Counting changes was not enough. One change creates up to 255 parents, and one removal records every file below it. The count
+is an estimate of memory: a change in a large existing tree also copies up to 7 kB of shared nodes, which it ignores.
+
+The generation quota had a bypass. One publish can give each path its own expiry second, and the leader then makes a generation
+every second under its own name. Removals are therefore paced once they fill a fifth of the history. With the defaults, one
+credential can cause 600 + 200 + 48 of the 1,000 generations.
+
+Not bounded: what a credential commits. It can grow its archive by the staging quota with each of its generations.
+
 ## Takedowns
 
 Removing the paths needs a scan of the tree and conflicts with every publish, and a busy site would starve it. The

@@ -57,6 +57,7 @@ fn stage_changes(state: &mut CatalogState, prefix: &str, changes: &[Change]) -> 
             id,
             time: TIME,
             provenance,
+            quota: None,
         })
         .unwrap();
     let batches = changes.chunks(4096);

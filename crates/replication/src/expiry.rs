@@ -17,6 +17,12 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A publisher renews its publication every 10 s.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(2);
 
+const REMOVAL_DESCRIPTION: &str = "remove paths whose --delete-after period has ended";
+/// One publish can give every path an expiry time of its own. So once removals fill a fifth of
+/// `max_generations`, and at least this many, they are combined into one per interval.
+const MIN_UNPACED_REMOVAL_COUNT: u64 = 16;
+const PACED_REMOVAL_INTERVAL: Duration = Duration::from_hours(1);
+
 #[derive(Default)]
 struct Expirer {
     /// When this origin first saw each renewal. Comparing the renewal's own time with this
@@ -49,6 +55,21 @@ fn find_oldest_retained(state: &CatalogState, config: &PublishingConfig, now: u6
     oldest
         .map_or(0, |summary| summary.generation)
         .max(oldest_allowed)
+}
+
+/// Returns the Unix time at which paths may next be removed, or `None` if removals are not paced.
+fn find_paced_removal_time(
+    state: &CatalogState,
+    config: &PublishingConfig,
+    now: u64,
+) -> Option<u64> {
+    let removals = Vec::from_iter(state.iter_generations().filter(|summary| {
+        summary.description == REMOVAL_DESCRIPTION
+            && now.saturating_sub(summary.published_at) < config.minimum_retention.as_secs()
+    }));
+    let max_count = (config.max_generations / 5).max(MIN_UNPACED_REMOVAL_COUNT);
+    let latest = removals.last()?.published_at;
+    (removals.len() as u64 >= max_count).then(|| latest + PACED_REMOVAL_INTERVAL.as_secs())
 }
 
 /// Keeps only the paths in the first path's archive, so that their removal conflicts with no other.
@@ -107,6 +128,10 @@ impl Expirer {
         if self.next_path_expiry.0 == base_generation && now < self.next_path_expiry.1 {
             return Ok(());
         }
+        let paced_time = find_paced_removal_time(&state, config, now);
+        if paced_time.is_some_and(|time| now < time) {
+            return Ok(());
+        }
         let tree = state.get_current_tree().clone();
         let mut expired = replicator
             .run_blocking(move |_| tree.find_expired_paths(now))
@@ -115,7 +140,9 @@ impl Expirer {
             self.next_path_expiry = (base_generation, expired.next_expiry);
             return Ok(());
         }
-        retain_first_archive(&state, &mut expired.paths);
+        if paced_time.is_none() {
+            retain_first_archive(&state, &mut expired.paths);
+        }
         let provenance = Provenance {
             author: replicator.0.name.clone(),
             prefix: Some(CatalogPath::find_common_prefix(&expired.paths)),
@@ -128,7 +155,7 @@ impl Expirer {
             nonce: rand::random(),
         };
         catalog
-            .propose(replicator.create_begin_command(id, now, provenance))
+            .propose(replicator.create_begin_command(id, now, provenance, None))
             .await??;
         for (batch_index, &batch) in batches.iter().enumerate() {
             catalog
@@ -139,7 +166,7 @@ impl Expirer {
                 })
                 .await??;
         }
-        let description = "remove paths whose --delete-after period has ended".into();
+        let description = REMOVAL_DESCRIPTION.into();
         admin::commit_publication(
             replicator,
             Commit {
@@ -159,11 +186,10 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn generations_are_retained_by_count_and_age_up_to_a_limit() {
-        // Generation N is published at time N; only the odd ones have a change.
+    /// Generation N is published at time N; only the odd ones have a change.
+    fn build_state(generation_count: u64, description: &str) -> CatalogState {
         let mut state = CatalogState::default();
-        for time in 1..=10 {
+        for time in 1..=generation_count {
             let id = PublicationId {
                 base_generation: time - 1,
                 nonce: 0,
@@ -181,12 +207,32 @@ mod tests {
                     batch_count: 1,
                     durability_epoch: 0,
                     time,
-                    description: String::new(),
+                    description: description.into(),
                 },
             ] {
                 state.apply(command).unwrap();
             }
         }
+        state
+    }
+
+    #[test]
+    fn removals_are_paced_while_they_fill_a_fifth_of_the_history() {
+        let config = PublishingConfig::default();
+        for (count, description, now, expected) in [
+            (199, REMOVAL_DESCRIPTION, 300, None),
+            (200, REMOVAL_DESCRIPTION, 300, Some(200 + 3600)),
+            (200, REMOVAL_DESCRIPTION, 1 + 48 * 3600, None),
+            (200, "publish", 300, None),
+        ] {
+            let state = build_state(count, description);
+            assert_eq!(find_paced_removal_time(&state, &config, now), expected);
+        }
+    }
+
+    #[test]
+    fn generations_are_retained_by_count_and_age_up_to_a_limit() {
+        let state = build_state(10, "");
         for (retained_generations, seconds, max_generations, expected) in
             [(2, 0, 99, 7), (2, 6, 99, 4), (9, 0, 99, 0), (9, 99, 3, 8)]
         {

@@ -30,6 +30,8 @@ pub struct PublishingConfig {
     pub minimum_retention: Duration,
     /// Generations beyond this count expire despite the two settings above, which bounds memory.
     pub max_generations: u64,
+    /// Paths that the open publishes of one `publisher` credential may change together.
+    pub max_staged_paths: u64,
     /// Time for which the uploads of an interrupted publish are kept for its retry.
     #[serde(with = "humantime_serde")]
     pub publication_timeout: Duration,
@@ -49,6 +51,7 @@ impl Default for PublishingConfig {
             retained_generations: 16,
             minimum_retention: Duration::from_hours(48),
             max_generations: 1000,
+            max_staged_paths: 25_000_000,
             publication_timeout: Duration::from_hours(24),
             audit_interval: Duration::from_mins(10),
             scrub_rate: ByteSize::mib(16),

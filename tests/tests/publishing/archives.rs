@@ -102,17 +102,8 @@ fn publisher_changes_nothing_outside_its_prefixes() -> Result<()> {
         "enroll debian-sync --role publisher --prefix /debian",
     )?;
     let source = Source::create(&cluster, &[("index", "2")])?;
-    let create_command = |command_line: &str| {
-        let mut command = Command::new(&cluster.binary);
-        command
-            .args(command_line.split(' '))
-            .current_dir(&source.root);
-        command
-            .arg("--config")
-            .arg(cluster.state_directory.join("debian-sync/admin.toml"));
-        command.env("XDG_CACHE_HOME", &cluster.group.directory);
-        command
-    };
+    let create_command =
+        |command_line| source.create_publisher_command("debian-sync", command_line);
     for command_line in [
         "publish .",
         "publish . --prefix debian-cd",

@@ -1,14 +1,11 @@
-//! Expiry and garbage collection, combined with restarts and skewed clocks.
+//! Expiry and garbage collection, combined with restarts.
 
 use std::{io::Read, process::Stdio, thread, time::Duration};
 
 use anyhow::Result;
-use splitkey_harness::{
-    Cluster, ClusterOptions, Content, Node, create_faketime_command, remove_faketime_files,
-    wait_until,
-};
+use splitkey_harness::{Cluster, ClusterOptions, Content, Node, wait_until};
 
-use crate::{Source, fetch_text, find_blob_file, run_admin};
+use crate::{Source, find_blob_file};
 
 const IMAGE: &str = "/image.iso";
 /// More than the edge reads ahead.
@@ -125,52 +122,5 @@ fn every_origin_holds_a_lease_so_that_any_may_fail() -> Result<()> {
             origin.restart()?;
         }
         Ok(())
-    })
-}
-
-fn restart_with_clock_offset(cluster: &Cluster, origin: &Node, offset: &str) -> Result<()> {
-    origin.kill()?;
-    let mut command = create_faketime_command(&cluster.binary);
-    command.env("FAKETIME", offset).args(["origin", "--config"]);
-    origin.start_command(command.arg(&origin.config))?;
-    origin.wait_until_ready()?;
-    remove_faketime_files(origin.get_process().pid);
-    Ok(())
-}
-
-fn find_leader_index(cluster: &Cluster) -> Result<Option<usize>> {
-    let status = cluster.get_status()?;
-    let mut origins = status["origins"].as_array().into_iter().flatten();
-    Ok(origins.position(|origin| origin["state"] == "leader"))
-}
-
-#[test]
-fn a_leader_whose_clock_is_ahead_expires_nothing_early() -> Result<()> {
-    let cluster = Cluster::start_with(
-        ClusterOptions::new(3, 1).with_origin_setting("publishing.retained_generations=1"),
-    )?;
-    let source = Source::create(&cluster, &[("a", "1"), ("b", "2"), ("c", "3")])?;
-    source.publish("--prefix pool")?;
-    std::fs::remove_file(source.root.join("c"))?;
-    source.publish("--prefix pool --delete-after 1d")?;
-    let history = run_admin(&cluster, "history")?;
-
-    restart_with_clock_offset(&cluster, &cluster.origins[0], "+3d")?;
-    while let leader_index = find_leader_index(&cluster)?
-        && leader_index != Some(0)
-    {
-        if let Some(index) = leader_index {
-            cluster.origins[index].restart()?;
-        }
-    }
-    // The leader checks twice a second.
-    thread::sleep(Duration::from_secs(2));
-    assert_eq!(run_admin(&cluster, "history")?, history);
-    assert_eq!(fetch_text(&cluster, "/pool/c")?, "3");
-
-    // Two of three clocks decide.
-    restart_with_clock_offset(&cluster, &cluster.origins[1], "+3d")?;
-    wait_until("the path expires", || {
-        fetch_text(&cluster, "/pool/c").is_ok_and(|text| text == "404")
     })
 }

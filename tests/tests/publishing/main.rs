@@ -1,9 +1,11 @@
 //! Publishing, repair and garbage collection on clusters of real processes.
 
 mod archives;
+mod clocks;
 mod collection;
 mod commands;
 mod durability;
+mod quotas;
 mod segments;
 mod sources;
 
@@ -48,6 +50,16 @@ impl<'a> Source<'a> {
             "XDG_CACHE_HOME",
             self.cluster.group.directory.join("hash-cache"),
         );
+        command
+    }
+
+    /// Runs a subcommand in this directory, with the credential that was enrolled as `publisher`.
+    fn create_publisher_command(&self, publisher: &str, command_line: &str) -> Command {
+        let mut command = Command::new(&self.cluster.binary);
+        let config = (self.cluster.state_directory.join(publisher)).join("admin.toml");
+        command.args(command_line.split(' ')).arg("--config");
+        command.arg(config).current_dir(&self.root);
+        command.env("XDG_CACHE_HOME", &self.cluster.group.directory);
         command
     }
 

@@ -5,7 +5,7 @@ use std::{fmt, num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
-use super::{CatalogPath, ExtensionCommand, FormatVersion};
+use super::{CatalogPath, ExtensionCommand, FormatVersion, Quota};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -177,6 +177,7 @@ pub enum Command {
         id: PublicationId,
         time: u64,
         provenance: Provenance,
+        quota: Option<Quota>,
     },
     /// Frees the memory of a publication whose publisher is silent. Its blobs stay reserved.
     Abandon {

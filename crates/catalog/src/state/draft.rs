@@ -15,6 +15,9 @@ use super::{
     tree::{Kind, Node},
 };
 
+/// Each this many bytes of a change's path and target count as one more staged path.
+const BYTES_PER_PATH: usize = 256;
+
 #[derive(Clone)]
 pub(super) struct Draft {
     base: Arc<Site>,
@@ -71,6 +74,29 @@ impl Draft {
             }
         }
         Ok(None)
+    }
+
+    /// Like [`Self::apply_change`], and adds the change's memory to `path_count`, in paths: itself,
+    /// the parents that it creates, and the files that it removes.
+    pub fn apply_counted_change(
+        &mut self,
+        change: &Change,
+        path_count: &mut u64,
+    ) -> Result<Option<BlobRef>, Rejection> {
+        let path = change.get_path().map_or(&[][..], CatalogPath::as_bytes);
+        let target_length = match change.get_entry().map(|entry| &entry.content) {
+            Some(Content::Symlink(target)) => target.len(),
+            _ => 0,
+        };
+        let root = &self.site.tree.0;
+        let parent_ends = Vec::from_iter((0..path.len()).filter(|index| path[*index] == b'/'));
+        let missing_count = parent_ends.len()
+            - parent_ends.partition_point(|end| root.get_node(&path[..*end]).is_some());
+        let file_count = self.site.tree.get_totals().file_count;
+        let blob = self.apply_change(change)?;
+        *path_count += (1 + missing_count + (path.len() + target_length) / BYTES_PER_PATH) as u64
+            + file_count.saturating_sub(self.site.tree.get_totals().file_count);
+        Ok(blob)
     }
 
     pub fn lifts_takedown(&self) -> bool {

@@ -7,6 +7,7 @@ mod format;
 mod history;
 mod path;
 mod publication;
+mod quota;
 mod resolve;
 mod site;
 mod snapshot;
@@ -29,6 +30,7 @@ pub use extensions::*;
 pub use format::FormatVersion;
 pub use path::{CatalogPath, Escaped, InvalidPath};
 use publication::Publication;
+pub use quota::Quota;
 pub use resolve::{Listing, ListingEntry, Resolution, ResolvedFile};
 use serde::{Deserialize, Serialize};
 use site::Site;
@@ -206,12 +208,13 @@ impl CatalogState {
     pub fn apply(&mut self, command: Command) -> Outcome {
         self.format_version = self.format_version.max(command.get_format_version());
         match command {
-            Command::Begin { id, time } => return self.begin_publication(id, time, None),
+            Command::Begin { id, time } => return self.begin_publication(id, time, None, None),
             Command::BeginScoped {
                 id,
                 time,
                 provenance,
-            } => return self.begin_publication(id, time, Some(provenance)),
+                quota,
+            } => return self.begin_publication(id, time, Some(provenance), quota),
             Command::Abandon { id } => return self.abandon_publication(id),
             Command::Stage {
                 id,

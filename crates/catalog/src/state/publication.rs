@@ -7,7 +7,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, CatalogState, Change, FormatVersion, Generation, GenerationSummary,
-    MAX_CLOCK_TIME, Outcome, Provenance, PublicationId, Rejection, draft::Draft,
+    MAX_CLOCK_TIME, Outcome, Provenance, PublicationId, Quota, Rejection, draft::Draft,
 };
 
 /// Beyond this many open publications, the one renewed longest ago is aborted.
@@ -32,6 +32,9 @@ pub(super) struct Publication {
     /// `None` once the publication can no longer commit.
     #[serde(skip)]
     draft: Option<Draft>,
+    /// The size of `draft`. It is counted only under a quota.
+    #[serde(skip)]
+    pub staged_path_count: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,6 +42,7 @@ pub(super) struct PublicationDetails {
     provenance: Provenance,
     opened_at: u64,
     phase: Phase,
+    quota: Option<Quota>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -57,6 +61,23 @@ impl Publication {
 
     fn get_phase(&self) -> Option<Phase> {
         self.details.as_ref().map(|details| details.phase)
+    }
+
+    pub fn can_commit(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    /// Returns the blob that `change` adds to `draft`, and adds its size to `path_count`.
+    fn apply_change(
+        &self,
+        draft: &mut Draft,
+        change: &Change,
+        path_count: &mut u64,
+    ) -> Result<Option<BlobRef>, Rejection> {
+        match self.details.as_ref().and_then(|details| details.quota) {
+            Some(_) => draft.apply_counted_change(change, path_count),
+            None => draft.apply_change(change),
+        }
     }
 
     /// Frees all but the reservations, which a retry of the publish may need.
@@ -93,6 +114,13 @@ impl CatalogState {
     pub fn is_abandoned(&self, id: PublicationId) -> bool {
         let publication = self.coordination.publications.get(&id);
         publication.is_some_and(|publication| publication.get_phase() == Some(Phase::Abandoned))
+    }
+
+    pub(super) fn iter_publications_of(&self, author: &str) -> impl Iterator<Item = &Publication> {
+        let publications = self.coordination.publications.values().map(Arc::as_ref);
+        publications.filter(move |publication| {
+            (publication.get_provenance()).is_some_and(|provenance| provenance.author == author)
+        })
     }
 
     fn describe_conflict(&self, id: PublicationId) -> Rejection {
@@ -133,6 +161,7 @@ impl CatalogState {
         id: PublicationId,
         time: u64,
         provenance: Option<Provenance>,
+        quota: Option<Quota>,
     ) -> Outcome {
         if let Ok(mut publication) = self.copy_publication(id) {
             publication.renewed_at = time;
@@ -155,6 +184,9 @@ impl CatalogState {
         {
             return Err(self.describe_conflict(id));
         }
+        if let Some((provenance, quota)) = provenance.as_ref().zip(quota) {
+            self.check_generation_quota(provenance, &quota)?;
+        }
         self.make_room_for_publication(provenance.as_ref());
         let opened_at = time.min(MAX_CLOCK_TIME);
         let mut publication = Publication {
@@ -164,6 +196,7 @@ impl CatalogState {
                 provenance,
                 opened_at,
                 phase: Phase::Staging,
+                quota,
             }),
             ..Publication::default()
         };
@@ -205,11 +238,11 @@ impl CatalogState {
             if phase.map_or(id.base_generation == self.generation, |phase| {
                 phase == Phase::Staging
             }) {
-                let mut draft = self.create_draft(&publication);
+                let (mut draft, mut path_count) = (self.create_draft(&publication), 0);
                 for change in publication.batches.iter().flat_map(|batch| batch.iter()) {
-                    draft.apply_change(change)?;
+                    publication.apply_change(&mut draft, change, &mut path_count)?;
                 }
-                publication.draft = Some(draft);
+                (publication.draft, publication.staged_path_count) = (Some(draft), path_count);
                 self.store_publication(id, publication)?;
             }
         }
@@ -231,16 +264,23 @@ impl CatalogState {
             return Err(Rejection::BatchMismatch { staged_count });
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
-        let mut blobs = Vec::new();
+        let (mut blobs, mut path_count) = (Vec::new(), 0);
         for change in changes.iter() {
             let result = (change.check_scope(publication.get_provenance()))
-                .and_then(|()| draft.apply_change(change));
+                .and_then(|()| publication.apply_change(&mut draft, change, &mut path_count));
             // The publisher cannot continue, and may never send its `Abort`.
             if result.is_err() && publication.details.is_some() {
                 self.abort_publication(id);
             }
             blobs.extend(result?.filter(|blob| !self.site.takedowns.contains(blob)));
         }
+        if let Some(details) = &publication.details
+            && let Some(quota) = &details.quota
+        {
+            self.check_staging_quota(&details.provenance.author, quota, path_count)
+                .inspect_err(|_| self.abort_publication(id))?;
+        }
+        publication.staged_path_count += path_count;
         publication.draft = Some(draft);
         publication.batches.push(changes);
         publication.reserved_blobs.push(blobs.into());

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
     Command,
-    state::{CatalogPath, MAX_DATE_LEAD, Provenance, PublicationId, Rejection},
+    state::{CatalogPath, MAX_DATE_LEAD, Provenance, PublicationId, Quota, Rejection},
 };
 use splitkey_store::BlobRef;
 
@@ -18,6 +18,10 @@ const COMMIT_CONCURRENCY: usize = 8;
 /// Each commit advances dates by a second, so this pause lets the clock catch up. It is bounded,
 /// because a wrong clock must not stop publishing.
 const MAX_COMMIT_DELAY_SECONDS: u64 = 2;
+
+/// The part of `max_generations` that one publisher may fill within `minimum_retention`. By default
+/// it allows a publish every 5 minutes.
+const PUBLISHER_GENERATION_PERCENT: u64 = 60;
 
 impl Context {
     /// This is the only check of a credential's prefixes. The catalog keeps a publication's changes
@@ -45,6 +49,23 @@ impl Context {
         }
     }
 
+    /// Returns `None` for an administrator.
+    fn create_quota(&self) -> Option<Quota> {
+        let config = &self.replicator.0.config;
+        let is_root = |prefix: &String| CatalogPath::parse(prefix).is_ok_and(|path| path.is_root());
+        let share = (config.max_generations).saturating_mul(PUBLISHER_GENERATION_PERCENT);
+        Some(Quota {
+            max_staged_paths: config.max_staged_paths,
+            // With the prefix `/`, no archive belongs to another.
+            max_recent_generations: if self.peer.get_prefixes()?.iter().any(is_root) {
+                u64::MAX
+            } else {
+                share.div_ceil(100).max(1)
+            },
+            counted_since: get_unix_time().saturating_sub(config.minimum_retention.as_secs()),
+        })
+    }
+
     async fn propose(&self, command: Command) -> Result<u64, RequestError> {
         Ok(self.replicator.0.catalog.propose(command).await??)
     }
@@ -57,7 +78,8 @@ fn limit_time(publisher_time: u64) -> u64 {
 
 pub(super) async fn begin(context: Context, Begin { id, time }: Begin) -> Reply<Begin> {
     let provenance = context.create_provenance(Some(CatalogPath::default()), false)?;
-    let command = (context.replicator).create_begin_command(id, limit_time(time), provenance);
+    let (time, quota) = (limit_time(time), context.create_quota());
+    let command = (context.replicator).create_begin_command(id, time, provenance, quota);
     context.propose(command).await
 }
 
@@ -75,6 +97,7 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
             id,
             time,
             provenance,
+            quota: context.create_quota(),
         })
         .await
 }
@@ -185,17 +208,19 @@ pub(super) async fn abort(context: Context, Abort { id }: Abort) -> Reply<Abort>
 }
 
 impl Replicator {
-    /// Drops `provenance` while the catalog has format 1.
+    /// Drops `provenance` and `quota` while the catalog has format 1.
     pub(crate) fn create_begin_command(
         &self,
         id: PublicationId,
         time: u64,
         provenance: Provenance,
+        quota: Option<Quota>,
     ) -> Command {
         let command = Command::BeginScoped {
             id,
             time,
             provenance,
+            quota,
         };
         match self.0.catalog.subscribe().borrow().get_format_version()
             >= command.get_format_version()

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use super::*;
 
 mod dates;
+mod quotas;
 mod scopes;
 
 const NOW: u64 = 1_800_000_000;

@@ -22,6 +22,7 @@ impl CatalogState {
             id,
             time,
             provenance,
+            quota: None,
         })?;
         Ok(id)
     }

@@ -1,0 +1,71 @@
+//! Limits on what one publisher can make the origins hold or discard.
+
+use serde::{Deserialize, Serialize};
+
+use super::{CatalogState, Provenance, Rejection};
+
+/// A reserved blob takes about this fraction of the memory of a staged path.
+const RESERVED_BLOBS_PER_PATH: u64 = 8;
+
+/// The proposer derives it from its configuration, so that every origin applies the same limits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Quota {
+    /// For all open publications of the author together.
+    pub max_staged_paths: u64,
+    /// The author's generations published at or after `counted_since`, with its open publications.
+    pub max_recent_generations: u64,
+    /// Unix time in seconds.
+    pub counted_since: u64,
+}
+
+impl CatalogState {
+    /// Fails unless `provenance`'s author may open another publication.
+    pub(super) fn check_generation_quota(
+        &self,
+        provenance: &Provenance,
+        quota: &Quota,
+    ) -> Result<(), Rejection> {
+        let author = &provenance.author;
+        let recent_generations = self.iter_generations().filter(|summary| {
+            summary.published_at >= quota.counted_since
+                && (self.get_provenance(summary.generation))
+                    .is_some_and(|own| own.author == *author)
+        });
+        let open_publications = self
+            .iter_publications_of(author)
+            .filter(|publication| publication.can_commit());
+        let count = (recent_generations.count() + open_publications.count()) as u64;
+        if count < quota.max_recent_generations {
+            return Ok(());
+        }
+        Err(Rejection::Refused(format!(
+            "publisher {author} has made or begun {count} generations within \
+             publishing.minimum_retention, which is its share of publishing.max_generations; \
+             publish later, or raise max_generations on the origins"
+        )))
+    }
+
+    /// Fails if `author`'s open publications and `added_count` more paths exceed `quota`.
+    pub(super) fn check_staging_quota(
+        &self,
+        author: &str,
+        quota: &Quota,
+        added_count: u64,
+    ) -> Result<(), Rejection> {
+        let counts = self.iter_publications_of(author).map(|publication| {
+            if publication.can_commit() {
+                return publication.staged_path_count;
+            }
+            let blob_counts = publication.reserved_blobs.iter().map(|blobs| blobs.len());
+            blob_counts.sum::<usize>() as u64 / RESERVED_BLOBS_PER_PATH
+        });
+        if counts.sum::<u64>() + added_count <= quota.max_staged_paths {
+            return Ok(());
+        }
+        Err(Rejection::Refused(format!(
+            "the open publishes of publisher {author} change more than {} paths; publish in parts, \
+             or raise publishing.max_staged_paths on the origins",
+            quota.max_staged_paths
+        )))
+    }
+}

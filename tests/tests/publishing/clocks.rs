@@ -1,0 +1,118 @@
+//! Publishing and expiry with skewed clocks.
+
+use std::{
+    fs,
+    process::Command,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use splitkey_harness::{
+    Cluster, ClusterOptions, Node, RunCommand, create_faketime_command, remove_faketime_files,
+    wait_until,
+};
+
+use crate::{Source, fetch_text, run_admin};
+
+fn restart_with_clock_offset(cluster: &Cluster, origin: &Node, offset: &str) -> Result<()> {
+    origin.kill()?;
+    let mut command = create_faketime_command(&cluster.binary);
+    command.env("FAKETIME", offset).args(["origin", "--config"]);
+    origin.start_command(command.arg(&origin.config))?;
+    origin.wait_until_ready()?;
+    remove_faketime_files(origin.get_process().pid);
+    Ok(())
+}
+
+fn find_leader_index(cluster: &Cluster) -> Result<Option<usize>> {
+    let status = cluster.get_status()?;
+    let mut origins = status["origins"].as_array().into_iter().flatten();
+    Ok(origins.position(|origin| origin["state"] == "leader"))
+}
+
+#[test]
+fn a_leader_whose_clock_is_ahead_expires_nothing_early() -> Result<()> {
+    let cluster = Cluster::start_with(
+        ClusterOptions::new(3, 1).with_origin_setting("publishing.retained_generations=1"),
+    )?;
+    let source = Source::create(&cluster, &[("a", "1"), ("b", "2"), ("c", "3")])?;
+    source.publish("--prefix pool")?;
+    fs::remove_file(source.root.join("c"))?;
+    source.publish("--prefix pool --delete-after 1d")?;
+    let history = run_admin(&cluster, "history")?;
+
+    restart_with_clock_offset(&cluster, &cluster.origins[0], "+3d")?;
+    while let leader_index = find_leader_index(&cluster)?
+        && leader_index != Some(0)
+    {
+        if let Some(index) = leader_index {
+            cluster.origins[index].restart()?;
+        }
+    }
+    // The leader checks twice a second.
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(run_admin(&cluster, "history")?, history);
+    assert_eq!(fetch_text(&cluster, "/pool/c")?, "3");
+
+    // Two of three clocks decide.
+    restart_with_clock_offset(&cluster, &cluster.origins[1], "+3d")?;
+    wait_until("the path expires", || {
+        fetch_text(&cluster, "/pool/c").is_ok_and(|text| text == "404")
+    })
+}
+
+/// Returns `command` with its wall clock shifted by `offset`.
+fn shift_clock(command: &Command, offset: &str) -> Command {
+    let mut shifted = create_faketime_command(command.get_program().as_ref());
+    let variables = (command.get_envs()).filter_map(|(name, value)| Some((name, value?)));
+    shifted.args(command.get_args()).envs(variables);
+    shifted.env("FAKETIME", offset);
+    shifted
+}
+
+fn read_unix_time() -> Result<u64> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())
+}
+
+#[test]
+fn delete_after_counts_from_the_later_of_the_publishers_clock_and_an_origins() -> Result<()> {
+    const HOUR: u64 = 3600;
+    let cluster = Cluster::start(1, 1)?;
+    // The credentials must be valid on a clock that is behind, so the origin's is moved instead.
+    restart_with_clock_offset(&cluster, &cluster.origins[0], "+5h")?;
+    for (name, publisher_offset, expected_hours) in [("behind", "+0h", 6), ("ahead", "+8h", 9)] {
+        let source = Source::create(&cluster, &[("kept", "1"), ("omitted", "2")])?;
+        source.publish(&format!("--prefix {name}"))?;
+        fs::remove_file(source.root.join("omitted"))?;
+        let command = source.create_command(&format!("--prefix {name} --delete-after 1h"));
+        let start = read_unix_time()?;
+        shift_clock(&command, publisher_offset).run_checked()?;
+        let end = read_unix_time()?;
+        let listing = run_admin(&cluster, &format!("ls {name}/omitted --json"))?;
+        let entry: serde_json::Value = serde_json::from_str(&listing)?;
+        let expires_at = entry["expires_at"].as_u64().context(listing)?;
+        assert!(
+            (start..=end + 1).contains(&(expires_at - expected_hours * HOUR)),
+            "{name}: {expires_at} for a publish at {start}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn commits_wait_while_dates_are_an_hour_ahead_and_still_succeed() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("file", "1")])?;
+    restart_with_clock_offset(&cluster, &cluster.origins[0], "+2h")?;
+    shift_clock(&source.create_command(""), "+2h").run_checked()?;
+    cluster.origins[0].restart()?;
+    cluster.wait_until_serving(0)?;
+
+    source.write_file("file", "2")?;
+    let start = Instant::now();
+    source.publish("")?;
+    assert!(start.elapsed() >= Duration::from_secs(2));
+    assert_eq!(fetch_text(&cluster, "/file")?, "2");
+    Ok(())
+}
