@@ -1,16 +1,16 @@
 //! The site's replicated settings: roots per host name, and rules per location.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use http::{HeaderName, HeaderValue, StatusCode, Uri};
 use percent_encoding::percent_encode;
 use serde::Deserialize;
 
-use super::target::{URL_ESCAPES, parse_host, remove_dot_segments};
+use super::target::{Target, URL_ESCAPES, parse_host, remove_dot_segments};
 
 /// Every worker parses the settings when they change.
 const MAX_SETTINGS_LENGTH: usize = 1 << 20;
@@ -89,7 +89,7 @@ impl Settings {
         let file: SettingsFile = toml::from_str(text)?;
         let mut settings = Self::default();
         for (host, root) in &file.roots {
-            let entry = normalize_host(host).and_then(|host| Ok((host, normalize_prefix(root)?)));
+            let entry = normalize_host(host).and_then(|host| Ok((host, normalize_root(root)?)));
             let (name, root) = entry.with_context(|| format!("key `roots.{host:?}`"))?;
             ensure!(
                 settings.roots.insert(name, root).is_none(),
@@ -103,11 +103,7 @@ impl Settings {
                 let length = field_lengths.entry(name.to_ascii_lowercase()).or_insert(0);
                 *length = (name.len() + value.len() + 4).max(*length);
             }
-            settings
-                .locations
-                .entry(key.into())
-                .or_default()
-                .push(location);
+            settings.locations.entry(key).or_default().push(location);
         }
         ensure!(
             field_lengths.values().sum::<usize>() <= MAX_FIELDS_LENGTH,
@@ -151,10 +147,14 @@ impl Settings {
 
 impl Location {
     /// Validates the table and returns its key in `Settings::locations`.
-    fn normalize(&mut self) -> anyhow::Result<String> {
+    fn normalize(&mut self) -> anyhow::Result<Vec<u8>> {
         let key = match (&self.prefix, &self.path) {
-            (Some(prefix), None) => normalize_prefix(prefix).context("key `prefix`")?,
-            (None, Some(path)) => normalize_path(path).context("key `path`")?,
+            (Some(prefix), None) => {
+                let mut key = decode_url_path(prefix).context("key `prefix`")?;
+                key.pop_if(|byte| *byte == b'/');
+                key
+            }
+            (None, Some(path)) => decode_url_path(path).context("key `path`")?,
             _ => bail!("expected exactly one of the keys `prefix` and `path`"),
         };
         self.host = (self.host.as_deref().map(normalize_host).transpose()).context("key `host`")?;
@@ -177,6 +177,7 @@ impl Location {
             }),
             "key `redirect_status`: expected 301, 302, 303, 307 or 308, together with `redirect`"
         );
+        let mut field_names = HashSet::new();
         for (name, value) in &self.headers {
             let parsed_name = HeaderName::try_from(name)
                 .with_context(|| format!("key `headers`: field name {name:?}"))?;
@@ -184,7 +185,14 @@ impl Location {
                 !RESERVED_FIELDS.contains(&parsed_name.as_str()),
                 "key `headers`: only the origin may set {name}"
             );
-            HeaderValue::from_str(value).with_context(|| format!("key `headers.{name}`"))?;
+            ensure!(
+                field_names.insert(parsed_name),
+                "key `headers`: field name {name} is repeated in another case"
+            );
+            ensure!(
+                HeaderValue::from_str(value).is_ok(),
+                "key `headers.{name}`: {value:?} has a character that is not printable ASCII"
+            );
         }
         Ok(key)
     }
@@ -228,12 +236,19 @@ fn normalize_host(host: &str) -> anyhow::Result<String> {
     Ok(name.into_owned())
 }
 
-fn normalize_path(path: &str) -> anyhow::Result<String> {
-    let normalized = remove_dot_segments(path.as_bytes()).filter(|_| path.starts_with('/'));
-    let normalized = normalized.with_context(|| format!("{path:?} is not an absolute path"))?;
-    Ok(String::from_utf8(normalized)?)
+/// Normalizes `path` like a request's target, so that a path copied from a URL matches.
+fn decode_url_path(path: &str) -> anyhow::Result<Vec<u8>> {
+    ensure!(path.starts_with('/'), "{path:?} is not an absolute path");
+    ensure!(
+        !path.contains(['*', '?']),
+        "{path:?}: wildcards and queries are not supported; write a literal * as %2A and ? as %3F"
+    );
+    let target = Target::parse(path).map_err(|cause| anyhow!("{path:?}: {cause}"))?;
+    Ok(target.path)
 }
 
-fn normalize_prefix(prefix: &str) -> anyhow::Result<String> {
-    Ok(normalize_path(prefix)?.trim_end_matches('/').into())
+fn normalize_root(root: &str) -> anyhow::Result<String> {
+    let normalized = remove_dot_segments(root.as_bytes()).filter(|_| root.starts_with('/'));
+    let normalized = normalized.with_context(|| format!("{root:?} is not an absolute path"))?;
+    Ok(String::from_utf8(normalized)?.trim_end_matches('/').into())
 }

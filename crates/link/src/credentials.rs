@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use rustls::{
     CipherSuite, ClientConfig, ServerConfig,
@@ -67,6 +67,16 @@ pub struct CredentialFiles {
 pub fn read_pem(path: &Path) -> anyhow::Result<String> {
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    normalize_pem(&text).with_context(|| path.display().to_string())
+}
+
+fn normalize_pem(text: &str) -> anyhow::Result<String> {
+    // Concatenating files without a final newline joins two boundaries, and parsers skip the second section.
+    let text = text.replace("----------BEGIN ", "-----\n-----BEGIN ");
+    ensure!(
+        text.matches("-----BEGIN ").count() <= text.matches("-----END ").count(),
+        "the file is truncated: a BEGIN line has no END line"
+    );
     let lines = text
         .split(['\r', '\n', '\u{feff}'])
         .map(str::trim)
@@ -261,4 +271,23 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
         .with_time(Duration::from_secs(60))
         .with_interval(Duration::from_secs(5));
     SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+
+    #[test]
+    fn concatenated_certificates_are_all_read_and_a_truncated_one_is_refused() {
+        let [first, second] =
+            [(); 2].map(|()| Authority::generate().unwrap().get_own_certificate_pem());
+        let expected = format!("{first}{second}");
+        for separator in ["", "\r\n\r\n", "\u{feff}"] {
+            let text = [first.trim_end(), &second].join(separator);
+            assert_eq!(normalize_pem(&text).unwrap(), expected, "{separator:?}");
+        }
+        let error = normalize_pem(&expected[..expected.len() - 100]).unwrap_err();
+        assert!(error.to_string().contains("truncated"), "{error}");
+    }
 }

@@ -37,7 +37,7 @@ impl ConfigFile for AdminConfig {
 /// The `--config` option, to be flattened into a subcommand's arguments.
 #[derive(clap::Args)]
 pub struct AdminArguments {
-    /// Admin configuration: the origins and a publisher credential
+    /// An admin.toml: the origins, and an administrator's or a publisher's credential
     #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
     pub config: PathBuf,
 }

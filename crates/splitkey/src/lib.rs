@@ -25,7 +25,7 @@ mod table;
 
 use anyhow::Context;
 
-/// Threads of the control runtime (RPC, consensus, fill). Data-path workers have their own threads.
+/// Threads of the control runtime (RPC, heartbeats, replication). Data-path workers have their own threads.
 const MAX_CONTROL_THREADS: usize = 4;
 const CONTROL_THREAD_NAME: &str = "control";
 /// Covers the default `relay.max_connections`, and takes 1 MiB of kernel memory.

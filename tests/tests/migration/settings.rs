@@ -19,11 +19,16 @@ fn settings_apply_on_every_origin_and_to_every_status() -> Result<()> {
     cluster.publish_files(&[("/a/file", "a"), ("/file", "root")])?;
     let generation = cluster.get_generation()?;
     assert!(replace_settings(&cluster, TEXT)?.status.success());
-    let failure = replace_settings(&cluster, "[[location]]\nprefix = 'a'")?;
-    assert!(
-        !failure.status.success() && failure.stderr.contains("key `prefix`"),
-        "{failure:?}"
-    );
+    for (text, expected_cause) in [
+        ("[[location]]\nprefix = 'a'", "key `prefix`"),
+        ("", "the file is empty"),
+    ] {
+        let failure = replace_settings(&cluster, text)?;
+        assert!(
+            !failure.status.success() && failure.stderr.contains(expected_cause),
+            "{failure:?}"
+        );
+    }
     cluster.publish_files(&[("/other", "")])?;
     cluster
         .create_admin_command(&format!("rollback {generation}"))

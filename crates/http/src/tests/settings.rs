@@ -192,8 +192,38 @@ fn resume_guard_can_be_lifted_or_limited_in_time() {
 }
 
 #[test]
+fn location_matches_whether_or_not_it_is_percent_encoded() {
+    for (key, target) in [
+        ("prefix = '/old isos'", "/old%20isos"),
+        ("prefix = '/old%20isos/'", "/old%20isos"),
+        ("path = '/données'", "/donn%C3%A9es"),
+        ("path = '/donn%C3%A9es'", "/donn%c3%a9es"),
+        ("path = '/%2A%25%ff'", "/*%25%FF"),
+    ] {
+        let state = create_state_with(&format!("location = [{{ {key}, redirect = '/new' }}]"));
+        let reply = send(&state, "GET", target, &[]);
+        assert_eq!(
+            (reply.status, reply.get_field("Location")),
+            (301, Some("/new")),
+            "{key}"
+        );
+    }
+}
+
+#[test]
 fn invalid_settings_name_the_cause() {
     for (text, expected) in [
+        ("location = [{ prefix = '/a/*' }]", "wildcards and queries"),
+        ("location = [{ path = '/a?b=c' }]", "wildcards and queries"),
+        ("location = [{ path = '/100%' }]", "invalid percent escape"),
+        (
+            "location = [{ path = '/', headers = { A = 'x', a = 'y' } }]",
+            "field name a is repeated",
+        ),
+        (
+            "location = [{ path = '/', headers.A = 'café' }]",
+            "not printable ASCII",
+        ),
         (
             "location = [{ prefix = 'a' }]",
             "location 1: key `prefix`: \"a\" is not an absolute path",

@@ -37,11 +37,11 @@ use crate::daemon;
 pub enum Command {
     /// Run a whole cluster on this machine and publish a directory
     Dev(dev::Arguments),
-    /// Create a cluster CA and the configurations of the origins and of a publisher
+    /// Create a cluster CA and the configurations of the origins and of an administrator
     Init(init::Arguments),
     /// Create the credential and configuration of an edge or another node
     Enroll(enroll::Arguments),
-    /// Change where an enrolled edge is
+    /// Change an enrolled edge's region or addresses
     #[command(subcommand)]
     Edges(edges::Action),
     /// Replace the cluster CA in three steps, without an outage

@@ -52,6 +52,7 @@ enum Action {
     DeclareStopped {
         #[command(flatten)]
         admin: AdminArguments,
+        /// Every region that is down
         #[arg(required = true, value_name = "REGION")]
         regions: Vec<String>,
     },

@@ -2,7 +2,7 @@
 
 use std::{io::Write, path::PathBuf, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use splitkey_admin_api::settings::{GetSettings, SetSettings};
 use splitkey_http::Settings;
 use splitkey_publisher::Session;
@@ -22,6 +22,11 @@ pub struct Arguments {
 pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
     let read_settings = |file: &PathBuf| -> anyhow::Result<String> {
         let text = std::fs::read_to_string(file)?;
+        // A failed `splitkey settings >FILE` leaves an empty file, and no history has the old settings.
+        ensure!(
+            !text.trim().is_empty(),
+            "the file is empty; to remove all settings, give a file that has only a # comment"
+        );
         Settings::parse(&text)?;
         Ok(text)
     };
