@@ -2,7 +2,7 @@
 
 ## Problem
 
-A client without CBC suites must still get P1 to P4 from an untrusted edge, at a cost to the origin
+A client without CBC suites must still get the [guarantees](../docs/security.md#guarantees) of `split` mode from an untrusted edge, at a cost to the origin
 that does not depend on the file's size.
 
 ## What the origin sends
