@@ -167,8 +167,8 @@ impl Selection<'_> {
             Resolution::File(file) if self.rules.index != Some(false) => {
                 self.serve_file(&index_path, file)
             }
-            _ if self.rules.listings.unwrap_or(self.site.config.listings) => {
-                self.serve_listing(listing)
+            index if self.rules.listings.unwrap_or(self.site.config.listings) => {
+                self.serve_listing(listing, matches!(index, Resolution::File(_)))
             }
             _ => Response::with_message(StatusCode::FORBIDDEN, "Directory listings are disabled."),
         }
@@ -240,7 +240,8 @@ impl Selection<'_> {
         (self.rules.resume_guard).is_none_or(|duration| age < duration.as_secs())
     }
 
-    fn serve_listing(&self, listing: Listing) -> Response {
+    /// With `has_index`, earlier settings may have served the index file, which can have the same date.
+    fn serve_listing(&self, listing: Listing, has_index: bool) -> Response {
         let etag = match self.root {
             "" => format!("listing-{}", listing.last_modified),
             root => format!("listing-{}-{}", listing.last_modified, hex::encode(root)),
@@ -248,7 +249,7 @@ impl Selection<'_> {
         let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),
-            is_date_unique: self.iterate_former_roots().next().is_none(),
+            is_date_unique: !has_index && self.iterate_former_roots().next().is_none(),
         };
         self.respond_conditionally(&validators, false, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.
