@@ -19,6 +19,8 @@ pub(super) struct Inventory {
     damaged: Mutex<FxHashSet<BlobRef>>,
     /// While an audit runs, the blobs that were reported present since it began.
     protected: Mutex<Option<FxHashSet<BlobRef>>>,
+    /// The blobs that any audit has seen taken down, and so may have deleted.
+    taken_down: Mutex<FxHashSet<BlobRef>>,
 }
 
 /// Stands for a blob in sets of millions, at 16 bytes instead of 40.
@@ -49,6 +51,7 @@ impl Inventory {
             missing: Mutex::default(),
             damaged: Mutex::default(),
             protected: Mutex::default(),
+            taken_down: Mutex::default(),
         }
     }
 
@@ -60,6 +63,13 @@ impl Inventory {
         }
         blobs.retain(|blob| !self.store.contains(*blob));
         blobs
+    }
+
+    /// Like [`Self::find_missing`], for the blobs whose takedown has been lifted in `state`.
+    pub fn find_missing_lifted(&self, state: &CatalogState) -> Vec<BlobRef> {
+        let mut blobs = Vec::from_iter(self.taken_down.lock().iter().copied());
+        blobs.retain(|blob| !state.get_takedowns().contains(blob));
+        self.find_missing(blobs)
     }
 
     pub fn record_damage(&self, blob: BlobRef) {
@@ -140,6 +150,7 @@ impl Inventory {
     }
 
     fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
+        self.taken_down.lock().extend(state.get_takedowns());
         let (mut retained, mut reserved) = (Vec::new(), Vec::new());
         state.visit_retained_blobs(&CatalogState::default(), |blob| {
             retained.push(abbreviate_blob(blob))

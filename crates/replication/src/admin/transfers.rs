@@ -14,7 +14,15 @@ pub(super) async fn find_missing(context: Context, request: FindMissing) -> Repl
 }
 
 pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<GetLostBlobs> {
-    Ok(context.replicator.0.lost_blobs.lock().clone())
+    // A publish may follow `takedown --lift` before a round of repair has failed to fetch the blob.
+    let mut blobs = (context.replicator)
+        .run_blocking(|inner| {
+            let state = inner.catalog.subscribe().borrow().clone();
+            inner.inventory.find_missing_lifted(&state)
+        })
+        .await;
+    blobs.extend(context.replicator.0.lost_blobs.lock().iter());
+    Ok(blobs)
 }
 
 pub(super) async fn check_space(
