@@ -1,5 +1,6 @@
 //! Faults under load. docs/verification.md lists what is checked, and has the longer runs.
 
+mod directed;
 mod many_transfers;
 mod shared_site;
 mod skewed_issuer;
@@ -14,7 +15,7 @@ fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
     // The history and the logs stay for diagnosis.
     let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/faults");
     let report = Command::new(find_binary("splitkey-faults")?)
-        .args("run --seed 1 --faults 34 --origins 3 --edges 2 --clients 24".split(' '))
+        .args("run --seed 1 --faults 35 --origins 3 --edges 2 --clients 24".split(' '))
         .args(["--output-directory", output_directory])
         .run_checked()?;
     let sources = [
@@ -41,7 +42,7 @@ fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
     ] {
         assert!(report.contains(name), "no {name} in\n{report}");
     }
-    assert!(report.contains(" 34  faults\n"), "{report}");
+    assert!(report.contains(" 35  faults\n"), "{report}");
     Ok(())
 }
 
@@ -54,5 +55,14 @@ fn regional_barriers_give_no_stale_answer_while_regions_fail() -> Result<()> {
         .args(["--output-directory", output_directory])
         .run_checked()?;
     assert!(report.contains(" 12  faults\n"), "{report}");
+    Ok(())
+}
+
+#[test]
+fn random_trees_are_served_as_the_file_system_resolves_them() -> Result<()> {
+    let report = Command::new(find_binary("splitkey-faults")?)
+        .args("trees --seed 1 --steps 100".split(' '))
+        .run_checked()?;
+    assert!(report.starts_with("100 steps"), "{report}");
     Ok(())
 }

@@ -5,6 +5,7 @@
 mod injector;
 mod machines;
 mod recorder;
+mod tree_check;
 mod workload;
 
 use std::os::unix::process::CommandExt;
@@ -43,46 +44,65 @@ enum Arguments {
         /// Time under load, unless SIGTERM ends it earlier. All faults must end within it
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
+        /// Some nodes run release 0.1.0, at least at first
+        #[arg(long)]
+        previous_release: bool,
     },
+    /// Publish random trees with symlinks, and compare the site with the file system
+    Trees(tree_check::TreeOptions),
 }
 
 fn main() -> Result<()> {
-    let arguments = Arguments::parse();
-    if matches!(arguments, Arguments::Run { .. }) {
-        enter_mount_namespace()?;
+    match Arguments::parse() {
+        Arguments::Run { options, faults } => {
+            enter_mount_namespace()?;
+            record_and_check(&options, faults.previous_binary.is_some(), |recorder| {
+                let machines = Machines::start(
+                    faults.origins,
+                    faults.edges + 1,
+                    faults.regions,
+                    // By default light load goes to one origin, which would hide the others' answers.
+                    options.seed % 2 == 1 && faults.previous_binary.is_none(),
+                    faults.previous_binary.as_deref(),
+                    &options.output_directory,
+                )?;
+                Workload::new(&machines.describe_site(), recorder, TIMEOUT)?.record_history(
+                    &options,
+                    |is_stopped| {
+                        Injector::new(&machines, recorder, options.seed)
+                            .inject_faults(&faults, is_stopped)
+                    },
+                )
+            })
+        }
+        Arguments::Record {
+            options,
+            site,
+            duration,
+            previous_release,
+        } => {
+            record_and_check(&options, previous_release, |recorder| {
+                // A fault may last for the whole duration.
+                Workload::new(&site, recorder, duration + TIMEOUT)?
+                    .record_history(&options, |_| wait_for_sigterm(duration))
+            })
+        }
+        Arguments::Trees(options) => tree_check::check_random_trees(&options),
     }
-    let (Arguments::Run { options, .. } | Arguments::Record { options, .. }) = &arguments;
+}
+
+fn record_and_check(
+    options: &WorkloadOptions,
+    has_previous_release: bool,
+    record_history: impl FnOnce(&Recorder) -> Result<()>,
+) -> Result<()> {
     std::fs::create_dir_all(&options.output_directory)?;
     let history_path = options.output_directory.join("history.jsonl");
     let recorder = Recorder::create(&history_path)?;
-    recorder.record_outage(match &arguments {
-        Arguments::Run { faults, .. } => {
-            if faults.previous_binary.is_some() {
-                recorder.record_event(Event::PreviousRelease);
-            }
-            let machines = Machines::start(
-                faults.origins,
-                faults.edges + 1,
-                faults.regions,
-                // By default light load goes to one origin, which would hide the others' answers.
-                options.seed % 2 == 1 && faults.previous_binary.is_none(),
-                faults.previous_binary.as_deref(),
-                &options.output_directory,
-            )?;
-            Workload::new(&machines.describe_site(), &recorder, TIMEOUT)?.record_history(
-                options,
-                |is_stopped| {
-                    Injector::new(&machines, &recorder, options.seed)
-                        .inject_faults(faults, is_stopped)
-                },
-            )
-        }
-        Arguments::Record { site, duration, .. } => {
-            // A fault may last for the whole duration.
-            Workload::new(site, &recorder, *duration + TIMEOUT)?
-                .record_history(options, |_| wait_for_sigterm(*duration))
-        }
-    });
+    if has_previous_release {
+        recorder.record_event(Event::PreviousRelease);
+    }
+    recorder.record_outage(record_history(&recorder));
     check_history(&read_history(&history_path)?).print_verdict()
 }
 

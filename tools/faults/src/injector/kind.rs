@@ -25,6 +25,8 @@ pub enum FaultKind {
     SuspendOrigin,
     /// One after another, with links that stall for a second
     RestartOriginsInTurn,
+    /// With `--take-over`, one after another. Half of the origins are cut off during the handover
+    RestartNodesInPlace,
     /// Origins are added and voters replaced. Then all restart, those with old or empty disks first
     RestartAfterVoterChange,
     /// A pair of origins, from the other origins
@@ -66,7 +68,10 @@ impl FaultKind {
 
     /// Such a fault has several steps, and a round of its own.
     pub fn is_procedure(self) -> bool {
-        matches!(self, RestartOriginsInTurn | RestartAfterVoterChange)
+        matches!(
+            self,
+            RestartOriginsInTurn | RestartNodesInPlace | RestartAfterVoterChange
+        )
     }
 
     pub fn is_partition(self) -> bool {

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use kind::FaultKind::{self, *};
 use rand::prelude::*;
@@ -89,6 +89,12 @@ impl<'a> Injector<'a> {
             &options.kinds
         }
         .to_vec();
+        // Release 0.1.0 cannot hand over.
+        kinds.retain(|kind| *kind != RestartNodesInPlace || options.previous_binary.is_none());
+        ensure!(
+            !kinds.is_empty(),
+            "--kinds has no kind that --previous-binary allows"
+        );
         let shuffles = std::iter::repeat_with(|| {
             kinds.shuffle(&mut self.random);
             kinds.clone()
@@ -242,6 +248,7 @@ impl<'a> Injector<'a> {
         let machines = self.machines;
         match kind {
             RestartOriginsInTurn => return self.restart_origins_in_turn(random),
+            RestartNodesInPlace => return self.restart_nodes_in_place(random),
             RestartAfterVoterChange => return self.restart_after_voter_change(random),
             _ if kind.is_partition() => self.start_partition(kind, indexes, random),
             _ => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
-use splitkey_harness::wait_until;
+use splitkey_harness::{TIMEOUT, remove_faketime_files, wait_until};
 
 use super::Injector;
 use crate::machines::{MAX_VOTER_COUNT, REGION_SIZE, clear_directory};
@@ -37,6 +37,32 @@ impl Injector<'_> {
                 }
                 node.wait_until_ready()?;
             }
+        }
+        Ok(())
+    }
+
+    /// Replaces each origin and each edge but the revocable one. An origin that is cut off cannot
+    /// transfer its leadership, and the others do not learn that its incarnation has ended.
+    pub(super) fn restart_nodes_in_place(&mut self, random: &mut StdRng) -> Result<()> {
+        let machines = self.machines;
+        let first_edge_index = machines.cluster.origins.len();
+        let edge_indexes = first_edge_index..machines.list_nodes().count() - 1;
+        let mut indexes = Vec::from_iter((0..machines.origin_count).chain(edge_indexes));
+        indexes.shuffle(random);
+        for index in indexes {
+            let node = machines.get_node(index);
+            if index < first_edge_index && random.random() {
+                machines.set_partition(|sender, receiver| {
+                    let ends = [sender, receiver];
+                    ends.contains(&Some(index))
+                        && (ends.iter()).all(|end| end.is_some_and(|end| end < first_edge_index))
+                });
+            }
+            let predecessor = machines.start_successor(node)?;
+            predecessor.wait_for_exit(TIMEOUT)?;
+            remove_faketime_files(predecessor.pid);
+            machines.set_partition(|_, _| false);
+            node.wait_until_ready()?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,7 @@ use disk::{DISK_SIZE, copy_directory};
 pub use disk::{clear_directory, corrupt_files, fill_disk, free_disk};
 use splitkey_harness::dev_cluster::DevCluster;
 use splitkey_harness::{
-    ClusterOptions, Direction, FAKETIME_LIBRARY, Node, ProcessGroup, Proxy, RunCommand,
+    ClusterOptions, Direction, FAKETIME_LIBRARY, Node, Process, ProcessGroup, Proxy, RunCommand,
     create_faketime_command, find_binary, remove_faketime_files,
 };
 
@@ -245,8 +246,18 @@ impl Machines {
         self.start_process(node)
     }
 
-    /// With a previous binary, the first origin and the first edge are never upgraded.
     fn start_process(&self, node: &Node) -> Result<()> {
+        remove_faketime_files(node.get_process().pid);
+        node.start_command(&mut self.create_node_command(node))
+    }
+
+    /// Starts a process with `--take-over`, and returns its predecessor.
+    pub fn start_successor(&self, node: &Node) -> Result<Arc<Process>> {
+        node.replace_process(self.create_node_command(node).arg("--take-over"))
+    }
+
+    /// With a previous binary, the first origin and the first edge are never upgraded.
+    fn create_node_command(&self, node: &Node) -> Command {
         let previous_binary = (self.previous_binary.as_ref()).filter(|_| node.name.ends_with("-0"));
         let subcommand = if node.name.starts_with("edge") {
             "edge"
@@ -257,19 +268,18 @@ impl Machines {
             "{} {FAKETIME_LIBRARY}",
             self.get_clock_library_path().display()
         );
-        remove_faketime_files(node.get_process().pid);
-        node.start_command(
-            create_faketime_command(previous_binary.unwrap_or(&self.cluster.binary))
-                .args([subcommand, "--config"])
-                .arg(&node.config)
-                .env("LD_PRELOAD", libraries)
-                .env(
-                    "STOPPED_CLOCK_FILE",
-                    self.get_file_path(node, "stopped-clock"),
-                )
-                .env("FAKETIME_TIMESTAMP_FILE", self.get_file_path(node, "clock"))
-                .env("FAKETIME_CACHE_DURATION", "1"),
-        )
+        let mut command = create_faketime_command(previous_binary.unwrap_or(&self.cluster.binary));
+        command
+            .args([subcommand, "--config"])
+            .arg(&node.config)
+            .env("LD_PRELOAD", libraries)
+            .env(
+                "STOPPED_CLOCK_FILE",
+                self.get_file_path(node, "stopped-clock"),
+            )
+            .env("FAKETIME_TIMESTAMP_FILE", self.get_file_path(node, "clock"))
+            .env("FAKETIME_CACHE_DURATION", "1");
+        command
     }
 
     /// Sets back the monotonic clock of a node that has been paused for at least `duration`.

@@ -95,13 +95,15 @@ impl Node {
 
     /// Like `start`, with another program or environment.
     pub fn start_command(&self, command: &mut Command) -> Result<()> {
-        let mut process = self.process.lock();
-        ensure!(!process.is_running(), "{} is already running", self.name);
-        *process = Arc::new(
-            self.group
-                .spawn(command, &format!("{}-restarted", self.name))?,
-        );
-        Ok(())
+        let is_running = self.get_process().is_running();
+        ensure!(!is_running, "{} is already running", self.name);
+        self.replace_process(command).map(drop)
+    }
+
+    /// Starts `command` as this node's process, and returns the previous one, which may be running.
+    pub fn replace_process(&self, command: &mut Command) -> Result<Arc<Process>> {
+        let process = (self.group).spawn(command, &format!("{}-restarted", self.name))?;
+        Ok(std::mem::replace(&mut self.process.lock(), process.into()))
     }
 
     /// Kills the node if it is running, starts it and waits until it is ready.
