@@ -14,6 +14,8 @@ use crate::machines::{MAX_VOTER_COUNT, REGION_SIZE, clear_directory};
 const LINK_STALL_DURATION: Duration = Duration::from_secs(1);
 /// Lets the origins that start first recover and serve, if they wrongly can.
 const STAGGER_DURATION: Duration = Duration::from_secs(5);
+/// Lasts until after the successor has started. The predecessor exits only once that is ready.
+const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(4);
 
 impl Injector<'_> {
     /// Follows docs/replication.md, twice. After the first restart an origin runs no audit.
@@ -51,7 +53,8 @@ impl Injector<'_> {
         indexes.shuffle(random);
         for index in indexes {
             let node = machines.get_node(index);
-            if index < first_edge_index && random.random() {
+            let is_cut_off = index < first_edge_index && random.random();
+            if is_cut_off {
                 machines.set_partition(|sender, receiver| {
                     let ends = [sender, receiver];
                     ends.contains(&Some(index))
@@ -59,9 +62,12 @@ impl Injector<'_> {
                 });
             }
             let predecessor = machines.start_successor(node)?;
+            if is_cut_off {
+                std::thread::sleep(HANDOVER_PARTITION_DURATION);
+                machines.set_partition(|_, _| false);
+            }
             predecessor.wait_for_exit(TIMEOUT)?;
             remove_faketime_files(predecessor.pid);
-            machines.set_partition(|_, _| false);
             node.wait_until_ready()?;
         }
         Ok(())
