@@ -27,6 +27,9 @@ const MIN_CONTENT_LENGTH: u64 = 16 << 10;
 const BUFFER_FILL_TIME: Duration = Duration::from_millis(500);
 /// At this age the recent rate no longer includes those bytes.
 const RECENT_RATE_AGE: Duration = Duration::from_secs(10);
+/// The recent rate sizes the outage reserve only from this multiple of the mean rate. Its ordinary
+/// jitter would move each download's reserve by itself, and so keep downloads from sharing work.
+const RECENT_RATE_FACTOR: f64 = 2.5;
 /// Before this age, a connection's outage reserve is built only along with that of another, which lets
 /// downloads that began together share the work.
 const OUTAGE_RESERVE_DUE_AGE: Duration = Duration::from_millis(2750);
@@ -145,11 +148,12 @@ impl DrainMeter {
     fn compute_outage_reserve(&self, config: &TaggingConfig) -> u64 {
         // The recent rate takes over when a download starts on a connection that was idle.
         let recent_rate = self.recent_bytes / RESERVE_DURATION.as_secs_f64();
-        let rate = if self.age < RECENT_RATE_AGE {
-            self.mean_rate
-        } else {
-            self.mean_rate.max(recent_rate)
-        };
+        let rate =
+            if self.age < RECENT_RATE_AGE || recent_rate < self.mean_rate * RECENT_RATE_FACTOR {
+                self.mean_rate
+            } else {
+                recent_rate
+            };
         let length = rate * config.outage_reserve.as_secs_f64();
         (length as u64)
             .min(self.drained.saturating_mul(OUTAGE_RESERVE_FACTOR))

@@ -44,7 +44,7 @@ impl Workload {
             Self::HotImage => &[
                 STAGGERED,
                 "--images 1 --image-size 1GiB --clients 10000 --slow-rate 300kB",
-                "--threads 12 --ramp 12s --hold 15s --warmup 55s --duration 20s",
+                "--threads 12 --ramp 12s --warmup 55s --duration 20s",
             ],
             Self::LargeFiles | Self::EdgeDisk => {
                 &["--images 32 --image-size 32MiB --clients 32 --sequential"]
