@@ -11,7 +11,7 @@ pub struct RevokeCredential;
 impl Rpc for RevokeCredential {
     const ROUTE: Route = Route {
         path: "/admin/revoke",
-        roles: &[Role::Origin, Role::Publisher],
+        roles: &[Role::Origin, Role::Admin],
         limits: Limits::TRUSTED,
     };
     type Request = String;

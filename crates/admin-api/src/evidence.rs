@@ -38,7 +38,7 @@ pub struct GetEvidence;
 impl Rpc for GetEvidence {
     const ROUTE: Route = Route {
         path: "/admin/evidence",
-        roles: &[Role::Origin, Role::Publisher, Role::ScopedPublisher],
+        roles: &[Role::Origin, Role::Admin, Role::Publisher],
         limits: Limits::TRUSTED,
     };
     type Request = ();

@@ -23,7 +23,7 @@ use splitkey_store::{BlobRef, Segment};
 const fn declare_route(path: &'static str) -> Route {
     Route {
         path,
-        roles: &[Role::Origin, Role::Publisher, Role::ScopedPublisher],
+        roles: &[Role::Origin, Role::Admin, Role::Publisher],
         limits: Limits::TRUSTED,
     }
 }

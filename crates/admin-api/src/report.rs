@@ -14,7 +14,7 @@ pub struct GetReport;
 impl Rpc for GetReport {
     const ROUTE: Route = Route {
         path: "/admin/report",
-        roles: &[Role::Origin, Role::Publisher, Role::ScopedPublisher],
+        roles: &[Role::Origin, Role::Admin, Role::Publisher],
         limits: Limits::TRUSTED,
     };
     type Request = ();

@@ -11,7 +11,7 @@ pub struct GetSettings;
 impl Rpc for GetSettings {
     const ROUTE: Route = Route {
         path: "/admin/settings/get",
-        roles: &[Role::Origin, Role::Publisher],
+        roles: &[Role::Origin, Role::Admin],
         limits: Limits::TRUSTED,
     };
     type Request = ();

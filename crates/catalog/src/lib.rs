@@ -6,7 +6,7 @@ mod consensus;
 pub mod state;
 
 pub use consensus::{
-    BarrierPort, BarrierSchedule, Catalog, ClusterView, ConsensusConfig, FreshState, OriginMember,
-    ProposeError, Unavailable, admin,
+    BarrierHandle, BarrierSchedule, Catalog, ClusterView, ConsensusConfig, FreshState,
+    OriginMember, ProposeError, Unavailable, admin,
 };
 pub use state::{CatalogState, Command, Outcome, Resolution};

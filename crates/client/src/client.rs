@@ -54,9 +54,9 @@ impl Default for ClientOptions {
 
 /// An HTTPS client that uses digest mode where the server offers it. Clones share one pool.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<ClientState>);
 
-struct Shared {
+struct ClientState {
     options: ClientOptions,
     connector: TlsConnector,
     idle_sessions: Mutex<HashMap<url::Origin, Vec<Session>>>,
@@ -66,7 +66,7 @@ struct Shared {
 impl Client {
     pub fn new(options: ClientOptions) -> anyhow::Result<Self> {
         let connector = create_site_connector(options.ca_certificates.as_deref())?;
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(ClientState {
             options,
             connector,
             idle_sessions: Mutex::default(),

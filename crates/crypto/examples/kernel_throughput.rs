@@ -6,13 +6,13 @@ use std::hint::black_box;
 
 use rustix::time::{ClockId, clock_gettime};
 use splitkey_crypto::{
-    Backend, CbcJob, CbcKey, HmacJob, HmacKey, MacAlgorithm, Tag, WINDOW_LENGTH, WindowSigner,
-    encrypt_batch, sign_batch, sign_window,
+    Backend, CHUNK_LENGTH, CbcJob, CbcKey, ChunkSigner, HmacJob, HmacKey, MacAlgorithm, Tag,
+    encrypt_batch, sign_batch, sign_chunk,
 };
 
-type Window = [u8; WINDOW_LENGTH];
-/// Processes a part of a window and returns the number of bytes that it signed or encrypted.
-type Operation = Box<dyn FnMut(&Window) -> usize>;
+type Chunk = [u8; CHUNK_LENGTH];
+/// Processes a part of a chunk and returns the number of bytes that it signed or encrypted.
+type Operation = Box<dyn FnMut(&Chunk) -> usize>;
 
 /// Record count and record length.
 const BATCH_SHAPES: [(usize, usize); 9] = [
@@ -27,26 +27,26 @@ const BATCH_SHAPES: [(usize, usize); 9] = [
     (16, 16_384),
 ];
 
-fn create_window_operation(key: HmacKey, signer_count: usize) -> Operation {
+fn create_chunk_operation(key: HmacKey, signer_count: usize) -> Operation {
     let mut outputs = vec![vec![0; 16 * key.algorithm().tag_length()]; signer_count];
-    Box::new(move |window| {
+    Box::new(move |chunk| {
         let mut signers: Vec<_> = outputs
             .iter_mut()
-            .map(|tags| WindowSigner {
+            .map(|tags| ChunkSigner {
                 key: &key,
                 first_sequence: 1,
                 tags,
             })
             .collect();
-        sign_window(window, [0; 5], &mut signers);
-        signer_count * WINDOW_LENGTH
+        sign_chunk(chunk, [0; 5], &mut signers);
+        signer_count * CHUNK_LENGTH
     })
 }
 
 fn create_batch_operation(key: HmacKey, count: usize, length: usize) -> Operation {
     let mut tags = vec![Tag::default(); count];
-    Box::new(move |window| {
-        let jobs: Vec<_> = window
+    Box::new(move |chunk| {
+        let jobs: Vec<_> = chunk
             .chunks(length)
             .take(count)
             .map(|body| HmacJob {
@@ -63,8 +63,8 @@ fn create_batch_operation(key: HmacKey, count: usize, length: usize) -> Operatio
 fn create_cbc_operation(key: CbcKey, count: usize, length: usize) -> Operation {
     let wire_length = 21 + length + 32;
     let mut wire = vec![0; count * wire_length];
-    Box::new(move |window| {
-        let records = window
+    Box::new(move |chunk| {
+        let records = chunk
             .chunks(length)
             .zip(black_box(&mut wire).chunks_mut(wire_length));
         encrypt_batch(records.map(|(body, wire)| CbcJob {
@@ -88,8 +88,8 @@ fn list_operations() -> Vec<(String, Operation)> {
                 operations.push((name, create_batch_operation(create_key(), count, length)));
             }
             for count in [1, 2, 3, 4, 8, 16, 48] {
-                let name = format!("{backend:?} {algorithm:?} window, {count} signers");
-                operations.push((name, create_window_operation(create_key(), count)));
+                let name = format!("{backend:?} {algorithm:?} chunk, {count} signers");
+                operations.push((name, create_chunk_operation(create_key(), count)));
             }
         }
         for (count, length) in BATCH_SHAPES {
@@ -110,12 +110,12 @@ fn get_cpu_seconds() -> f64 {
 
 fn measure_throughput<'a>(
     operation: &mut Operation,
-    windows: &mut impl Iterator<Item = &'a Window>,
+    chunks: &mut impl Iterator<Item = &'a Chunk>,
 ) -> f64 {
     let start = get_cpu_seconds();
     let mut byte_count = 0;
     while get_cpu_seconds() - start < 0.02 {
-        byte_count += windows.take(16).map(&mut *operation).sum::<usize>();
+        byte_count += chunks.take(16).map(&mut *operation).sum::<usize>();
     }
     byte_count as f64 / (get_cpu_seconds() - start) / 1e9
 }
@@ -125,8 +125,8 @@ fn main() {
     let mut operations = list_operations();
     operations.retain(|(name, _)| name.contains(&filter));
     let content = vec![7u8; 512 << 20];
-    let windows = content[content.as_ptr().align_offset(4096)..].as_chunks().0;
-    let mut sources = [windows[..1].iter().cycle(), windows.iter().cycle()];
+    let chunks = content[content.as_ptr().align_offset(4096)..].as_chunks().0;
+    let mut sources = [chunks[..1].iter().cycle(), chunks.iter().cycle()];
     let mut samples = vec![[[0.0; 9]; 2]; operations.len()];
     for run in 0..9 {
         for ((_, operation), samples) in operations.iter_mut().zip(&mut samples) {

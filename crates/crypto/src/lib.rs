@@ -13,8 +13,8 @@ mod transpose;
 pub use backend::Backend;
 pub use cbc::{AES_BLOCK_LENGTH, CbcJob, CbcKey, MAX_TAIL_LENGTH, encrypt_batch};
 pub use hmac::{
-    HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm, Tag, WINDOW_LENGTH, WINDOW_RECORD_COUNT,
-    WindowSigner, build_header, sign_batch, sign_window,
+    CHUNK_LENGTH, CHUNK_RECORD_COUNT, ChunkSigner, HEADER_LENGTH, HmacJob, HmacKey, MacAlgorithm,
+    Tag, build_header, sign_batch, sign_chunk,
 };
 pub use opening::{BadRecord, OpeningKey};
 pub use prf::MasterSecret;

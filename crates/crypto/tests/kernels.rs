@@ -6,8 +6,8 @@ use aws_lc_rs::{
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use splitkey_crypto::{
-    Backend, CbcJob, CbcKey, HmacJob, HmacKey, MAX_TAIL_LENGTH, MacAlgorithm, Tag, WINDOW_LENGTH,
-    WindowSigner, build_header, encrypt_batch, sign_batch, sign_window,
+    Backend, CHUNK_LENGTH, CbcJob, CbcKey, ChunkSigner, HmacJob, HmacKey, MAX_TAIL_LENGTH,
+    MacAlgorithm, Tag, build_header, encrypt_batch, sign_batch, sign_chunk,
 };
 
 fn generate_bytes(generator: &mut StdRng, length: usize) -> Vec<u8> {
@@ -84,9 +84,9 @@ fn batch_hmac_matches_library() {
 }
 
 #[test]
-fn window_hmac_matches_library() {
+fn chunk_hmac_matches_library() {
     run_cases(60, |generator, backend, seed| {
-        let window = generate_bytes(generator, WINDOW_LENGTH);
+        let chunk = generate_bytes(generator, CHUNK_LENGTH);
         let suffix = generator.random();
         let keys: Vec<_> = (0..seed / 3)
             .map(|_| generate_keys(generator, backend, (seed % 3) as f64 / 2.0))
@@ -96,18 +96,18 @@ fn window_hmac_matches_library() {
             .map(|(key, _)| vec![0; 16 * key.algorithm().tag_length()])
             .collect();
         let mut signers: Vec<_> = (keys.iter().zip(&mut outputs))
-            .map(|((key, _), tags)| WindowSigner {
+            .map(|((key, _), tags)| ChunkSigner {
                 key,
-                // Half of the windows carry into the high word of the sequence number.
+                // Half of the chunks carry into the high word of the sequence number.
                 first_sequence: (generator.random_range(1..9) << 32)
                     - generator.random_range(0..32),
                 tags,
             })
             .collect();
-        sign_window(window.first_chunk().unwrap(), suffix, &mut signers);
+        sign_chunk(chunk.first_chunk().unwrap(), suffix, &mut signers);
         for (signer, (_, library_key)) in signers.iter().zip(&keys) {
             let mut expected = Vec::new();
-            for (record, sequence) in window.chunks(16_384).zip(signer.first_sequence..) {
+            for (record, sequence) in chunk.chunks(16_384).zip(signer.first_sequence..) {
                 let message = [&build_header(sequence, suffix), record].concat();
                 expected.extend_from_slice(hmac::sign(library_key, &message).as_ref());
             }

@@ -18,7 +18,7 @@ const MIN_ANSWER_SIZE: usize = 2;
 const MAX_ANSWER_SIZE: usize = 4;
 const SATURATION_THRESHOLD: f64 = 0.9;
 /// With no healthy edge, those that passed a probe within this time of the last one are used.
-const FALLBACK_WINDOW: Duration = Duration::from_secs(10);
+const FALLBACK_PERIOD: Duration = Duration::from_secs(10);
 
 /// One address of an edge, as `/edges.json` lists it.
 #[derive(Clone, Debug, Serialize)]
@@ -152,7 +152,7 @@ impl EdgeTable {
                 &|edge| edge.healthy,
                 &|edge| {
                     edge.last_success_time
-                        .is_some_and(|time| Some(time + FALLBACK_WINDOW) >= latest_success_time)
+                        .is_some_and(|time| Some(time + FALLBACK_PERIOD) >= latest_success_time)
                 },
             ];
             let mut regions = BTreeMap::<_, Vec<_>>::new();

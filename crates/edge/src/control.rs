@@ -50,9 +50,9 @@ impl Default for ControlConfig {
 }
 
 #[derive(Clone)]
-pub struct Control(Arc<Shared>);
+pub struct Control(Arc<ControlState>);
 
-struct Shared {
+struct ControlState {
     configured_origins: Vec<Endpoint>,
     origins: watch::Sender<Vec<Endpoint>>,
     members: watch::Sender<Arc<Vec<Member>>>,
@@ -72,7 +72,7 @@ struct Membership {
 
 impl Control {
     pub fn new(origins: Vec<Endpoint>) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(ControlState {
             origins: watch::Sender::new(origins.clone()),
             configured_origins: origins,
             members: watch::Sender::default(),
@@ -127,7 +127,7 @@ impl Control {
         get_load: impl Fn() -> EdgeLoad + Send + Sync + 'static,
     ) {
         let sender = Arc::new(HeartbeatSender {
-            shared: self.0.clone(),
+            state: self.0.clone(),
             config: config.clone(),
             client: rpc::Client::new(credentials.clone()),
             placement,
@@ -165,7 +165,7 @@ impl Control {
 }
 
 struct HeartbeatSender {
-    shared: Arc<Shared>,
+    state: Arc<ControlState>,
     config: ControlConfig,
     client: rpc::Client,
     placement: Placement,
@@ -227,11 +227,11 @@ impl HeartbeatSender {
             placement: self.placement.clone(),
             capacity_bytes_per_second: self.config.capacity.map(|capacity| capacity.as_u64()),
             load: (self.get_load)(),
-            cursor: is_source.then(|| self.shared.membership.lock().cursor),
+            cursor: is_source.then(|| self.state.membership.lock().cursor),
         };
         let call = self.client.invoke(SendHeartbeat, origin, &heartbeat);
         let HeartbeatReply { token_key, delta } = timeout(HEARTBEAT_TIMEOUT, call).await??;
-        self.shared.token_keys.send_modify(|keys| {
+        self.state.token_keys.send_modify(|keys| {
             keys.retain(|_, (_, receive_time)| receive_time.elapsed() < TOKEN_LIFETIME * 2);
             keys.insert(token_key.id(), (token_key, Instant::now()));
         });
@@ -242,7 +242,7 @@ impl HeartbeatSender {
     }
 
     fn apply_delta(&self, delta: MembershipDelta) {
-        let mut membership = self.shared.membership.lock();
+        let mut membership = self.state.membership.lock();
         membership.cursor = delta.cursor;
         membership.is_settled |=
             delta.changes.is_empty() || self.start_time.elapsed() >= START_UP_TIME;
@@ -265,13 +265,13 @@ impl HeartbeatSender {
                 Change::Revoke(name) => {
                     membership.members.remove(&name);
                     membership.revoked.insert(name);
-                    let origins = self.shared.origins.borrow().clone();
+                    let origins = self.state.origins.borrow().clone();
                     self.set_origins(origins, &membership);
                 }
                 Change::Origins(announced) => self.update_origins(announced, &membership),
             }
         }
-        self.shared
+        self.state
             .members
             .send_replace(Arc::new(membership.members.values().cloned().collect()));
     }
@@ -281,7 +281,7 @@ impl HeartbeatSender {
         if !self.config.discover_origins || announced.is_empty() {
             return;
         }
-        let configured = &self.shared.configured_origins;
+        let configured = &self.state.configured_origins;
         announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
         self.set_origins([configured.clone(), announced].concat(), membership);
     }
@@ -290,8 +290,8 @@ impl HeartbeatSender {
         origins.retain(|origin| {
             !(membership.revoked).contains(&Role::Origin.format_revocation_key(&origin.name))
         });
-        if *self.shared.origins.borrow() != origins {
-            self.shared.origins.send_replace(origins);
+        if *self.state.origins.borrow() != origins {
+            self.state.origins.send_replace(origins);
         }
     }
 }

@@ -41,12 +41,7 @@ pub struct GetFleetStatus;
 impl Rpc for GetFleetStatus {
     const ROUTE: Route = Route {
         path: "/steering/fleet",
-        roles: &[
-            Role::Origin,
-            Role::Publisher,
-            Role::ScopedPublisher,
-            Role::Steering,
-        ],
+        roles: &[Role::Origin, Role::Admin, Role::Publisher, Role::Steering],
         // Several DNS servers may share one credential.
         limits: Limits {
             rate: Rate::new(200, 1000),

@@ -21,10 +21,10 @@ const MAX_NAME_LENGTH: usize = 63;
 pub enum Role {
     Origin,
     Edge,
-    /// Administers the cluster, and may publish anywhere.
-    Publisher,
+    /// Administers the cluster, and may publish anywhere. Its certificates say `publisher`.
+    Admin,
     /// May only publish, below the prefixes of its [`Grant`].
-    ScopedPublisher,
+    Publisher,
     /// A DNS server, which may only read the list of edges.
     Steering,
 }
@@ -33,8 +33,8 @@ impl Role {
     pub const ALL: [Self; 5] = [
         Self::Origin,
         Self::Edge,
+        Self::Admin,
         Self::Publisher,
-        Self::ScopedPublisher,
         Self::Steering,
     ];
 
@@ -42,8 +42,8 @@ impl Role {
         match self {
             Self::Origin => "origin",
             Self::Edge => "edge",
-            Self::Publisher => "publisher",
-            Self::ScopedPublisher => "scoped-publisher",
+            Self::Admin => "publisher",
+            Self::Publisher => "scoped-publisher",
             Self::Steering => "steering",
         }
     }
@@ -53,7 +53,7 @@ impl Role {
     pub fn format_revocation_key(self, name: &str) -> String {
         match self {
             Self::Edge => name.into(),
-            Self::ScopedPublisher => Self::Publisher.format_revocation_key(name),
+            Self::Publisher => Self::Admin.format_revocation_key(name),
             _ => format!("{self}/{name}"),
         }
     }
@@ -134,8 +134,8 @@ impl PeerIdentity {
     /// Returns the paths below which this peer may publish, or `None` if it may publish anywhere.
     pub fn get_prefixes(&self) -> Option<&[String]> {
         match (self.role, &*self.grant) {
-            (Role::Origin | Role::Publisher, _) => None,
-            (Role::ScopedPublisher, Grant::Prefixes(prefixes)) => Some(prefixes),
+            (Role::Origin | Role::Admin, _) => None,
+            (Role::Publisher, Grant::Prefixes(prefixes)) => Some(prefixes),
             _ => Some(&[]),
         }
     }

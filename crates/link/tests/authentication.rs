@@ -26,11 +26,8 @@ fn start_server(credentials: Credentials) -> Result<Endpoint> {
     let roles_by_path: [(_, &[Role]); 4] = [
         ("/origin/x", &[Role::Origin]),
         ("/edge/x", &[Role::Origin, Role::Edge]),
-        ("/admin/x", &[Role::Origin, Role::Publisher]),
-        (
-            "/steering/x",
-            &[Role::Origin, Role::Publisher, Role::Steering],
-        ),
+        ("/admin/x", &[Role::Origin, Role::Admin]),
+        ("/steering/x", &[Role::Origin, Role::Admin, Role::Steering]),
     ];
     let mut routes = Routes::default();
     for (path, roles) in roles_by_path {
@@ -77,7 +74,7 @@ async fn each_role_reaches_only_its_paths_and_protocols() -> Result<()> {
             Some(Protocol::Relay),
         ),
         (Role::Edge, "revoked", [false; 4], None),
-        (Role::Publisher, "a", [false, false, true, true], None),
+        (Role::Admin, "a", [false, false, true, true], None),
         (Role::Steering, "a", [false, false, false, true], None),
     ] {
         let credentials = issue_credentials(&authority, role, name)?;

@@ -19,5 +19,5 @@ pub use keys::{EncryptionKey, derive_server_keys};
 pub use layout::{
     ContentType, MAX_PLAINTEXT_LENGTH, count_records, get_wire_length, split_into_records,
 };
-pub use splitkey_crypto::{MacAlgorithm, WINDOW_LENGTH, WINDOW_RECORD_COUNT};
-pub use tagger::{RecordTagger, Reservation, SequenceSlot, TagBatch, tag_window};
+pub use splitkey_crypto::{CHUNK_LENGTH, CHUNK_RECORD_COUNT, MacAlgorithm};
+pub use tagger::{RecordTagger, Reservation, SequenceSlot, TagBatch, tag_chunk};

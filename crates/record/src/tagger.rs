@@ -6,8 +6,8 @@
 use std::{ops::Range, sync::Arc};
 
 use splitkey_crypto::{
-    HmacJob, HmacKey, MacAlgorithm, Tag, WINDOW_LENGTH, WINDOW_RECORD_COUNT, WindowSigner,
-    build_header, sign_batch, sign_window,
+    CHUNK_LENGTH, CHUNK_RECORD_COUNT, ChunkSigner, HmacJob, HmacKey, MacAlgorithm, Tag,
+    build_header, sign_batch, sign_chunk,
 };
 
 use crate::{ContentType, MAX_PLAINTEXT_LENGTH};
@@ -129,23 +129,23 @@ impl<'a> TagBatch<'a> {
     }
 }
 
-/// Tags `window` as application data for several connections. Each reservation gives its next
-/// [`WINDOW_RECORD_COUNT`] sequence numbers, and the slice beside it receives as many tags.
-pub fn tag_window<'a>(
-    window: &[u8; WINDOW_LENGTH],
+/// Tags `chunk` as application data for several connections. Each reservation gives its next
+/// [`CHUNK_RECORD_COUNT`] sequence numbers, and the slice beside it receives as many tags.
+pub fn tag_chunk<'a>(
+    chunk: &[u8; CHUNK_LENGTH],
     connections: impl Iterator<Item = (&'a mut Reservation, &'a mut [u8])>,
 ) {
     let mut signers: Vec<_> = connections
         .map(|(reservation, tags)| {
-            let expected_length = WINDOW_RECORD_COUNT * reservation.algorithm().tag_length();
+            let expected_length = CHUNK_RECORD_COUNT * reservation.algorithm().tag_length();
             assert_eq!(tags.len(), expected_length, "wrong length of tags");
-            WindowSigner {
-                first_sequence: reservation.take_sequences(WINDOW_RECORD_COUNT as u64).start,
+            ChunkSigner {
+                first_sequence: reservation.take_sequences(CHUNK_RECORD_COUNT as u64).start,
                 key: &reservation.key,
                 tags,
             }
         })
         .collect();
     let header_suffix = ContentType::ApplicationData.encode_header(MAX_PLAINTEXT_LENGTH);
-    sign_window(window, header_suffix, &mut signers);
+    sign_chunk(chunk, header_suffix, &mut signers);
 }

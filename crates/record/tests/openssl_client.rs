@@ -9,9 +9,9 @@ use std::{
 use openssl::ssl::{Ssl, SslContext, SslMethod, SslOptions, SslStream, SslVersion};
 use splitkey_crypto::MasterSecret;
 use splitkey_record::{
-    ContentType, MAX_PLAINTEXT_LENGTH, MacAlgorithm, PlainRecord, RecordEncryptor, RecordTagger,
-    TagBatch, WINDOW_LENGTH, count_records, derive_server_keys, encrypt_records, get_wire_length,
-    split_into_records, tag_window,
+    CHUNK_LENGTH, ContentType, MAX_PLAINTEXT_LENGTH, MacAlgorithm, PlainRecord, RecordEncryptor,
+    RecordTagger, TagBatch, count_records, derive_server_keys, encrypt_records, get_wire_length,
+    split_into_records, tag_chunk,
 };
 
 /// Returns the client, the server's socket and the server's keys after a handshake.
@@ -68,12 +68,10 @@ fn connect(
 }
 
 #[test]
-fn client_accepts_batches_windows_and_alerts() {
+fn client_accepts_batches_chunks_and_alerts() {
     for algorithm in [MacAlgorithm::Sha1, MacAlgorithm::Sha256] {
         let (mut client, mut socket, mut tagger, encryptor) = connect(algorithm);
-        let content: Vec<u8> = (0..WINDOW_LENGTH)
-            .map(|index| (index % 251) as u8)
-            .collect();
+        let content: Vec<u8> = (0..CHUNK_LENGTH).map(|index| (index % 251) as u8).collect();
         let mut records: Vec<_> = (content.chunks(MAX_PLAINTEXT_LENGTH))
             .chain(
                 (1..150)
@@ -91,7 +89,7 @@ fn client_accepts_batches_windows_and_alerts() {
 
         let mut reservation = tagger.reserve(records.len() as u64);
         let mut tags = vec![0; 16 * algorithm.tag_length()];
-        tag_window(
+        tag_chunk(
             content.first_chunk().unwrap(),
             [(&mut reservation, &mut tags[..])].into_iter(),
         );

@@ -73,8 +73,8 @@ pub fn write_credential(
     grant: &Grant,
 ) -> anyhow::Result<CredentialFiles> {
     let credential = authority.issue_credential(role, name, lifetime, grant)?;
-    let stem = if role == Role::ScopedPublisher {
-        Role::Publisher
+    let stem = if role == Role::Publisher {
+        Role::Admin
     } else {
         role
     };

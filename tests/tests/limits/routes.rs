@@ -19,7 +19,7 @@ use splitkey_link::{
         distance::{MeasureDistance, PADDING_ROUTE},
         takedown::PollTakedowns,
     },
-    fleet::SendHeartbeat,
+    fleet::{AnnounceVersion, SendHeartbeat},
     rpc::{self, Limits, Route, Rpc},
 };
 use tokio::runtime::Runtime;
@@ -71,6 +71,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
     let cluster = Cluster::start(1, 2)?;
     let origin_routes = [
         SendHeartbeat::ROUTE,
+        AnnounceVersion::ROUTE,
         RenewLeases::ROUTE,
         RenewCertificate::ROUTE,
         ProbeQuorum::ROUTE,

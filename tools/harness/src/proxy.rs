@@ -28,7 +28,7 @@ pub enum Direction {
 }
 
 #[derive(Default)]
-struct Shared {
+struct ProxyState {
     delay: Mutex<Duration>,
     blocked: [watch::Sender<bool>; 2],
     forwarded_bytes: [AtomicU64; 2],
@@ -50,7 +50,7 @@ struct Shared {
 /// Runs on its own thread until it is dropped.
 pub struct Proxy {
     pub address: SocketAddr,
-    shared: Arc<Shared>,
+    shared: Arc<ProxyState>,
     _shutdown: DropGuard,
 }
 
@@ -64,7 +64,7 @@ impl Proxy {
         let listener = std::net::TcpListener::bind((listen_address, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let shared = Arc::<Shared>::default();
+        let shared = Arc::<ProxyState>::default();
         let shutdown = CancellationToken::new();
         let task = shutdown
             .clone()
@@ -169,7 +169,7 @@ impl Proxy {
 async fn accept_connections(
     listener: std::net::TcpListener,
     server_address: SocketAddr,
-    shared: Arc<Shared>,
+    shared: Arc<ProxyState>,
 ) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
     loop {
@@ -194,7 +194,7 @@ async fn relay_connection(
     mut client: TcpStream,
     server_address: SocketAddr,
     byte_limit: u64,
-    shared: Arc<Shared>,
+    shared: Arc<ProxyState>,
 ) -> io::Result<()> {
     let upload_byte_limit = shared.upload_byte_limit.lock().unwrap_or(u64::MAX);
     let mut server = TcpStream::connect(server_address).await?;
@@ -249,7 +249,7 @@ async fn forward_bytes(
     mut writer: WriteHalf<'_>,
     direction: Direction,
     byte_limit: u64,
-    shared: &Shared,
+    shared: &ProxyState,
 ) -> io::Result<()> {
     let (sender, mut receiver) = mpsc::channel(QUEUE_LENGTH);
     let mut reader = reader.take(byte_limit);

@@ -45,7 +45,7 @@ macro_rules! declare_rpcs {
         impl Rpc for $name {
             const ROUTE: Route = Route {
                 path: concat!("/admin/consensus/", $path),
-                roles: &[Role::Origin, Role::Publisher],
+                roles: &[Role::Origin, Role::Admin],
                 limits: Limits::TRUSTED,
             };
             type Request = $request;

@@ -2,7 +2,7 @@
 //!
 //! All of it runs on one thread of its own, so that no other work of the origin delays a heartbeat
 //! or a read barrier. Disk writes, applying entries and snapshots run on further threads, and a
-//! [`BarrierPort`] may run its own barriers.
+//! [`BarrierHandle`] may run its own barriers.
 //!
 //! Each group of modules below imports only from itself and from the groups above it, without cycles.
 
@@ -40,7 +40,7 @@ mod tasks;
 // The interface of the crate.
 pub mod admin;
 mod catalog;
-mod port;
+mod handle;
 
 #[cfg(test)]
 mod model;
@@ -49,6 +49,6 @@ pub use self::{
     catalog::{Catalog, FreshState},
     config::ConsensusConfig,
     errors::{ProposeError, Unavailable},
-    port::{BarrierPort, BarrierSchedule},
+    handle::{BarrierHandle, BarrierSchedule},
     view::{ClusterView, OriginMember},
 };

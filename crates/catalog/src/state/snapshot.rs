@@ -1,4 +1,4 @@
-//! Snapshot format: a version, then length-prefixed blocks of postcard records.
+//! Snapshot format: a version, then length-prefixed batches of postcard records.
 //!
 //! Each generation is stored as its difference from the previous one, so a loaded state shares
 //! memory between generations as the saved one did.
@@ -22,7 +22,7 @@ use super::{
     tree::{Kind, Node},
 };
 
-const BLOCK_SIZE: usize = 256 * 1024;
+const BATCH_SIZE: usize = 256 * 1024;
 
 /// The variants after `End` are written only in format 2.
 #[derive(Serialize, Deserialize)]
@@ -83,17 +83,17 @@ struct LoadContext {
 
 struct RecordWriter<W> {
     output: W,
-    block: Vec<u8>,
+    batch: Vec<u8>,
 }
 
 impl<W: Write> RecordWriter<W> {
     fn write_record(&mut self, record: &Record) -> io::Result<()> {
-        postcard::to_extend(record, &mut self.block).map_err(describe_invalid_data)?;
-        if self.block.len() >= BLOCK_SIZE || matches!(record, Record::End { .. }) {
+        postcard::to_extend(record, &mut self.batch).map_err(describe_invalid_data)?;
+        if self.batch.len() >= BATCH_SIZE || matches!(record, Record::End { .. }) {
             self.output
-                .write_all(&(self.block.len() as u64).to_le_bytes())?;
-            self.output.write_all(&self.block)?;
-            self.block.clear();
+                .write_all(&(self.batch.len() as u64).to_le_bytes())?;
+            self.output.write_all(&self.batch)?;
+            self.batch.clear();
         }
         Ok(())
     }
@@ -148,7 +148,7 @@ impl CatalogState {
         output.write_all(&self.format_version.0.to_le_bytes())?;
         let mut writer = RecordWriter {
             output,
-            block: Vec::new(),
+            batch: Vec::new(),
         };
         let mut previous = &Tree::default();
         for (_, retained) in self.generations.iter() {
@@ -207,14 +207,14 @@ impl CatalogState {
                 FormatVersion::LATEST
             )));
         }
-        let (mut state, mut block) = (Self::default(), Vec::new());
+        let (mut state, mut batch) = (Self::default(), Vec::new());
         let mut context = LoadContext::default();
         state.format_version = version;
         loop {
             let block_size = read_integer(&mut input)?;
-            block.clear();
-            input.by_ref().take(block_size).read_to_end(&mut block)?;
-            let mut remaining = &block[..];
+            batch.clear();
+            input.by_ref().take(block_size).read_to_end(&mut batch)?;
+            let mut remaining = &batch[..];
             while !remaining.is_empty() {
                 let record;
                 (record, remaining) =

@@ -10,7 +10,7 @@ use std::{
 use futures::FutureExt;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use splitkey_catalog::{
-    BarrierPort, Catalog, Command, FreshState, ProposeError, Unavailable, state::PublicationId,
+    BarrierHandle, Catalog, Command, FreshState, ProposeError, Unavailable, state::PublicationId,
 };
 use tokio::task::spawn_blocking;
 
@@ -24,31 +24,31 @@ impl Wake for EventWaker {
     }
 }
 
-/// Waits only for what the port's schedule names, so that a lost wake-up fails the test.
+/// Waits only for what the handle's schedule names, so that a lost wake-up fails the test.
 pub struct EventLoop {
-    port: BarrierPort,
+    handle: BarrierHandle,
     event: Arc<EventWaker>,
 }
 
 impl EventLoop {
     pub fn new(catalog: &Catalog) -> Self {
         let event = Arc::new(EventWaker(eventfd(0, EventfdFlags::NONBLOCK).unwrap()));
-        let port = BarrierPort::new(catalog.clone(), event.clone().into());
-        Self { port, event }
+        let handle = BarrierHandle::new(catalog.clone(), event.clone().into());
+        Self { handle, event }
     }
 
     pub fn read_state(&mut self, request_count: usize) -> Result<FreshState, Unavailable> {
         let waker = Waker::from(self.event.clone());
-        let mut barrier = self.port.read_barrier(request_count);
+        let mut barrier = self.handle.read_barrier(request_count);
         loop {
             let _ = rustix::io::read(&self.event.0, &mut [0; 8]);
-            let schedule = self.port.run();
+            let schedule = self.handle.run();
             if let Poll::Ready(result) = barrier.poll_unpin(&mut Context::from_waker(&waker)) {
                 return result;
             }
             let mut entries = vec![PollFd::new(&self.event.0, PollFlags::IN)];
             if schedule.awaits_replies {
-                entries.push(PollFd::new(&self.port, PollFlags::IN));
+                entries.push(PollFd::new(&self.handle, PollFlags::IN));
             }
             let delay = (schedule.wake_time).map_or(TIMEOUT, |time| time - Instant::now());
             let event_count = poll(&mut entries, Some(&delay.try_into().unwrap())).unwrap();
@@ -61,7 +61,7 @@ impl EventLoop {
 }
 
 /// Reads as a request does.
-pub async fn read_through_port(catalog: &Catalog) -> Result<FreshState, Unavailable> {
+pub async fn read_through_handle(catalog: &Catalog) -> Result<FreshState, Unavailable> {
     let mut event_loop = EventLoop::new(catalog);
     spawn_blocking(move || event_loop.read_state(1))
         .await

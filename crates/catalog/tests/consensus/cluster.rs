@@ -68,7 +68,7 @@ pub struct Cluster {
     blocked_links: watch::Sender<BlockedLinks>,
     authority: Authority,
     directory: tempfile::TempDir,
-    _port_reservations: Vec<TcpSocket>,
+    _handle_reservations: Vec<TcpSocket>,
 }
 
 impl Drop for Cluster {
@@ -139,13 +139,13 @@ impl Cluster {
             configured_count: count,
             regions: BTreeMap::new(),
             has_blobs: Arc::new(true.into()),
-            client: rpc::Client::new(issue_credentials(&authority, Role::Publisher, "admin")),
+            client: rpc::Client::new(issue_credentials(&authority, Role::Admin, "admin")),
             replicas: (0..count).map(|_| None).collect(),
             peer_lists,
             blocked_links,
             authority,
             directory: tempfile::tempdir().unwrap(),
-            _port_reservations: sockets,
+            _handle_reservations: sockets,
         }
     }
 
@@ -220,10 +220,10 @@ impl Cluster {
         futures::future::join_all(replicas.map(async |replica| replica.catalog.stop().await)).await;
         for index in indexes {
             let directory = fs::File::open(self.get_directory(index)).unwrap();
-            let is_port_free =
+            let is_handle_free =
                 || std::net::TcpListener::bind(&self.endpoints[index].address).is_ok();
             wait_until("the origin stops", async || {
-                directory.try_lock().is_ok() && is_port_free()
+                directory.try_lock().is_ok() && is_handle_free()
             })
             .await;
         }

@@ -1,10 +1,10 @@
 mod clients;
 mod cluster;
 mod divergence;
+mod handles;
 mod membership;
 mod obsolete_membership;
 mod partitions;
-mod ports;
 mod random_faults;
 mod regions;
 mod restarts;

@@ -8,7 +8,7 @@ use splitkey_catalog::{Catalog, ProposeError};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
-    clients::{publish, read_through_port},
+    clients::{publish, read_through_handle},
     cluster::{Cluster, create_write},
     restarts::corrupt_file,
 };
@@ -72,7 +72,7 @@ async fn check_read(catalog: &Catalog, history: &Mutex<History>, checked_count: 
 /// Reads as a request does, through the origin's read group if it has one.
 async fn check_request(catalog: &Catalog, history: &Mutex<History>) {
     let required_generation = history.lock().generation;
-    if let Ok(state) = read_through_port(catalog).await {
+    if let Ok(state) = read_through_handle(catalog).await {
         assert!(state.generation() >= required_generation, "stale request");
         let mut history = history.lock();
         history.generation = history.generation.max(state.generation());

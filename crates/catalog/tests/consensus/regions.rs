@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use splitkey_catalog::{Catalog, ProposeError, admin};
 
 use crate::{
-    clients::{publish, read_through_port},
+    clients::{publish, read_through_handle},
     cluster::{Cluster, create_write, wait_until},
 };
 
@@ -66,7 +66,7 @@ fn isolate_origins(cluster: &Cluster, isolated: &[usize]) {
 
 async fn wait_for_generation(cluster: &Cluster, index: usize, generation: u64) {
     wait_until("a request is served", async || {
-        let result = read_through_port(cluster.get_catalog(index)).await;
+        let result = read_through_handle(cluster.get_catalog(index)).await;
         result
             .map(|state| assert_eq!(state.generation(), generation))
             .is_ok()
@@ -131,7 +131,7 @@ async fn member_that_misses_a_change_refuses() {
         } else {
             publish_until_confirmed(catalog).await;
         }
-        assert!(read_through_port(cluster.get_catalog(5)).await.is_err());
+        assert!(read_through_handle(cluster.get_catalog(5)).await.is_err());
     }
 }
 
@@ -188,7 +188,7 @@ async fn group_with_a_lease_is_evicted_and_refuses() {
     let cluster = start_cluster(Some(Duration::from_secs(2))).await;
     isolate_origins(&cluster, &[5, 6]);
     let generation = publish_until_confirmed(cluster.get_catalog(0)).await;
-    assert!(read_through_port(cluster.get_catalog(5)).await.is_err());
+    assert!(read_through_handle(cluster.get_catalog(5)).await.is_err());
     cluster.block_links([]);
     wait_for_generation(&cluster, 5, generation).await;
     wait_for_groups(&cluster, &[&[3, 4], &[5, 6]]).await;

@@ -5,7 +5,7 @@ use std::fs;
 use splitkey_catalog::admin::{self, RecoveryOverride};
 
 use crate::{
-    clients::read_through_port,
+    clients::read_through_handle,
     cluster::{Cluster, TIMEOUT, create_write, wait_until},
 };
 
@@ -200,7 +200,7 @@ async fn stopped_replica_refuses_and_frees_its_directory() {
         cluster.start_origins([0]).await;
         cluster.assert_key_everywhere("a").await;
         assert!(old_catalog.read_barrier().await.is_err());
-        assert!(read_through_port(&old_catalog).await.is_err());
+        assert!(read_through_handle(&old_catalog).await.is_err());
         assert!(old_catalog.propose(create_write("b")).await.is_err());
     }
 }

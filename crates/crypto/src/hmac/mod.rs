@@ -97,13 +97,13 @@ pub fn sign_batch(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
     }
 }
 
-/// Number of consecutive full-size records in a window.
-pub const WINDOW_RECORD_COUNT: usize = 16;
+/// Number of consecutive full-size records in a chunk.
+pub const CHUNK_RECORD_COUNT: usize = 16;
 const FULL_RECORD_LENGTH: usize = 16_384;
-pub const WINDOW_LENGTH: usize = WINDOW_RECORD_COUNT * FULL_RECORD_LENGTH;
+pub const CHUNK_LENGTH: usize = CHUNK_RECORD_COUNT * FULL_RECORD_LENGTH;
 
-/// A key that signs a window, and the destination of its [`WINDOW_RECORD_COUNT`] consecutive tags.
-pub struct WindowSigner<'a> {
+/// A key that signs a chunk, and the destination of its [`CHUNK_RECORD_COUNT`] consecutive tags.
+pub struct ChunkSigner<'a> {
     pub key: &'a HmacKey,
     pub first_sequence: u64,
     pub tags: &'a mut [u8],
@@ -118,22 +118,22 @@ pub fn build_header(sequence: u64, suffix: [u8; 5]) -> [u8; HEADER_LENGTH] {
     header
 }
 
-/// Signs each record of `window` for each signer. The cost per signer falls with their number,
-/// because the hash function's message schedule depends only on the window.
-pub fn sign_window(
-    window: &[u8; WINDOW_LENGTH],
+/// Signs each record of `chunk` for each signer. The cost per signer falls with their number,
+/// because the hash function's message schedule depends only on the chunk.
+pub fn sign_chunk(
+    chunk: &[u8; CHUNK_LENGTH],
     header_suffix: [u8; 5],
-    signers: &mut [WindowSigner<'_>],
+    signers: &mut [ChunkSigner<'_>],
 ) {
     #[cfg(target_arch = "x86_64")]
-    let signers = x86::sign_window(window, header_suffix, signers);
+    let signers = x86::sign_chunk(chunk, header_suffix, signers);
     for signer in signers {
-        let jobs: [_; WINDOW_RECORD_COUNT] = std::array::from_fn(|index| HmacJob {
+        let jobs: [_; CHUNK_RECORD_COUNT] = std::array::from_fn(|index| HmacJob {
             key: signer.key,
             header: build_header(signer.first_sequence + index as u64, header_suffix),
-            body: &window[index * FULL_RECORD_LENGTH..][..FULL_RECORD_LENGTH],
+            body: &chunk[index * FULL_RECORD_LENGTH..][..FULL_RECORD_LENGTH],
         });
-        let mut tags = [Tag::default(); WINDOW_RECORD_COUNT];
+        let mut tags = [Tag::default(); CHUNK_RECORD_COUNT];
         sign_batch(&jobs, &mut tags);
         let tag_length = signer.key.algorithm.tag_length();
         for (output, tag) in signer.tags.chunks_exact_mut(tag_length).zip(&tags) {

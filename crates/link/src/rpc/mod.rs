@@ -31,7 +31,7 @@ const MAX_ERROR_LENGTH: usize = 64 << 10;
 fn get_message_limit(role: Role) -> usize {
     match role {
         Role::Edge | Role::Steering => 64 << 10,
-        Role::Origin | Role::Publisher | Role::ScopedPublisher => 1 << 30,
+        Role::Origin | Role::Admin | Role::Publisher => 1 << 30,
     }
 }
 

@@ -73,7 +73,7 @@ impl Route {
             return self.path.to_owned();
         };
         match caller {
-            Role::Publisher | Role::ScopedPublisher => format!("/admin{suffix}"),
+            Role::Admin | Role::Publisher => format!("/admin{suffix}"),
             role => format!("/{role}{suffix}"),
         }
     }

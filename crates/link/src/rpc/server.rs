@@ -159,9 +159,7 @@ impl RpcServer {
             });
             Arc::new(Account {
                 connections: Semaphore::new(match peer.role {
-                    Role::Origin | Role::Publisher | Role::ScopedPublisher => {
-                        Semaphore::MAX_PERMITS
-                    }
+                    Role::Origin | Role::Admin | Role::Publisher => Semaphore::MAX_PERMITS,
                     Role::Edge | Role::Steering => MAX_CONNECTIONS_PER_EDGE,
                 }),
                 refusals: Mutex::new(RateLimiter::new(REFUSAL_RATE, now)),
@@ -186,7 +184,7 @@ impl RpcServer {
         };
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
         let window = match peer.role {
-            Role::Origin | Role::Publisher | Role::ScopedPublisher => 16 << 20,
+            Role::Origin | Role::Admin | Role::Publisher => 16 << 20,
             Role::Edge | Role::Steering => 256 << 10,
         };
         let connection = Arc::new(Connection {

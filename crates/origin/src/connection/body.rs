@@ -12,7 +12,7 @@ use super::{
     established::Phase,
     transport::{Alert, Transport},
 };
-use crate::{admission::BodyPermit, tagging::TagPort};
+use crate::{admission::BodyPermit, tagging::TagHandle};
 
 /// Under a low uplink cap, a slice is as short as a piece of fill.
 const MIN_SLICE_LENGTH: u64 = 1024;
@@ -82,7 +82,7 @@ impl OriginBody {
     }
 
     /// Returns `None` if the content has to be loaded first.
-    fn take_slice(&mut self, max_length: u64, token: u64, port: &mut TagPort) -> Option<Bytes> {
+    fn take_slice(&mut self, max_length: u64, token: u64, handle: &mut TagHandle) -> Option<Bytes> {
         let (pin, parts, content) = match &mut self.source {
             Source::Listing(listing, rest) => {
                 if rest.is_empty() {
@@ -100,7 +100,7 @@ impl OriginBody {
             Part::Text { text } => mem::take(text).into(),
             Part::Range { offset, length } => {
                 if content.is_empty() {
-                    *content = port.read_content(token, pin, *offset)?;
+                    *content = handle.read_content(token, pin, *offset)?;
                 }
                 let slice_length = max_length.min(*length).min(content.len() as u64);
                 let slice = content.split_to(slice_length as usize);
@@ -146,7 +146,7 @@ impl Established {
         } else if let Some(slice) = body.take_slice(
             allowance.min(slice_length),
             token,
-            &mut context.environment.port,
+            &mut context.environment.handle,
         ) {
             length = slice.len();
             self.transport.write(slice, context);

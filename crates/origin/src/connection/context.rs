@@ -16,7 +16,7 @@ use crate::{
     admission::{Controller, EdgeShare, Refusal},
     evidence::{Evidence, Recorder},
     metrics::{METRICS, ResponseCounts},
-    tagging::{LinkId, TagPort},
+    tagging::{LinkId, TagHandle},
 };
 
 /// The edge at the other end of a link.
@@ -61,7 +61,7 @@ pub(crate) struct Environment {
     pub certificates: SiteCertificates,
     pub store: BlobStore,
     pub sha256_cache: Sha256Cache,
-    pub port: TagPort,
+    pub handle: TagHandle,
     pub token_signer: Arc<TokenSigner>,
     pub log: LogBuffer,
     pub evidence: Evidence,

@@ -300,7 +300,8 @@ impl Established {
 
     fn poll_close(&mut self, context: &mut Context) -> Transition<Need> {
         let environment = &mut *context.environment;
-        let keeps_pin = !environment.is_draining && self.transport.pins_blob(&mut environment.port);
+        let keeps_pin =
+            !environment.is_draining && self.transport.pins_blob(&mut environment.handle);
         if self.transport.is_flushed() && !keeps_pin {
             Err(CloseReason::Finished)
         } else {

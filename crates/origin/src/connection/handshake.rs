@@ -119,9 +119,9 @@ impl Handshaking {
                 let transport = Transport::open(self.id, session, self.lengths, token, context);
                 let burst_length = compute_burst_length(context.now - self.started_at);
                 if let Some(stream) = transport.get_stream() {
-                    let port = &mut context.environment.port;
-                    port.set_burst_length(stream, burst_length);
-                    port.limit_outage_reserve(stream, self.client.clone());
+                    let handle = &mut context.environment.handle;
+                    handle.set_burst_length(stream, burst_length);
+                    handle.limit_outage_reserve(stream, self.client.clone());
                 }
                 Ok(Some(Established::new(
                     transport,

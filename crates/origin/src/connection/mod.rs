@@ -31,7 +31,7 @@ pub(crate) use self::{
     outcomes::Ending,
     transport::Transport,
 };
-use crate::{admission::ConnectionPermit, metrics::METRICS, tagging::TagPort};
+use crate::{admission::ConnectionPermit, metrics::METRICS, tagging::TagHandle};
 
 /// An error closes the connection.
 pub(crate) type Transition<T = ()> = Result<T, CloseReason>;
@@ -141,7 +141,7 @@ impl Connection {
         }
     }
 
-    /// Gives the buffered input to the TLS library. `token` names this connection to the tag port.
+    /// Gives the buffered input to the TLS library. `token` names this connection to the tag handle.
     pub fn run_handshake(&mut self, token: u64, context: &mut Context) -> Transition {
         self.is_scheduled = false;
         if let State::Handshaking(handshaking) = &mut self.state
@@ -185,9 +185,9 @@ impl Connection {
     }
 
     /// Discards the connection's keys.
-    pub fn close(self, port: &mut TagPort) {
+    pub fn close(self, handle: &mut TagHandle) {
         if let State::Established(established) = self.state {
-            established.transport.close(port);
+            established.transport.close(handle);
         }
     }
 }

@@ -318,7 +318,7 @@ impl Established {
                     work.add_queue(Queue::Tags);
                 }
                 if mode == Mode::Split && length > INLINE_LIMIT {
-                    let lateness = environment.port.get_lateness(peer.tag_link);
+                    let lateness = environment.handle.get_lateness(peer.tag_link);
                     peer.controller.report_delay(Queue::BulkTags, lateness);
                     work.add_queue(Queue::BulkTags);
                 }
@@ -375,7 +375,7 @@ impl Established {
         self.unread.add_response(end, cost + log_cost);
         if is_refusal {
             self.transport
-                .prioritize_output(&mut context.environment.port);
+                .prioritize_output(&mut context.environment.handle);
         }
         let origin_body = match (body, self.transport.get_stream()) {
             (Body::Blob(blob, parts), Some(stream)) => {

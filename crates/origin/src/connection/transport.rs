@@ -9,7 +9,7 @@ use splitkey_tls::{Mode, OrdinarySession, ReadError, RecordReader};
 use super::{Context, Peer, Transition, abort};
 use crate::{
     metrics::{METRICS, SentKind},
-    tagging::{StreamId, TagPort},
+    tagging::{StreamId, TagHandle},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,7 +30,7 @@ impl Alert {
 /// Counts `Raw` bytes and the plaintext of tagged records, as credits do.
 #[derive(Clone, Copy, Default)]
 pub(super) struct OutputLengths {
-    /// Given to the link or to the tag port.
+    /// Given to the link or to the tag handle.
     queued: u64,
     /// Given to the link.
     emitted: u64,
@@ -63,14 +63,14 @@ pub(crate) struct Transport {
     pub id: ConnectionId,
     session: Session,
     lengths: OutputLengths,
-    /// The part of `lengths` that the tag port does not know of.
+    /// The part of `lengths` that the tag handle does not know of.
     handshake_length: u64,
     /// The end offsets of the blob ranges that are queued and not yet fully emitted.
     range_ends: VecDeque<u64>,
 }
 
 impl Transport {
-    /// In `split` mode, grants the encryption key to the edge and gives the tagger to the tag port.
+    /// In `split` mode, grants the encryption key to the edge and gives the tagger to the tag handle.
     pub(super) fn open(
         id: ConnectionId,
         session: splitkey_tls::Established,
@@ -87,8 +87,8 @@ impl Transport {
                     tag_length: tagger.algorithm().tag_length() as u8,
                 };
                 peer.output.push(SentKind::Handshake, id, frame);
-                let port = &mut context.environment.port;
-                Session::Split(reader, port.open_stream(tagger, peer.tag_link, token))
+                let handle = &mut context.environment.handle;
+                Session::Split(reader, handle.open_stream(tagger, peer.tag_link, token))
             }
         };
         let transport = Self {
@@ -132,8 +132,8 @@ impl Transport {
     }
 
     /// Whether the edge may still have to fetch a blob that this connection pins.
-    pub(super) fn pins_blob(&self, port: &mut TagPort) -> bool {
-        matches!(self.session, Session::Split(_, stream) if port.has_undrained_content(stream))
+    pub(super) fn pins_blob(&self, handle: &mut TagHandle) -> bool {
+        matches!(self.session, Session::Split(_, stream) if handle.has_undrained_content(stream))
     }
 
     pub(super) fn get_queued_length(&self) -> u64 {
@@ -160,7 +160,7 @@ impl Transport {
     ) -> Transition<u64> {
         let progress = self.lengths.apply_credit(drained_length)?;
         if let Session::Split(_, stream) = self.session {
-            context.environment.port.report_drained(
+            context.environment.handle.report_drained(
                 stream,
                 drained_length.saturating_sub(self.handshake_length),
                 context.now,
@@ -188,7 +188,7 @@ impl Transport {
         match &mut self.session {
             Session::Split(_, stream) => {
                 self.lengths.queued += plaintext.len() as u64;
-                context.environment.port.push_literal(*stream, plaintext);
+                context.environment.handle.push_literal(*stream, plaintext);
             }
             Session::Ordinary(session, _) => {
                 session.write(&plaintext);
@@ -198,9 +198,9 @@ impl Transport {
     }
 
     /// Has the bytes that were just written tagged before the other connections' output.
-    pub(super) fn prioritize_output(&self, port: &mut TagPort) {
+    pub(super) fn prioritize_output(&self, handle: &mut TagHandle) {
         if let Session::Split(_, stream) = self.session {
-            port.prioritize_stream(stream);
+            handle.prioritize_stream(stream);
         }
     }
 
@@ -217,10 +217,13 @@ impl Transport {
         self.range_ends.push_back(offset + length);
         context
             .environment
-            .port
+            .handle
             .push_blob_range(stream, pin, offset, length);
         if self.range_ends.len() > 1 {
-            context.environment.port.update_demand(stream, context.now);
+            context
+                .environment
+                .handle
+                .update_demand(stream, context.now);
         }
     }
 
@@ -230,7 +233,7 @@ impl Transport {
                 self.lengths.queued += 2;
                 context
                     .environment
-                    .port
+                    .handle
                     .push_alert(*stream, alert.to_bytes());
             }
             Session::Ordinary(session, _) if alert == Alert::CloseNotify => {
@@ -288,9 +291,9 @@ impl Transport {
     }
 
     /// Discards the connection's keys.
-    pub fn close(self, port: &mut TagPort) {
+    pub fn close(self, handle: &mut TagHandle) {
         if let Session::Split(_, stream) = self.session {
-            port.close_stream(stream);
+            handle.close_stream(stream);
         }
     }
 }

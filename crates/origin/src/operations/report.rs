@@ -17,7 +17,7 @@ use splitkey_tls::SiteCertificates;
 
 use super::{
     history::{History, Sample},
-    traffic::TrafficWindow,
+    traffic::RecentTraffic,
 };
 use crate::{
     admission::Admission,
@@ -49,7 +49,7 @@ impl Reporter {
             "splitkey_origin_certificate_expiry_timestamp_seconds",
             "When the first of the site's certificates expires."
         )?;
-        let traffic = Arc::new(Mutex::new(TrafficWindow::default()));
+        let traffic = Arc::new(Mutex::new(RecentTraffic::default()));
         let (reporter, reported_traffic) = (self.clone(), traffic.clone());
         let history = Arc::new(Mutex::new(History::default()));
         let (evidence, reported_history) = (self.evidence.clone(), history.clone());

@@ -7,7 +7,7 @@ use std::{
 
 use splitkey_admin_api::report::TrafficRates;
 
-pub const WINDOW: Duration = Duration::from_secs(60);
+pub const AVERAGING_PERIOD: Duration = Duration::from_secs(60);
 
 struct Interval {
     end: Instant,
@@ -16,13 +16,13 @@ struct Interval {
 }
 
 #[derive(Default)]
-pub struct TrafficWindow {
+pub struct RecentTraffic {
     intervals: VecDeque<Interval>,
     origin_counter: u64,
     edge_counters: HashMap<String, u64>,
 }
 
-impl TrafficWindow {
+impl RecentTraffic {
     /// Takes this origin's and each edge's cumulative count of sent bytes. The first count of an
     /// edge adds nothing, and neither does one that a restart has reset. Returns the
     /// increases of the origin's count and of the edges' sum.
@@ -42,18 +42,19 @@ impl TrafficWindow {
             delivered_bytes,
         });
         self.intervals
-            .retain(|interval| now - interval.end < WINDOW);
+            .retain(|interval| now - interval.end < AVERAGING_PERIOD);
         (self.origin_counter, self.edge_counters) = (origin_counter, edge_counters);
         (sent_bytes, delivered_bytes)
     }
 
-    /// Returns the means over the whole [`WINDOW`], so that the rates of origins with different
+    /// Returns the means over the whole [`AVERAGING_PERIOD`], so that the rates of origins with different
     /// start times can be added.
     pub fn get_rates(&self) -> TrafficRates {
         let mut rates = TrafficRates::default();
         for interval in &self.intervals {
-            rates.sent_bytes_per_second += interval.sent_bytes / WINDOW.as_secs_f64();
-            rates.delivered_bytes_per_second += interval.delivered_bytes / WINDOW.as_secs_f64();
+            rates.sent_bytes_per_second += interval.sent_bytes / AVERAGING_PERIOD.as_secs_f64();
+            rates.delivered_bytes_per_second +=
+                interval.delivered_bytes / AVERAGING_PERIOD.as_secs_f64();
         }
         rates
     }
@@ -65,15 +66,15 @@ mod tests {
 
     #[test]
     fn rates_skip_first_counts_resets_and_old_intervals() {
-        let (mut window, start) = (TrafficWindow::default(), Instant::now());
+        let (mut traffic, start) = (RecentTraffic::default(), Instant::now());
         let mut record_counters = |seconds, origin_counter, edge_counter| {
             let edge_counters = [("edge".to_owned(), edge_counter)].into();
-            window.record_counters(
+            traffic.record_counters(
                 start + Duration::from_secs(seconds),
                 origin_counter,
                 edge_counters,
             );
-            let rates = window.get_rates();
+            let rates = traffic.get_rates();
             (
                 rates.sent_bytes_per_second,
                 rates.delivered_bytes_per_second,

@@ -98,7 +98,7 @@ impl Engine {
                 certificates: dependencies.certificates.clone(),
                 store: dependencies.store.clone(),
                 sha256_cache: dependencies.sha256_cache.clone(),
-                port: dependencies.tagging.create_port(waker),
+                handle: dependencies.tagging.create_handle(waker),
                 token_signer: dependencies.token_signer.clone(),
                 log: LogBuffer::new(&dependencies.access_log),
                 evidence: dependencies.evidence.clone(),
@@ -148,7 +148,7 @@ impl Engine {
     pub fn add_link(&mut self, identity: PeerIdentity, now: Instant) -> LinkIndex {
         let peer = Peer {
             share: self.admission.get_edge_share(&identity.name),
-            tag_link: self.environment.port.open_link(&identity.name),
+            tag_link: self.environment.handle.open_link(&identity.name),
             recorder: self.environment.evidence.create_recorder(&identity.name),
             identity,
             output: Default::default(),
@@ -178,7 +178,7 @@ impl Engine {
                 connection.record_ending(Ending::LinkLost, context);
             }
         }
-        self.environment.port.close_link(link.peer.tag_link);
+        self.environment.handle.close_link(link.peer.tag_link);
         self.scheduler
             .remove_link(link.get_edge_index(), index, link.handshake_queue.len());
         self.dirty_links.retain(|other| *other != index);
@@ -304,7 +304,7 @@ impl Engine {
                 environment: &mut self.environment,
             };
             connection.record_ending(ending, context);
-            connection.close(&mut self.environment.port);
+            connection.close(&mut self.environment.handle);
             METRICS.open_connections.dec();
         }
     }
@@ -487,7 +487,7 @@ impl Engine {
             transitions: Vec::new(),
             has_failure: false,
         };
-        let has_tag_work = self.environment.port.run(now, &mut sink);
+        let has_tag_work = self.environment.handle.run(now, &mut sink);
         if sink.has_failure {
             self.environment.served_blobs.clear();
         }
@@ -507,7 +507,7 @@ impl Engine {
             // Queued handshakes will add responses. Without a backlog they are only a burst to pace.
             let stream_count = self
                 .environment
-                .port
+                .handle
                 .count_queued_streams(link.peer.tag_link);
             if stream_count > 0 {
                 *response_counts.entry(link.get_edge_index()).or_default() +=
@@ -653,7 +653,7 @@ impl Engine {
             link.peer.output.get_unsent().len(),
         );
         self.environment
-            .port
+            .handle
             .set_link_paused(link.peer.tag_link, !has_room);
         if has_room && !link.body_queue.is_empty() {
             self.mark_runnable(index);

@@ -1,4 +1,4 @@
-//! Turns the tag port's output into frames.
+//! Turns the tag handle's output into frames.
 
 use bytes::Bytes;
 use slab::Slab;
@@ -21,7 +21,7 @@ pub(super) struct FrameSink<'a> {
     pub links: &'a mut Slab<Link>,
     pub connections: &'a mut SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     pub dirty_links: &'a mut Vec<LinkIndex>,
-    /// The connections to poll or to close once the port is no longer borrowed.
+    /// The connections to poll or to close once the handle is no longer borrowed.
     pub transitions: Vec<(ConnectionKey, Transition)>,
     pub has_failure: bool,
 }

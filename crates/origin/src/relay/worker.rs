@@ -13,7 +13,7 @@ use bytes::{Buf, BytesMut};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use mio::{Interest, Token, unix::SourceFd};
 use rustc_hash::FxHashMap;
-use splitkey_catalog::{BarrierPort, BarrierSchedule, Catalog, CatalogState};
+use splitkey_catalog::{BarrierHandle, BarrierSchedule, Catalog, CatalogState};
 use splitkey_link::{PeerIdentity, RelayStream};
 use tokio::{
     runtime::Handle,
@@ -78,7 +78,7 @@ struct Socket {
 pub(super) struct Worker {
     engine: Engine,
     catalog: Catalog,
-    barrier_port: BarrierPort,
+    barrier_handle: BarrierHandle,
     catalog_state: watch::Receiver<Arc<CatalogState>>,
     poller: Poller,
     commands: mpsc::Receiver<Command>,
@@ -119,7 +119,7 @@ impl Worker {
         Ok(Self {
             engine,
             catalog_state: catalog.subscribe(),
-            barrier_port: BarrierPort::new(catalog.clone(), poller.get_waker()),
+            barrier_handle: BarrierHandle::new(catalog.clone(), poller.get_waker()),
             catalog,
             poller,
             commands,
@@ -209,7 +209,7 @@ impl Worker {
             .filter(|time| (now..now + MAX_INPUT_DELAY).contains(time))
             .max(self.moderation.get_next_read_time(now))
             .filter(|_| !timeout.is_zero());
-        let replies = schedule.awaits_replies.then(|| self.barrier_port.as_fd());
+        let replies = schedule.awaits_replies.then(|| self.barrier_handle.as_fd());
         self.poller.wait(events, replies, link_poll_time, timeout);
         for event in events.iter() {
             if let Some(socket) = self.activate_link(event.token().0) {
@@ -320,7 +320,7 @@ impl Worker {
                 let is_last_read = self.read_order.is_empty();
                 if is_last_read && self.last_batch_size >= MIN_EARLY_BARRIER_BATCH_SIZE {
                     early_barrier = Some(self.start_barrier());
-                    self.barrier_port.run();
+                    self.barrier_handle.run();
                 }
                 self.handle_plaintext(index, epoch, now)
             });
@@ -385,7 +385,9 @@ impl Worker {
 
     fn start_barrier(&mut self) -> PendingBarrier {
         self.input_clock.start_barrier(|| {
-            let barrier = self.barrier_port.read_barrier(self.last_batch_size.max(1));
+            let barrier = self
+                .barrier_handle
+                .read_barrier(self.last_batch_size.max(1));
             barrier.map(|result| result.ok().map(Arc::new))
         })
     }
@@ -414,7 +416,7 @@ impl Worker {
             }
             self.barriers.push_back(barrier);
         }
-        let schedule = self.barrier_port.run();
+        let schedule = self.barrier_handle.run();
         while let Some(barrier) = self.barriers.front_mut()
             && let Poll::Ready(barrier) = barrier.poll_finish(&mut Context::from_waker(waker))
         {

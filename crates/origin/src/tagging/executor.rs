@@ -5,11 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_record::{WINDOW_LENGTH, WINDOW_RECORD_COUNT, count_records, tag_window};
+use splitkey_record::{CHUNK_LENGTH, CHUNK_RECORD_COUNT, count_records, tag_chunk};
 
 use super::{
     ContentError,
-    cache::{ScanBuffer, WindowCache},
+    cache::{ChunkCache, ScanBuffer},
     mailbox::{Recipient, TaggedRange},
     task::BulkTask,
 };
@@ -27,7 +27,7 @@ pub(super) struct BulkExecutor {
 
 impl BulkExecutor {
     /// The caller must follow this with another task or with [`Self::wake_workers`].
-    pub fn execute_task(&mut self, mut task: BulkTask, cache: &WindowCache, now: Instant) {
+    pub fn execute_task(&mut self, mut task: BulkTask, cache: &ChunkCache, now: Instant) {
         let can_defer = self.deferred_wakes.iter().all(|(recipient, time)| {
             matches!(&task.members[..], [member] if Arc::ptr_eq(&member.recipient, recipient))
                 && now < *time + MAX_WAKE_DELAY
@@ -65,7 +65,7 @@ impl BulkExecutor {
     fn compute_tags(
         &mut self,
         task: &mut BulkTask,
-        cache: &WindowCache,
+        cache: &ChunkCache,
     ) -> Result<Vec<Vec<u8>>, ContentError> {
         let mut outputs: Vec<_> = (task.members.iter())
             .map(|member| {
@@ -73,23 +73,23 @@ impl BulkExecutor {
                 vec![0; record_count * member.reservation.algorithm().tag_length()]
             })
             .collect();
-        for (index, offset) in task.range.clone().step_by(WINDOW_LENGTH).enumerate() {
+        for (index, offset) in task.range.clone().step_by(CHUNK_LENGTH).enumerate() {
             let cached;
             let content = if task.members.len() == 1 && cache.should_bypass(task.blob, offset) {
-                cache.read_window(task.blob, offset, &mut self.scan_buffer)?
+                cache.read_chunk(task.blob, offset, &mut self.scan_buffer)?
             } else {
                 cached = cache.load_content(task.blob, offset)?;
                 &cached
             };
-            let window = content
+            let chunk = content
                 .first_chunk()
-                .expect("scheduled ranges hold whole windows");
+                .expect("scheduled ranges hold whole chunks");
             let members = task.members.iter_mut().zip(&mut outputs);
             let connections = members.filter_map(|(member, tags)| {
-                let length = WINDOW_RECORD_COUNT * member.reservation.algorithm().tag_length();
+                let length = CHUNK_RECORD_COUNT * member.reservation.algorithm().tag_length();
                 Some((&mut member.reservation, tags.chunks_mut(length).nth(index)?))
             });
-            tag_window(window, connections);
+            tag_chunk(chunk, connections);
         }
         Ok(outputs)
     }

@@ -1,4 +1,4 @@
-//! Bounds the windows that loaders have read for one port and that it has not tagged yet.
+//! Bounds the chunks that loaders have read for one handle and that it has not tagged yet.
 
 use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
@@ -6,10 +6,10 @@ use bytes::Bytes;
 
 use super::{TaggingState, task::LoadTask};
 
-/// 16 MiB. Loaders that run further ahead of the port only move windows out of the CPU's cache.
-const MAX_WINDOW_COUNT: usize = 64;
+/// 16 MiB. Loaders that run further ahead of the handle only move chunks out of the CPU's cache.
+const MAX_CHUNK_COUNT: usize = 64;
 
-/// Counts one window against [`MAX_WINDOW_COUNT`] until it is dropped.
+/// Counts one chunk against [`MAX_CHUNK_COUNT`] until it is dropped.
 pub(super) struct LoadPermit {
     _reference: Arc<()>,
 }
@@ -46,7 +46,7 @@ impl LoadQueue {
 
     /// Gives the loaders the tasks for which there are permits.
     pub fn submit_tasks(&mut self, shared: &TaggingState) {
-        while Arc::strong_count(&self.permits) <= MAX_WINDOW_COUNT
+        while Arc::strong_count(&self.permits) <= MAX_CHUNK_COUNT
             && let Some(mut task) = self.tasks.get_mut().pop_front()
         {
             task.permit = Some(LoadPermit {

@@ -1,4 +1,4 @@
-//! Carries the results of background threads to a port.
+//! Carries the results of background threads to a handle.
 
 use std::{
     ops::Range,
@@ -18,7 +18,7 @@ use super::{ContentError, StreamId};
 const WAKE_MESSAGE_COUNT: usize = 128;
 
 pub(super) enum Message {
-    /// The result of [`super::TagPort::read_content`].
+    /// The result of [`super::TagHandle::read_content`].
     Content {
         token: u64,
         offset: u64,
@@ -78,7 +78,7 @@ impl Mailbox {
     }
 }
 
-/// The destination of one scheduled range's tags, shared by its port and its tasks.
+/// The destination of one scheduled range's tags, shared by its handle and its tasks.
 pub(super) struct Recipient {
     pub mailbox: Arc<Mailbox>,
     pub stream_id: StreamId,
@@ -93,7 +93,7 @@ impl Recipient {
         let start = tagged.range.start;
         let mut messages = self.mailbox.messages.lock();
         messages.push(Message::Stream(self.stream_id, StreamEvent::Tagged(tagged)));
-        // The threshold is read after the push, so a port that raises it and then takes its
+        // The threshold is read after the push, so a handle that raises it and then takes its
         // messages either receives this one or is woken for it.
         start < self.urgent_offset.load(Ordering::Relaxed) || messages.len() >= WAKE_MESSAGE_COUNT
     }

@@ -1,16 +1,16 @@
 //! Computes the tags of response records, from verified content only.
 //!
-//! Each worker has a [`TagPort`], which emits every connection's output in sequence order. The port
+//! Each worker has a [`TagHandle`], which emits every connection's output in sequence order. The handle
 //! itself tags literals and ranges of up to [`INLINE_LIMIT`], batched across connections. Longer
-//! ranges go to the scheduler, whose threads read each window of a blob once for all the
+//! ranges go to the scheduler, whose threads read each chunk of a blob once for all the
 //! connections that are about to need it.
 
 mod cache;
 mod demand;
 mod executor;
+mod handle;
 mod load_queue;
 mod mailbox;
-mod port;
 mod scheduler;
 mod stream;
 mod task;
@@ -36,19 +36,19 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobRef, BlobStore};
 
 use self::{
-    cache::WindowCache,
+    cache::ChunkCache,
     executor::BulkExecutor,
     scheduler::{PerQueue, Queue, Scheduler},
     task::{BulkTask, LoadTask},
 };
-pub use port::{LinkId, StreamId, TagPort, TagSink};
+pub use handle::{LinkId, StreamId, TagHandle, TagSink};
 pub use splitkey_store::ReadError as ContentError;
 
 /// The longest blob range that a worker tags itself, without waiting for the scheduler.
 pub const INLINE_LIMIT: u64 = 2 << 20;
 
 /// The unit of caching and of shared tagging: 16 records at an aligned blob offset.
-const WINDOW_SIZE: u64 = splitkey_record::WINDOW_LENGTH as u64;
+const CHUNK_SIZE: u64 = splitkey_record::CHUNK_LENGTH as u64;
 
 /// Number of concurrent disk reads for the workers' cache misses.
 const LOADER_THREAD_COUNT: usize = 16;
@@ -87,7 +87,7 @@ impl Default for TaggingConfig {
     }
 }
 
-/// An origin's tagging service. Its threads end when the last clone and the last port are dropped.
+/// An origin's tagging service. Its threads end when the last clone and the last handle are dropped.
 #[derive(Clone)]
 pub struct Tagging {
     shared: Arc<TaggingState>,
@@ -95,7 +95,7 @@ pub struct Tagging {
 }
 
 struct TaggingState {
-    cache: WindowCache,
+    cache: ChunkCache,
     config: TaggingConfig,
     /// False in simulations, whose course must not depend on the page cache.
     has_inline_loads: bool,
@@ -116,7 +116,7 @@ impl Tagging {
 
     fn create(config: &TaggingConfig, store: BlobStore, has_inline_loads: bool) -> Self {
         let shared = Arc::new(TaggingState {
-            cache: WindowCache::new(store, config.memory_cache_size.as_u64()),
+            cache: ChunkCache::new(store, config.memory_cache_size.as_u64()),
             config: config.clone(),
             has_inline_loads,
             scheduler: Mutex::default(),
@@ -163,9 +163,9 @@ impl Tagging {
         Ok(())
     }
 
-    /// Creates a worker's port. `waker` asks the worker to call [`TagPort::run`].
-    pub fn create_port(&self, waker: Waker) -> TagPort {
-        TagPort::new(self.clone(), waker)
+    /// Creates a worker's handle. `waker` asks the worker to call [`TagHandle::run`].
+    pub fn create_handle(&self, waker: Waker) -> TagHandle {
+        TagHandle::new(self.clone(), waker)
     }
 
     /// Runs at most one load and one task of each queue on the calling thread. Returns false if there was none.
@@ -188,7 +188,7 @@ impl Tagging {
 }
 
 impl TaggingState {
-    /// Returns the verified bytes from `offset` to the end of its window, unless a loader must read them.
+    /// Returns the verified bytes from `offset` to the end of its chunk, unless a loader must read them.
     fn try_get_content(&self, blob: BlobRef, offset: u64) -> Option<Bytes> {
         if self.has_inline_loads {
             self.cache.try_load_content(blob, offset)
@@ -213,7 +213,7 @@ impl TaggingState {
 
     fn take_task(&self, scheduler: &mut Scheduler, queue: Queue, now: Instant) -> Option<BulkTask> {
         let task = scheduler.take_task(queue, now, |blob, offset| {
-            self.cache.contains_window(blob, offset)
+            self.cache.contains_chunk(blob, offset)
         });
         // Taking a task can move a sweep to the disk queue, or start one in the memory queue.
         for other_queue in Queue::ALL {

@@ -35,14 +35,14 @@ use splitkey_record::{Reservation, count_records};
 use splitkey_store::BlobRef;
 
 use super::{
-    WINDOW_SIZE,
+    CHUNK_SIZE,
     demand::Demand,
     mailbox::Recipient,
     task::{BulkTask, TaskMember},
 };
 
 /// Tasks end at the multiples of this blob offset.
-const TASK_SIZE: u64 = 4 * WINDOW_SIZE;
+const TASK_SIZE: u64 = 4 * CHUNK_SIZE;
 /// Bounds a task's duration to about 10 ms.
 const MAX_MEMBER_COUNT: usize = 48;
 /// With this many members, the shared part of a task is too small to justify more lookahead.
@@ -76,7 +76,7 @@ impl Queue {
 /// Indexed by `queue as usize`.
 pub(super) type PerQueue<T> = [T; 2];
 
-/// The whole windows of one response's blob range.
+/// The whole chunks of one response's blob range.
 pub(super) struct Download {
     pub blob: BlobRef,
     /// The offsets that no task has taken yet. Its start is the download's cursor.
@@ -238,7 +238,7 @@ impl Scheduler {
     }
 
     /// Returns the next task of `queue`. Consecutive tasks of one sweep may run concurrently.
-    /// `is_cached` tells whether the window at a blob offset is in memory.
+    /// `is_cached` tells whether the chunk at a blob offset is in memory.
     pub fn take_task(
         &mut self,
         queue: Queue,
@@ -256,7 +256,7 @@ impl Scheduler {
                 ..(remaining.start + 1)
                     .next_multiple_of(TASK_SIZE)
                     .min(remaining.end);
-            let mut offsets = range.clone().step_by(WINDOW_SIZE as usize);
+            let mut offsets = range.clone().step_by(CHUNK_SIZE as usize);
             if queue == Queue::Disk || offsets.all(|offset| is_cached(blob, offset)) {
                 return Some(self.create_task(sweep, range, now));
             }

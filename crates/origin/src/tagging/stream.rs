@@ -8,11 +8,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use splitkey_record::{ContentType, RecordTagger, Reservation, WINDOW_LENGTH, count_records};
+use splitkey_record::{CHUNK_LENGTH, ContentType, RecordTagger, Reservation, count_records};
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    INLINE_LIMIT, StreamId, TagSink, TaggingState, WINDOW_SIZE,
+    CHUNK_SIZE, INLINE_LIMIT, StreamId, TagSink, TaggingState,
     demand::{Demand, DrainMeter},
     load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
@@ -33,8 +33,8 @@ pub(super) enum Output {
     },
 }
 
-/// At most one window of a stream's plaintext, with its sequence numbers, for the worker to tag.
-pub(super) struct Chunk {
+/// At most one chunk of a stream's plaintext, with its sequence numbers, for the worker to tag.
+pub(super) struct Fragment {
     pub token: u64,
     pub content_type: ContentType,
     /// `None` for a literal.
@@ -44,7 +44,7 @@ pub(super) struct Chunk {
     pub plaintext: Bytes,
 }
 
-/// What a stream needs of its port.
+/// What a stream needs of its handle.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
     pub shared: &'a TaggingState,
@@ -55,7 +55,7 @@ pub(super) struct Context<'a> {
 }
 
 enum State {
-    /// The worker can take the next chunk; it may hold that chunk's content from a load.
+    /// The worker can take the next fragment; it may hold that fragment's content from a load.
     Inline(Option<Bytes>),
     Loading,
     Scheduled(Box<ScheduledRange>),
@@ -150,30 +150,30 @@ impl Stream {
         matches!(self.state, State::Inline(_)) && !self.outputs.is_empty()
     }
 
-    /// Returns the next chunk, which the caller must emit before it handles the stream's messages.
+    /// Returns the next fragment, which the caller must emit before it handles the stream's messages.
     /// Returns `None` if the stream is idle, or waits for a credit, a load or the scheduler.
-    pub fn take_chunk(&mut self, context: Context<'_>) -> Option<(Chunk, Reservation)> {
+    pub fn take_fragment(&mut self, context: Context<'_>) -> Option<(Fragment, Reservation)> {
         let State::Inline(loaded) = &mut self.state else {
             return None;
         };
         let (content_type, blob, start, plaintext, is_last) = match self.outputs.front_mut()? {
             Output::Literal(content_type, remaining) => {
-                let plaintext = remaining.split_to(remaining.len().min(WINDOW_LENGTH));
+                let plaintext = remaining.split_to(remaining.len().min(CHUNK_LENGTH));
                 (*content_type, None, 0, plaintext, remaining.is_empty())
             }
-            // The first chunk is always inline: it starts the response early and aligns the rest.
+            // The first fragment is always inline: it starts the response early and aligns the rest.
             Output::Blob {
                 pin,
                 range,
                 is_started: true,
             } if range.end - range.start > INLINE_LIMIT => {
-                let windows = range.start..range.end - range.end % WINDOW_SIZE;
+                let chunks = range.start..range.end - range.end % CHUNK_SIZE;
                 let blob = pin.blob();
-                range.start = windows.end;
+                range.start = chunks.end;
                 if range.is_empty() {
-                    self.finish_output(windows.end - windows.start);
+                    self.finish_output(chunks.end - chunks.start);
                 }
-                self.schedule_range(blob, windows, context);
+                self.schedule_range(blob, chunks, context);
                 return None;
             }
             Output::Blob {
@@ -203,7 +203,7 @@ impl Stream {
                     self.state = State::Loading;
                     return None;
                 };
-                plaintext.truncate((range.end - offset).min(WINDOW_SIZE) as usize);
+                plaintext.truncate((range.end - offset).min(CHUNK_SIZE) as usize);
                 range.start += plaintext.len() as u64;
                 *is_started = true;
                 (
@@ -222,7 +222,7 @@ impl Stream {
         self.advance_position(plaintext.len() as u64);
         let reservation = self.tagger.reserve(count_records(range.clone()));
         Some((
-            Chunk {
+            Fragment {
                 token: self.token,
                 content_type,
                 blob,

@@ -7,12 +7,12 @@ use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
     StreamId,
-    cache::WindowCache,
+    cache::ChunkCache,
     load_queue::LoadPermit,
     mailbox::{Mailbox, Message, Recipient, StreamEvent},
 };
 
-/// Tags a few whole windows of one blob for several connections, whose streams pin the blob.
+/// Tags a few whole chunks of one blob for several connections, whose streams pin the blob.
 pub(super) struct BulkTask {
     pub blob: BlobRef,
     pub range: Range<u64>,
@@ -28,7 +28,7 @@ pub(super) struct TaskMember {
     pub is_urgent: bool,
 }
 
-/// Loads the window that a worker did not find in the cache.
+/// Loads the chunk that a worker did not find in the cache.
 pub(super) struct LoadTask {
     pub pin: BlobPin,
     pub offset: u64,
@@ -44,10 +44,10 @@ pub(super) enum Requester {
 
 impl LoadTask {
     /// The content travels in the message, so that an eviction cannot cause another load.
-    pub fn execute(self, cache: &WindowCache) {
+    pub fn execute(self, cache: &ChunkCache) {
         let offset = self.offset;
         let result = cache.load_content(self.pin.blob(), offset);
-        // After an error the permit is dropped here, before the port wakes.
+        // After an error the permit is dropped here, before the handle wakes.
         let result = result.map(|content| match self.permit {
             Some(permit) => permit.attach_to(content),
             None => content,

@@ -43,7 +43,7 @@ pub fn run(Arguments { directory, origins }: Arguments) -> anyhow::Result<()> {
     };
     issuance::write_authority(&directory, &enrollment.authority)?;
     FirstBootstrapMarker::new(&directory).create()?;
-    enrollment.write_node(&directory, Role::Publisher, "admin", &Grant::None, &[])?;
+    enrollment.write_node(&directory, Role::Admin, "admin", &Grant::None, &[])?;
     let describe_file = |name: &str, purpose: &str| {
         [
             format!("  {}", directory.join(name).display()),

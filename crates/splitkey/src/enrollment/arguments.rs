@@ -29,8 +29,8 @@ impl From<RoleArgument> for Role {
         match argument {
             RoleArgument::Edge => Self::Edge,
             RoleArgument::Origin => Self::Origin,
-            RoleArgument::Admin => Self::Publisher,
-            RoleArgument::Publisher => Self::ScopedPublisher,
+            RoleArgument::Admin => Self::Admin,
+            RoleArgument::Publisher => Self::Publisher,
             RoleArgument::Steering => Self::Steering,
         }
     }

@@ -89,7 +89,7 @@ impl Enrollment {
         let (file_name, template) = match role {
             Role::Origin => ("origin.toml", include_str!("templates/origin.toml")),
             Role::Edge => ("edge.toml", include_str!("templates/edge.toml")),
-            Role::Publisher | Role::ScopedPublisher => {
+            Role::Admin | Role::Publisher => {
                 (ADMIN_CONFIG_FILE, include_str!("templates/admin.toml"))
             }
             Role::Steering => ("dns.toml", include_str!("templates/dns.toml")),

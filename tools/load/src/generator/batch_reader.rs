@@ -11,8 +11,8 @@ use aws_lc_rs::cipher::{AES_128, DecryptingKey, DecryptionContext, UnboundCipher
 use openssl::ssl::{SslRef, SslVersion};
 use splitkey_crypto::{AES_BLOCK_LENGTH, MasterSecret};
 use splitkey_record::{
-    ContentType, EncryptionKey, MAX_PLAINTEXT_LENGTH, MacAlgorithm, RecordTagger, TagBatch,
-    WINDOW_RECORD_COUNT, derive_server_keys, get_wire_length,
+    CHUNK_RECORD_COUNT, ContentType, EncryptionKey, MAX_PLAINTEXT_LENGTH, MacAlgorithm,
+    RecordTagger, TagBatch, derive_server_keys, get_wire_length,
 };
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -53,7 +53,7 @@ impl BatchReader {
             key: UnboundCipherKey::new(&AES_128, &*key.into_bytes())
                 .and_then(DecryptingKey::cbc)
                 .expect("AES-128-CBC accepts every 16-byte key"),
-            buffer: vec![0; WINDOW_RECORD_COUNT * wire_length].into(),
+            buffer: vec![0; CHUNK_RECORD_COUNT * wire_length].into(),
             ciphertext: 0..0,
             records: VecDeque::new(),
         }

@@ -1,6 +1,6 @@
 //! The linearizable read barrier: the sockets, the clock and the threads around one [`Driver`] that
 //! all callers share. The driver's *owner* waits for its replies and timers. That is the consensus
-//! thread, unless one port is the only caller.
+//! thread, unless one handle is the only caller.
 
 mod driver;
 mod ownership;
@@ -110,7 +110,7 @@ impl Barrier {
     }
 
     /// Returns a state with every change of responses that any origin had applied before this call.
-    pub fn start_for_port(
+    pub fn start_for_handle(
         &self,
         caller: &Arc<Caller>,
         request_count: usize,
@@ -119,15 +119,15 @@ impl Barrier {
     }
 
     /// If `caller` is the owner, runs the driver and returns its wake time.
-    pub fn run_as_port(&self, caller: &Caller) -> Option<Option<Instant>> {
+    pub fn run_as_handle(&self, caller: &Caller) -> Option<Option<Instant>> {
         let state = caller.is_owner().then(|| self.state.lock())?;
         // Only the owner learns the new wake time.
         caller.is_owner().then(|| self.run_driver(state))
     }
 
     /// Makes the consensus thread the owner.
-    pub fn release_port(&self) {
-        self.state.lock().ownership.release_port();
+    pub fn release_handle(&self) {
+        self.state.lock().ownership.release_handle();
         self.consensus_wakeup.notify_one();
     }
 
@@ -137,7 +137,7 @@ impl Barrier {
         state.is_closed = true;
         state.driver.clear();
         state.sockets.clear();
-        state.ownership.release_port();
+        state.ownership.release_handle();
         *self.next_round_time.lock() = None;
     }
 
@@ -194,17 +194,17 @@ impl Barrier {
             if *is_closed {
                 return Either::Left(ready(None));
             }
-            let was_port_owner = ownership.is_port_owner();
+            let was_handle_owner = ownership.is_handle_owner();
             let is_batching =
                 (driver.get_next_round_time()).is_some_and(|time| Instant::now() < time);
             driver.add_waiter(scope, waiter, request_count);
-            // A port's barriers may overtake those of the other scope, which no port starts.
+            // A handle's barriers may overtake those of the other scope, which no handle starts.
             let waiter_count = match driver.count_waiters(Scope::Log) {
                 0 => driver.count_waiters(Scope::Responses),
                 _ => usize::MAX,
             };
             ownership.record_call(caller, waiter_count, is_batching);
-            !ownership.is_port_owner() && (was_port_owner || !is_batching)
+            !ownership.is_handle_owner() && (was_handle_owner || !is_batching)
         };
         if needs_consensus_thread {
             self.consensus_wakeup.notify_one();
@@ -284,7 +284,7 @@ impl Barrier {
     }
 
     /// Returns the consensus thread's part: new entries, new connections, and the rounds that no
-    /// port owns. Must be called in that thread's runtime.
+    /// handle owns. Must be called in that thread's runtime.
     pub fn create_task(self: Arc<Self>) -> io::Result<impl Future<Output = ()> + use<>> {
         let mut timer = Timer::create()?;
         let mut replies = ReplyWatcher::Disabled(self.reply_descriptor.try_clone()?);
@@ -303,7 +303,7 @@ impl Barrier {
                     () = timer.wait_until(wake_time) => {}
                 }
                 let state = self.state.lock();
-                let owner_waker = state.ownership.get_port_waker();
+                let owner_waker = state.ownership.get_handle_waker();
                 wake_time = self.run_driver(state);
                 replies = replies.set_enabled(owner_waker.is_none());
                 if let Some(waker) = owner_waker {

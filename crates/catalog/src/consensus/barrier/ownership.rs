@@ -8,13 +8,13 @@ use std::{
     task::Waker,
 };
 
-/// While rounds are batched, a port becomes the owner after this many calls without another caller.
+/// While rounds are batched, a handle becomes the owner after this many calls without another caller.
 const MIN_CONSECUTIVE_CALL_COUNT: usize = 8;
 
-/// A `BarrierPort`.
+/// A `BarrierHandle`.
 pub struct Caller {
     waker: Waker,
-    /// Mirrors [`Ownership::port`], so that the other ports need no lock.
+    /// Mirrors [`Ownership::handle`], so that the other handles need no lock.
     is_owner: AtomicBool,
 }
 
@@ -31,11 +31,11 @@ impl Caller {
     }
 }
 
-/// Selects the owner. A port owns the driver only while all waiters are its own, so a busy thread
+/// Selects the owner. A handle owns the driver only while all waiters are its own, so a busy thread
 /// never delays another thread's barrier.
 #[derive(Default)]
 pub struct Ownership {
-    port: Option<Arc<Caller>>,
+    handle: Option<Arc<Caller>>,
     last_caller: Option<Arc<Caller>>,
     consecutive_call_count: usize,
 }
@@ -50,7 +50,7 @@ impl Ownership {
     ) {
         if self.last_caller.as_ref().map(Arc::as_ptr) != caller.map(Arc::as_ptr) {
             (self.last_caller, self.consecutive_call_count) = (caller.cloned(), 0);
-            self.release_port();
+            self.release_handle();
         }
         self.consecutive_call_count += 1;
         if let Some(caller) = caller
@@ -58,21 +58,21 @@ impl Ownership {
             && (!is_batching || self.consecutive_call_count >= MIN_CONSECUTIVE_CALL_COUNT)
             && !caller.is_owner.swap(true, Relaxed)
         {
-            self.port = Some(caller.clone());
+            self.handle = Some(caller.clone());
         }
     }
 
-    pub fn release_port(&mut self) {
-        if let Some(port) = self.port.take() {
-            port.is_owner.store(false, Relaxed);
+    pub fn release_handle(&mut self) {
+        if let Some(handle) = self.handle.take() {
+            handle.is_owner.store(false, Relaxed);
         }
     }
 
-    pub fn is_port_owner(&self) -> bool {
-        self.port.is_some()
+    pub fn is_handle_owner(&self) -> bool {
+        self.handle.is_some()
     }
 
-    pub fn get_port_waker(&self) -> Option<Waker> {
-        self.port.as_ref().map(|port| port.waker.clone())
+    pub fn get_handle_waker(&self) -> Option<Waker> {
+        self.handle.as_ref().map(|handle| handle.waker.clone())
     }
 }

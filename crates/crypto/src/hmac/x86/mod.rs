@@ -9,20 +9,20 @@
 
 mod avx2;
 mod avx512;
+mod chunk;
 mod kernel;
 mod lanes;
 mod sha1;
 mod sha256;
 mod sha_ni;
 mod vector;
-mod window;
 
 use std::arch::x86_64::__m128i;
 
 use zeroize::Zeroizing;
 
 use self::{sha1::Sha1, sha256::Sha256, vector::Vector};
-use super::{HmacJob, HmacKey, KeyMaterial, MacAlgorithm, Tag, WINDOW_LENGTH, WindowSigner};
+use super::{CHUNK_LENGTH, ChunkSigner, HmacJob, HmacKey, KeyMaterial, MacAlgorithm, Tag};
 use crate::{Backend, backend::Level};
 
 const BLOCK_LENGTH: usize = 64;
@@ -140,14 +140,14 @@ pub(super) fn sign_batch(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
     lanes::sign_jobs::<Sha256>(jobs, tags);
 }
 
-/// Signs for the signers that gain from a window kernel and returns the others.
-pub(super) fn sign_window<'a, 'b>(
-    window: &[u8; WINDOW_LENGTH],
+/// Signs for the signers that gain from a chunk kernel and returns the others.
+pub(super) fn sign_chunk<'a, 'b>(
+    chunk: &[u8; CHUNK_LENGTH],
     header_suffix: [u8; 5],
-    signers: &'a mut [WindowSigner<'b>],
-) -> Vec<&'a mut WindowSigner<'b>> {
+    signers: &'a mut [ChunkSigner<'b>],
+) -> Vec<&'a mut ChunkSigner<'b>> {
     let mut signers = signers.iter_mut().collect();
-    window::sign_records::<Sha1>(window, header_suffix, &mut signers);
-    window::sign_records::<Sha256>(window, header_suffix, &mut signers);
+    chunk::sign_records::<Sha1>(chunk, header_suffix, &mut signers);
+    chunk::sign_records::<Sha256>(chunk, header_suffix, &mut signers);
     signers
 }

@@ -1,4 +1,4 @@
-mod port;
+mod handle;
 mod scheduler;
 
 use splitkey_crypto::MasterSecret;

@@ -12,7 +12,7 @@ use splitkey_store::{BlobHash, BlobRef};
 
 use super::create_tagger;
 use crate::tagging::{
-    StreamId, TaggingConfig, WINDOW_SIZE,
+    CHUNK_SIZE, StreamId, TaggingConfig,
     demand::{DrainMeter, OUTAGE_RESERVE_FACTOR},
     mailbox::{Mailbox, Recipient},
     scheduler::{Download, Queue, Scheduler},
@@ -83,17 +83,17 @@ impl Simulation {
         };
         let mut tagger = create_tagger(0);
         for _ in 0..count {
-            let window_count = blob.size / WINDOW_SIZE;
-            let start_index = self.generator.random_range(0..window_count);
+            let chunk_count = blob.size / CHUNK_SIZE;
+            let start_index = self.generator.random_range(0..chunk_count);
             let start = if self.starts_at_zero {
                 0
             } else {
-                start_index * WINDOW_SIZE
+                start_index * CHUNK_SIZE
             };
-            let remaining = start..window_count * WINDOW_SIZE;
+            let remaining = start..chunk_count * CHUNK_SIZE;
             let recipient = Arc::new(Recipient {
                 mailbox: Arc::new(Mailbox::new(Waker::noop().clone())),
-                stream_id: StreamId::UNUSED,
+                stream_id: StreamId::default(),
                 urgent_offset: 0.into(),
             });
             self.client_indexes

@@ -175,7 +175,7 @@ pub fn write_configurations(
             .context("cannot configure the edges")?;
     }
     issue_credential(state_directory, Role::Steering, "dns-0")?;
-    let credentials = issue_credential(state_directory, Role::Publisher, "admin")?;
+    let credentials = issue_credential(state_directory, Role::Admin, "admin")?;
     write_config::<AdminConfig>(
         &admin_config,
         json!({ "origins": endpoints, "credentials": credentials }),

@@ -88,7 +88,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                     .saturating_add(splitkey_edge::relay::RESERVED_DESCRIPTOR_COUNT as u64),
             );
         }
-        Role::Publisher | Role::ScopedPublisher => drop(load_config::<AdminConfig>(file)?),
+        Role::Admin | Role::Publisher => drop(load_config::<AdminConfig>(file)?),
         Role::Steering => drop(load_config::<splitkey_dns::DnsConfig>(file)?),
     }
     findings.report(
@@ -106,10 +106,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     let client = rpc::Client::new(credentials.clone());
     check_quorum(&mut findings, &client, &config.origins).await;
-    if matches!(
-        identity.role,
-        Role::Origin | Role::Publisher | Role::ScopedPublisher
-    ) {
+    if matches!(identity.role, Role::Origin | Role::Admin | Role::Publisher) {
         let status = collect_status(&client, &config.origins).await;
         check_edges(&mut findings, &credentials, &status.edges).await;
         for origin in status.origins {

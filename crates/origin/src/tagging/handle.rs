@@ -13,25 +13,25 @@ use std::{
 use bytes::Bytes;
 use prometheus::{IntCounter, register_int_counter};
 use rustc_hash::FxHashSet;
-use slab::Slab;
+use slotmap::SlotMap;
 use splitkey_record::{
     ContentType, RecordTagger, Reservation, TagBatch, count_records, split_into_records,
 };
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    ContentError, Tagging, WINDOW_SIZE,
+    CHUNK_SIZE, ContentError, Tagging,
     load_queue::LoadQueue,
     mailbox::{Mailbox, Message, StreamEvent},
-    stream::{Chunk, Context, Output, Stream},
+    stream::{Context, Fragment, Output, Stream},
     task::{LoadTask, Requester},
 };
 use crate::admission::{ClientShare, OutageReservePermit};
 
-/// One call of [`TagPort::run`] takes no more chunks once it has this many bytes: about 0.2 ms.
-const BATCH_SIZE: u64 = 2 * WINDOW_SIZE;
+/// One call of [`TagHandle::run`] takes no more fragments once it has this many bytes: about 0.2 ms.
+const BATCH_SIZE: u64 = 2 * CHUNK_SIZE;
 /// A stream yields to the others once it has added this many bytes to a batch.
-const TURN_SIZE: u64 = WINDOW_SIZE / 2;
+const TURN_SIZE: u64 = CHUNK_SIZE / 2;
 
 static TAGGED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -41,7 +41,7 @@ static TAGGED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
-/// Receives a port's output. `token` is the value that the caller gave for the connection.
+/// Receives a handle's output. `token` is the value that the caller gave for the connection.
 pub trait TagSink {
     /// One record whose plaintext the edge does not have.
     fn on_literal(&mut self, token: u64, content_type: ContentType, plaintext: &[u8], tag: &[u8]);
@@ -51,92 +51,84 @@ pub trait TagSink {
     fn on_idle(&mut self, token: u64);
     /// The stream can emit nothing more, not even an alert, and must be closed.
     fn on_failure(&mut self, token: u64, error: &ContentError);
-    /// The result of a [`TagPort::read_content`] that returned `None`.
+    /// The result of a [`TagHandle::read_content`] that returned `None`.
     fn on_content(&mut self, token: u64, offset: u64, result: Result<Bytes, ContentError>);
 }
 
-/// Valid from [`TagPort::open_link`] until [`TagPort::close_link`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LinkId(usize);
-
-/// Never reused: calls with the identifier of a closed stream have no effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StreamId {
-    link_id: LinkId,
-    index: usize,
-    generation: u64,
+slotmap::new_key_type! {
+    /// Valid from [`TagHandle::open_link`] until [`TagHandle::close_link`].
+    pub struct LinkId;
+    struct StreamKey;
 }
 
-#[cfg(test)]
-impl StreamId {
-    pub(super) const UNUSED: Self = Self {
-        link_id: LinkId(0),
-        index: 0,
-        generation: u64::MAX,
-    };
+/// Never reused: calls with the identifier of a closed stream have no effect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StreamId {
+    link_id: LinkId,
+    key: StreamKey,
 }
 
 struct Link {
     scheduler_index: usize,
     is_paused: bool,
     lateness_milliseconds: Arc<AtomicU32>,
-    streams: Slab<Stream>,
+    streams: SlotMap<StreamKey, Stream>,
     ready_streams: VecDeque<StreamId>,
-    /// Indexes of the streams that wait for a load.
-    loading_streams: FxHashSet<usize>,
+    /// The streams that wait for a load.
+    loading_streams: FxHashSet<StreamKey>,
 }
 
 /// Tags the output of one worker's connections and emits it in sequence order.
-pub struct TagPort {
+pub struct TagHandle {
     tagging: Tagging,
     mailbox: Arc<Mailbox>,
     load_queue: LoadQueue,
-    links: Slab<Link>,
+    links: SlotMap<LinkId, Link>,
     /// The links with ready streams, which take turns so that no edge can delay the others.
     ready_links: VecDeque<LinkId>,
-    next_generation: u64,
     needs_messages: bool,
     /// The current batch, kept between calls for its capacity.
-    chunks: Vec<Chunk>,
+    fragments: Vec<Fragment>,
     reservations: Vec<Reservation>,
     splice_tags: Vec<u8>,
 }
 
-impl TagPort {
+impl TagHandle {
     pub(super) fn new(tagging: Tagging, waker: Waker) -> Self {
         LazyLock::force(&TAGGED_BYTES);
         Self {
             tagging,
             mailbox: Arc::new(Mailbox::new(waker)),
             load_queue: LoadQueue::default(),
-            links: Slab::new(),
+            links: SlotMap::with_key(),
             ready_links: VecDeque::new(),
-            next_generation: 0,
             needs_messages: false,
-            chunks: Vec::new(),
+            fragments: Vec::new(),
             reservations: Vec::new(),
             splice_tags: Vec::new(),
         }
     }
 
-    /// All links with the same `edge_name`, on any port, have one share of the scheduler.
+    /// All links with the same `edge_name`, on any handle, have one share of the scheduler.
     pub fn open_link(&mut self, edge_name: &str) -> LinkId {
         let lateness_milliseconds = Arc::<AtomicU32>::default();
         let mut scheduler = self.tagging.shared.scheduler.lock();
-        LinkId(self.links.insert(Link {
+        self.links.insert(Link {
             scheduler_index: scheduler.add_link(edge_name, Arc::clone(&lateness_milliseconds)),
             is_paused: false,
             lateness_milliseconds,
-            streams: Slab::new(),
+            streams: SlotMap::with_key(),
             ready_streams: VecDeque::new(),
             loading_streams: FxHashSet::default(),
-        }))
+        })
     }
 
     /// Closes a link and its remaining streams.
     pub fn close_link(&mut self, link_id: LinkId) {
         let shared = &self.tagging.shared;
-        let link = self.links.remove(link_id.0);
+        let Some(link) = self.links.remove(link_id) else {
+            return;
+        };
         for (_, mut stream) in link.streams {
             stream.cancel_work(shared);
         }
@@ -146,7 +138,7 @@ impl TagPort {
 
     /// Stops or resumes the scheduler's work for a link. Tasks in progress and inline work continue.
     pub fn set_link_paused(&mut self, link_id: LinkId, is_paused: bool) {
-        let link = &mut self.links[link_id.0];
+        let link = &mut self.links[link_id];
         if std::mem::replace(&mut link.is_paused, is_paused) != is_paused {
             (self.tagging.shared).update_scheduler(|scheduler| {
                 scheduler.set_link_paused(link.scheduler_index, is_paused)
@@ -156,26 +148,20 @@ impl TagPort {
 
     /// Returns how far the link's next sweep is past its virtual finish time.
     pub fn get_lateness(&self, link_id: LinkId) -> Duration {
-        let milliseconds = &self.links[link_id.0].lateness_milliseconds;
+        let milliseconds = &self.links[link_id].lateness_milliseconds;
         Duration::from_millis(milliseconds.load(Ordering::Relaxed).into())
     }
 
-    /// Counts the link's streams that wait for this port or for a load.
+    /// Counts the link's streams that wait for this handle or for a load.
     pub fn count_queued_streams(&self, link_id: LinkId) -> usize {
-        let link = &self.links[link_id.0];
+        let link = &self.links[link_id];
         link.ready_streams.len() + link.loading_streams.len()
     }
 
     pub fn open_stream(&mut self, tagger: RecordTagger, link_id: LinkId, token: u64) -> StreamId {
-        let entry = self.links[link_id.0].streams.vacant_entry();
-        let id = StreamId {
-            link_id,
-            index: entry.key(),
-            generation: self.next_generation,
-        };
-        self.next_generation += 1;
-        entry.insert(Stream::new(id, token, tagger));
-        id
+        let create_id = |key| StreamId { link_id, key };
+        let streams = &mut self.links[link_id].streams;
+        create_id(streams.insert_with_key(|key| Stream::new(create_id(key), token, tagger)))
     }
 
     /// Lets the stream's tags run further ahead by what its client may drain in one round trip.
@@ -196,9 +182,9 @@ impl TagPort {
     pub fn close_stream(&mut self, id: StreamId) {
         if let Some(stream) = find_stream(&mut self.links, id) {
             stream.cancel_work(&self.tagging.shared);
-            let link = &mut self.links[id.link_id.0];
-            link.streams.remove(id.index);
-            link.loading_streams.remove(&id.index);
+            let link = &mut self.links[id.link_id];
+            link.streams.remove(id.key);
+            link.loading_streams.remove(&id.key);
         }
     }
 
@@ -212,7 +198,7 @@ impl TagPort {
 
     /// Gives the stream its link's next turn, if it is the one that became ready last.
     pub fn prioritize_stream(&mut self, id: StreamId) {
-        let ready_streams = &mut self.links[id.link_id.0].ready_streams;
+        let ready_streams = &mut self.links[id.link_id].ready_streams;
         if ready_streams.back() == Some(&id) {
             ready_streams.rotate_right(1);
         }
@@ -313,8 +299,8 @@ impl TagPort {
         }
         if !self.ready_links.is_empty() {
             let mut idle_tokens = Vec::new();
-            tagged_length += self.collect_chunks(now, &mut idle_tokens);
-            self.emit_chunks(sink);
+            tagged_length += self.collect_fragments(now, &mut idle_tokens);
+            self.emit_fragments(sink);
             idle_tokens
                 .into_iter()
                 .for_each(|token| sink.on_idle(token));
@@ -347,13 +333,13 @@ impl TagPort {
         if stream.has_inline_work() || stream.is_idle() {
             self.mark_ready(id);
         }
-        self.links[id.link_id.0].loading_streams.remove(&id.index);
+        self.links[id.link_id].loading_streams.remove(&id.key);
         emitted_length
     }
 
     fn mark_ready(&mut self, id: StreamId) {
-        let link = &mut self.links[id.link_id.0];
-        if !std::mem::replace(&mut link.streams[id.index].is_queued, true) {
+        let link = &mut self.links[id.link_id];
+        if !std::mem::replace(&mut link.streams[id.key].is_queued, true) {
             if link.ready_streams.is_empty() {
                 self.ready_links.push_back(id.link_id);
             }
@@ -362,12 +348,12 @@ impl TagPort {
     }
 
     /// Fills the batch from the ready streams and returns its plaintext length.
-    fn collect_chunks(&mut self, now: Instant, idle_tokens: &mut Vec<u64>) -> u64 {
+    fn collect_fragments(&mut self, now: Instant, idle_tokens: &mut Vec<u64>) -> u64 {
         let mut batch_length = 0;
         while batch_length < BATCH_SIZE
             && let Some(link_id) = self.ready_links.pop_front()
         {
-            let link = &mut self.links[link_id.0];
+            let link = &mut self.links[link_id];
             let id = link
                 .ready_streams
                 .pop_front()
@@ -388,16 +374,16 @@ impl TagPort {
             stream.is_queued = false;
             let turn_end = batch_length + TURN_SIZE;
             while batch_length < turn_end
-                && let Some((chunk, reservation)) = stream.take_chunk(context)
+                && let Some((fragment, reservation)) = stream.take_fragment(context)
             {
-                batch_length += chunk.plaintext.len() as u64;
-                self.chunks.push(chunk);
+                batch_length += fragment.plaintext.len() as u64;
+                self.fragments.push(fragment);
                 self.reservations.push(reservation);
             }
             if stream.is_idle() {
                 idle_tokens.push(stream.token);
             } else if stream.is_loading() {
-                self.links[link_id.0].loading_streams.insert(id.index);
+                self.links[link_id].loading_streams.insert(id.key);
             } else if batch_length >= turn_end {
                 self.mark_ready(id);
             }
@@ -405,62 +391,61 @@ impl TagPort {
         batch_length
     }
 
-    fn emit_chunks(&mut self, sink: &mut impl TagSink) {
+    fn emit_fragments(&mut self, sink: &mut impl TagSink) {
         let record_count: u64 = self
-            .chunks
+            .fragments
             .iter()
-            .map(|chunk| count_records(chunk.range.clone()))
+            .map(|fragment| count_records(fragment.range.clone()))
             .sum();
         let mut batch = TagBatch::with_capacity(record_count as usize);
-        for (chunk, reservation) in self.chunks.iter().zip(&mut self.reservations) {
-            for (slot, plaintext) in reservation.take_slots().zip(split_chunk(chunk)) {
-                batch.push(slot, chunk.content_type, plaintext);
+        for (fragment, reservation) in self.fragments.iter().zip(&mut self.reservations) {
+            for (slot, plaintext) in reservation.take_slots().zip(split_fragment(fragment)) {
+                batch.push(slot, fragment.content_type, plaintext);
             }
         }
         let mut tags = batch.sign();
-        for chunk in &self.chunks {
-            let records = split_chunk(chunk).zip(&mut tags);
-            if let Some(blob) = chunk.blob {
+        for fragment in &self.fragments {
+            let records = split_fragment(fragment).zip(&mut tags);
+            if let Some(blob) = fragment.blob {
                 self.splice_tags.clear();
                 records.for_each(|(_, tag)| self.splice_tags.extend_from_slice(tag));
-                let length = chunk.plaintext.len() as u32;
+                let length = fragment.plaintext.len() as u32;
                 sink.on_splice(
-                    chunk.token,
+                    fragment.token,
                     blob,
-                    chunk.range.start,
+                    fragment.range.start,
                     length,
                     &self.splice_tags,
                 );
             } else {
                 for (plaintext, tag) in records {
-                    sink.on_literal(chunk.token, chunk.content_type, plaintext, tag);
+                    sink.on_literal(fragment.token, fragment.content_type, plaintext, tag);
                 }
             }
         }
         drop(tags);
-        self.chunks.clear();
+        self.fragments.clear();
         self.reservations.clear();
     }
 }
 
-impl Drop for TagPort {
+impl Drop for TagHandle {
     fn drop(&mut self) {
-        let link_ids: Vec<_> = self.links.iter().map(|(index, _)| LinkId(index)).collect();
+        let link_ids: Vec<_> = self.links.iter().map(|(index, _)| index).collect();
         link_ids
             .into_iter()
             .for_each(|link_id| self.close_link(link_id));
     }
 }
 
-fn find_stream(links: &mut Slab<Link>, id: StreamId) -> Option<&mut Stream> {
-    let stream = links.get_mut(id.link_id.0)?.streams.get_mut(id.index)?;
-    (stream.id == id).then_some(stream)
+fn find_stream(links: &mut SlotMap<LinkId, Link>, id: StreamId) -> Option<&mut Stream> {
+    links.get_mut(id.link_id)?.streams.get_mut(id.key)
 }
 
-/// Returns the plaintext of each record of `chunk`.
-fn split_chunk(chunk: &Chunk) -> impl Iterator<Item = &[u8]> {
-    let start = chunk.range.start;
-    split_into_records(chunk.range.clone()).map(move |record| {
-        &chunk.plaintext[(record.start - start) as usize..(record.end - start) as usize]
+/// Returns the plaintext of each record of `fragment`.
+fn split_fragment(fragment: &Fragment) -> impl Iterator<Item = &[u8]> {
+    let start = fragment.range.start;
+    split_into_records(fragment.range.clone()).map(move |record| {
+        &fragment.plaintext[(record.start - start) as usize..(record.end - start) as usize]
     })
 }

@@ -1,4 +1,4 @@
-//! Checks every record that ports emit against a sequential reference.
+//! Checks every record that handles emit against a sequential reference.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,8 +17,8 @@ use splitkey_store::{BlobRef, BlobStore};
 
 use super::create_tagger;
 use crate::tagging::{
-    ContentError, LinkId, StreamId, TagPort, TagSink, Tagging, TaggingConfig, WINDOW_SIZE,
-    cache::WindowCache, scheduler::Queue,
+    CHUNK_SIZE, ContentError, LinkId, StreamId, TagHandle, TagSink, Tagging, TaggingConfig,
+    cache::ChunkCache, scheduler::Queue,
 };
 
 const MIB: u64 = 1 << 20;
@@ -75,8 +75,8 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn open_client(&mut self, port: &mut TagPort, link: LinkId, token: u64) -> StreamId {
-        let id = port.open_stream(create_tagger(token), link, token);
+    fn open_client(&mut self, handle: &mut TagHandle, link: LinkId, token: u64) -> StreamId {
+        let id = handle.open_stream(create_tagger(token), link, token);
         let client = Client {
             id,
             reference: create_tagger(token),
@@ -109,10 +109,17 @@ impl<'a> Checker<'a> {
         client.id
     }
 
-    fn push_range(&mut self, port: &mut TagPort, token: u64, blob: BlobRef, start: u64, end: u64) {
+    fn push_range(
+        &mut self,
+        handle: &mut TagHandle,
+        token: u64,
+        blob: BlobRef,
+        start: u64,
+        end: u64,
+    ) {
         let plaintext = self.fixture.contents[&blob].slice(start as usize..end as usize);
         let id = self.expect_output(token, ContentType::ApplicationData, plaintext);
-        port.push_blob_range(id, self.fixture.store.pin(blob), start, end - start);
+        handle.push_blob_range(id, self.fixture.store.pin(blob), start, end - start);
     }
 }
 
@@ -176,41 +183,41 @@ impl Wake for ChannelWaker {
     }
 }
 
-/// Serves random responses, some of them aborted, and runs the port only when its contract says so.
+/// Serves random responses, some of them aborted, and runs the handle only when its contract says so.
 fn run_random_worker(tagging: &Tagging, fixture: &Fixture, seed: u64) {
     let mut generator = StdRng::seed_from_u64(seed);
     let (sender, wake_ups) = mpsc::sync_channel(1);
-    let mut port = tagging.create_port(Arc::new(ChannelWaker(sender)).into());
-    let links = ["edge-0", "edge-1"].map(|name| port.open_link(name));
+    let mut handle = tagging.create_handle(Arc::new(ChannelWaker(sender)).into());
+    let links = ["edge-0", "edge-1"].map(|name| handle.open_link(name));
     let mut checker = Checker::new(fixture);
     let mut tokens = seed * 1000..seed * 1000 + 40;
     while !(tokens.is_empty() && checker.clients.is_empty()) {
         for token in tokens.by_ref().take(12 - checker.clients.len()) {
-            let id = checker.open_client(&mut port, links[generator.random_range(0..2)], token);
+            let id = checker.open_client(&mut handle, links[generator.random_range(0..2)], token);
             for _ in 0..generator.random_range(1..4) {
                 let (&blob, content) = fixture.contents.iter().choose(&mut generator).unwrap();
                 let literal =
                     content.slice(..content.len().min(1 << generator.random_range(0..20)));
                 checker.expect_output(token, ContentType::ApplicationData, literal.clone());
-                port.push_literal(id, literal);
+                handle.push_literal(id, literal);
                 let [start, cut] = [(); 2].map(|()| {
                     generator.random_range(0..=blob.size / 2) * generator.random_range(0..2)
                 });
-                checker.push_range(&mut port, token, blob, start, blob.size - cut);
+                checker.push_range(&mut handle, token, blob, start, blob.size - cut);
             }
             checker.expect_output(token, ContentType::Alert, Bytes::from_static(&[1, 0]));
-            port.push_alert(id, [1, 0]);
+            handle.push_alert(id, [1, 0]);
         }
-        let mut has_work = port.run(Instant::now(), &mut checker);
+        let mut has_work = handle.run(Instant::now(), &mut checker);
         checker.clients.retain(|_, client| {
             let has_credit = client.received - client.credited >= 128 << 10;
             if has_credit {
                 client.credited = client.received;
-                port.report_drained(client.id, client.received, Instant::now());
+                handle.report_drained(client.id, client.received, Instant::now());
             }
             let is_closed = client.is_idle || has_credit && generator.random_ratio(1, 50);
             if is_closed {
-                port.close_stream(client.id);
+                handle.close_stream(client.id);
             }
             has_work |= has_credit || is_closed;
             !is_closed
@@ -224,7 +231,7 @@ fn run_random_worker(tagging: &Tagging, fixture: &Fixture, seed: u64) {
 }
 
 #[test]
-fn concurrent_ports_emit_correct_tags_in_order() {
+fn concurrent_handles_emit_correct_tags_in_order() {
     let fixture = Fixture::new(&[0, 1, 60_000, 256 << 10, 1_500_000, 3 * MIB, 12 * MIB + 77]);
     // The smaller caches evict constantly or hold nothing.
     for (seed, cache_size) in [(0, 64), (10, 1), (20, 0)] {
@@ -248,7 +255,7 @@ fn concurrent_ports_emit_correct_tags_in_order() {
 /// One download of a whole blob, with token 0, on a service without threads.
 struct SingleDownload<'a> {
     tagging: Tagging,
-    port: TagPort,
+    handle: TagHandle,
     link: LinkId,
     id: StreamId,
     checker: Checker<'a>,
@@ -265,15 +272,15 @@ impl<'a> SingleDownload<'a> {
             ..TaggingConfig::default()
         };
         let tagging = Tagging::new(&config, fixture.store.clone());
-        let mut port = tagging.create_port(Waker::noop().clone());
-        let link = port.open_link("edge-0");
+        let mut handle = tagging.create_handle(Waker::noop().clone());
+        let link = handle.open_link("edge-0");
         let mut checker = Checker::new(fixture);
-        let id = checker.open_client(&mut port, link, 0);
+        let id = checker.open_client(&mut handle, link, 0);
         let blob = fixture.get_first_blob();
-        checker.push_range(&mut port, 0, blob, 0, blob.size);
+        checker.push_range(&mut handle, 0, blob, 0, blob.size);
         Self {
             tagging,
-            port,
+            handle,
             link,
             id,
             checker,
@@ -285,9 +292,9 @@ impl<'a> SingleDownload<'a> {
         let now = Instant::now();
         loop {
             let received = self.checker.clients[&0].received;
-            self.port.report_drained(self.id, drained, now);
+            self.handle.report_drained(self.id, drained, now);
             let has_work =
-                self.port.run(now, &mut self.checker) | self.tagging.run_background_work(now);
+                self.handle.run(now, &mut self.checker) | self.tagging.run_background_work(now);
             if !has_work && received == self.checker.clients[&0].received {
                 return received;
             }
@@ -304,8 +311,8 @@ fn corrupt_blob(fixture: &Fixture, offset: u64) {
 
 #[test]
 fn corrupt_content_is_never_tagged() {
-    // The offsets are in the first chunk, in the scheduled windows and in the last chunk.
-    // Scheduled windows bypass a cache of size 0.
+    // The offsets are in the first fragment, in the scheduled chunks and in the last fragment.
+    // Scheduled chunks bypass a cache of size 0.
     for (offset, cache_size) in [
         (100, 64 * MIB),
         (5 * MIB, 64 * MIB),
@@ -316,7 +323,7 @@ fn corrupt_content_is_never_tagged() {
         corrupt_blob(&fixture, offset);
         let mut download = SingleDownload::start_with_cache_size(&fixture, cache_size);
         let pin = fixture.store.pin(fixture.get_first_blob());
-        assert_eq!(download.port.read_content(1, &pin, offset), None);
+        assert_eq!(download.handle.read_content(1, &pin, offset), None);
         assert!(download.run_until_blocked(u64::MAX) <= offset);
         assert!(download.checker.clients[&0].has_failed && !download.checker.clients[&0].is_idle);
         assert!(matches!(
@@ -335,10 +342,10 @@ fn cached_content_survives_corruption_of_the_disk() {
     corrupt_blob(&fixture, MIB);
     download
         .checker
-        .push_range(&mut download.port, 0, blob, 0, blob.size);
+        .push_range(&mut download.handle, 0, blob, 0, blob.size);
     assert_eq!(download.run_until_blocked(u64::MAX), 2 * blob.size);
     let content = download
-        .port
+        .handle
         .read_content(1, &fixture.store.pin(blob), MIB + 3);
     assert!(content.unwrap() == fixture.contents[&blob][(1 << 20) + 3..5 << 18]);
 }
@@ -347,8 +354,8 @@ fn cached_content_survives_corruption_of_the_disk() {
 fn only_the_first_miss_bypasses_a_full_cache() {
     let fixture = Fixture::new(&[9 * MIB]);
     let blob = fixture.get_first_blob();
-    let cache = WindowCache::new(fixture.store.clone(), 8 * MIB);
-    for offset in (0..8 * MIB).step_by(WINDOW_SIZE as usize) {
+    let cache = ChunkCache::new(fixture.store.clone(), 8 * MIB);
+    for offset in (0..8 * MIB).step_by(CHUNK_SIZE as usize) {
         assert!(!cache.should_bypass(blob, offset));
         cache.load_content(blob, offset).unwrap();
     }
@@ -374,10 +381,10 @@ fn disk_thread_wakes_a_memory_thread_for_the_next_sweep() {
             std::thread::sleep(Duration::from_millis(1));
         }
     };
-    download.port.report_drained(download.id, 300 << 10, now);
+    download.handle.report_drained(download.id, 300 << 10, now);
     wait_for_disk_sweep();
     // This credit makes another sweep due as soon as the first one's only task is taken.
-    download.port.report_drained(download.id, MIB, now);
+    download.handle.report_drained(download.id, MIB, now);
     let mut scheduler = shared.scheduler.lock();
     shared.take_task(&mut scheduler, Queue::Disk, now).unwrap();
     assert!(scheduler.has_work(Queue::Memory));
@@ -392,11 +399,11 @@ fn work_stops_without_credits_and_on_a_paused_link() {
     let initial_length = download.run_until_blocked(0);
     assert!((MIB..=4 * MIB).contains(&initial_length));
 
-    download.port.set_link_paused(download.link, true);
+    download.handle.set_link_paused(download.link, true);
     assert_eq!(download.run_until_blocked(u64::MAX), initial_length);
     assert!(!fixture.store.remove(fixture.get_first_blob()).unwrap());
 
-    download.port.set_link_paused(download.link, false);
+    download.handle.set_link_paused(download.link, false);
     assert_eq!(download.run_until_blocked(u64::MAX), 16 * MIB);
     assert!(download.checker.clients[&0].is_idle);
     assert!(fixture.store.remove(fixture.get_first_blob()).unwrap());
@@ -408,7 +415,7 @@ fn blob_stays_pinned_until_its_last_byte_is_drained() {
         let fixture = Fixture::new(&[size]);
         let mut download = SingleDownload::start(&fixture);
         assert_eq!(download.run_until_blocked(size - 1), size);
-        assert!(download.port.has_undrained_content(download.id));
+        assert!(download.handle.has_undrained_content(download.id));
         assert!(fixture.store.is_pinned(fixture.get_first_blob()));
         download.run_until_blocked(size);
         assert!(!fixture.store.is_pinned(fixture.get_first_blob()));
@@ -421,9 +428,9 @@ fn closing_a_link_cancels_its_work_and_releases_its_pins() {
     let mut download = SingleDownload::start(&fixture);
     download.run_until_blocked(0);
     download
-        .port
+        .handle
         .report_drained(download.id, u64::MAX, Instant::now());
-    download.port.close_link(download.link);
+    download.handle.close_link(download.link);
     assert!(
         !download
             .tagging
@@ -433,24 +440,24 @@ fn closing_a_link_cancels_its_work_and_releases_its_pins() {
 }
 
 #[test]
-fn loaders_run_at_most_64_windows_ahead_of_a_port() {
+fn loaders_run_at_most_64_chunks_ahead_of_a_handle() {
     let fixture = Fixture::new(&[1000]);
     let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
-    let (mut port, now) = (tagging.create_port(Waker::noop().clone()), Instant::now());
-    let (mut checker, link) = (Checker::new(&fixture), port.open_link("edge"));
+    let (mut handle, now) = (tagging.create_handle(Waker::noop().clone()), Instant::now());
+    let (mut checker, link) = (Checker::new(&fixture), handle.open_link("edge"));
     let ids: Vec<_> = (0..200)
-        .map(|token| checker.open_client(&mut port, link, token))
+        .map(|token| checker.open_client(&mut handle, link, token))
         .collect();
     for token in 0..200 {
-        checker.push_range(&mut port, token, fixture.get_first_blob(), 0, 1000);
+        checker.push_range(&mut handle, token, fixture.get_first_blob(), 0, 1000);
     }
     for expected_count in [64, 64, 64, 8, 0] {
-        while port.run(now, &mut checker) {}
+        while handle.run(now, &mut checker) {}
         // Closed streams return their permits too.
-        ids[..10].iter().for_each(|id| port.close_stream(*id));
+        ids[..10].iter().for_each(|id| handle.close_stream(*id));
         let loads = std::iter::from_fn(|| tagging.run_background_work(now).then_some(()));
         assert_eq!(loads.count(), expected_count);
     }
     assert!((10..200).all(|token| checker.get_client(token).received == 1000));
-    assert_eq!(port.count_queued_streams(link), 0);
+    assert_eq!(handle.count_queued_streams(link), 0);
 }

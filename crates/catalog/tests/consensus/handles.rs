@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use splitkey_catalog::BarrierPort;
+use splitkey_catalog::BarrierHandle;
 use tokio::{task::spawn_blocking, time::timeout};
 
 use crate::{
@@ -17,9 +17,9 @@ use crate::{
     cluster::{Cluster, TIMEOUT, wait_until},
 };
 
-/// Origins 0, 1 and 2 have one, two and three ports, whose random pauses make the owner change.
+/// Origins 0, 1 and 2 have one, two and three handles, whose random pauses make the owner change.
 #[tokio::test]
-async fn ports_see_every_confirmed_write() {
+async fn handles_see_every_confirmed_write() {
     const WRITE_COUNT: usize = 100;
     let mut cluster = Cluster::create(3, Some(Duration::from_millis(1))).await;
     cluster.config.barrier_timeout = Duration::from_secs(20);
@@ -51,7 +51,7 @@ async fn ports_see_every_confirmed_write() {
 }
 
 #[tokio::test]
-async fn port_needs_either_peer_and_refuses_without_both() {
+async fn handle_needs_either_peer_and_refuses_without_both() {
     let cluster = Cluster::start_bootstrapped(3).await;
     for blocked_peers in [&[1][..], &[2], &[1, 2]] {
         cluster.block_links([]);
@@ -74,15 +74,15 @@ async fn port_needs_either_peer_and_refuses_without_both() {
 async fn stalled_or_dropped_owner_blocks_no_barrier() {
     let cluster = Cluster::start_bootstrapped(3).await;
     for is_dropped in [false, true] {
-        let mut port = BarrierPort::new(cluster.get_catalog(0).clone(), Waker::noop().clone());
-        wait_until("the port is the owner", async || {
-            drop(port.read_barrier(1));
-            port.run().awaits_replies
+        let mut handle = BarrierHandle::new(cluster.get_catalog(0).clone(), Waker::noop().clone());
+        wait_until("the handle is the owner", async || {
+            drop(handle.read_barrier(1));
+            handle.run().awaits_replies
         })
         .await;
-        let barrier = port.read_barrier(1);
+        let barrier = handle.read_barrier(1);
         if is_dropped {
-            drop(port);
+            drop(handle);
         } else {
             let other_barrier = cluster.get_catalog(0).read_barrier();
             timeout(TIMEOUT, other_barrier).await.unwrap().unwrap();

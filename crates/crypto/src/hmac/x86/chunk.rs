@@ -1,6 +1,6 @@
-//! HMAC of one window under many keys, with a shared message schedule.
+//! HMAC of one chunk under many keys, with a shared message schedule.
 //!
-//! The lanes are records of the window. Only a record's first block contains the sequence number,
+//! The lanes are records of the chunk. Only a record's first block contains the sequence number,
 //! so the other 256 are loaded and expanded once, and each signer runs only the rounds.
 
 use std::{
@@ -14,7 +14,7 @@ use super::{
     pad_message, write_digest,
 };
 use crate::{
-    HEADER_LENGTH, WINDOW_LENGTH, WINDOW_RECORD_COUNT, WindowSigner, backend::Level, build_header,
+    CHUNK_LENGTH, CHUNK_RECORD_COUNT, ChunkSigner, HEADER_LENGTH, backend::Level, build_header,
     hmac::FULL_RECORD_LENGTH,
 };
 
@@ -22,11 +22,11 @@ const HEAD_LENGTH: usize = BLOCK_LENGTH - HEADER_LENGTH;
 
 /// Signs for the signers with a [`KernelKey`] for `H` and removes them, unless a batch is faster.
 pub fn sign_records<'a, H: HashFunction>(
-    window: &[u8; WINDOW_LENGTH],
+    chunk: &[u8; CHUNK_LENGTH],
     header_suffix: [u8; 5],
-    signers: &mut Vec<&mut WindowSigner<'a>>,
+    signers: &mut Vec<&mut ChunkSigner<'a>>,
 ) {
-    let get_key = |signer: &WindowSigner<'a>| {
+    let get_key = |signer: &ChunkSigner<'a>| {
         get_kernel_key(signer.key).filter(|_| signer.key.algorithm == H::ALGORITHM)
     };
     let keys: Vec<_> = signers
@@ -43,20 +43,20 @@ pub fn sign_records<'a, H: HashFunction>(
         .extract_if(.., |signer| get_key(signer).is_some())
         .collect();
     // SAFETY: the first key proves that the CPU has the features of the chosen kernel.
-    unsafe { sign(window, header_suffix, &keys, &mut signers) };
+    unsafe { sign(chunk, header_suffix, &keys, &mut signers) };
 }
 
 /// # Safety
 /// The CPU must have the features of `K`.
 unsafe fn sign_with_kernel<H: HashFunction, K: Kernel<LANES>, const LANES: usize>(
-    window: &[u8; WINDOW_LENGTH],
+    chunk: &[u8; CHUNK_LENGTH],
     header_suffix: [u8; 5],
     keys: &[&KernelKey],
-    signers: &mut [&mut WindowSigner<'_>],
+    signers: &mut [&mut ChunkSigner<'_>],
 ) {
-    let records = window.as_chunks::<FULL_RECORD_LENGTH>().0;
+    let records = chunk.as_chunks::<FULL_RECORD_LENGTH>().0;
     let mut states = Vec::with_capacity(signers.len());
-    for first_index in (0..WINDOW_RECORD_COUNT).step_by(LANES) {
+    for first_index in (0..CHUNK_RECORD_COUNT).step_by(LANES) {
         let mut heads = [[0; BLOCK_LENGTH]; LANES];
         let mut tails = [[0; BLOCK_LENGTH]; LANES];
         let bodies = array::from_fn(|lane| {

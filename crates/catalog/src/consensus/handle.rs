@@ -17,19 +17,19 @@ use super::{
 /// The time that a thread needs to wake up and read its requests before another starts the round.
 const SUBMISSION_MARGIN: Duration = Duration::from_micros(400);
 
-/// What an event loop waits for, besides its waker, before it calls [`BarrierPort::run`] again.
+/// What an event loop waits for, besides its waker, before it calls [`BarrierHandle::run`] again.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BarrierSchedule {
-    /// Whether it waits for the port's descriptor to become readable.
+    /// Whether it waits for the handle's descriptor to become readable.
     pub awaits_replies: bool,
     pub wake_time: Option<Instant>,
-    /// Set while the port submits several requests per round. Requests that are read at this time
+    /// Set while the handle submits several requests per round. Requests that are read at this time
     /// still join the next round, so the loop need not wake for each of them.
     pub submission_time: Option<Instant>,
 }
 
 /// One event loop's interface to the read barrier.
-pub struct BarrierPort {
+pub struct BarrierHandle {
     catalog: Catalog,
     caller: Arc<Caller>,
     next_round_time: Option<Instant>,
@@ -38,7 +38,7 @@ pub struct BarrierPort {
     previous_request_count: usize,
 }
 
-impl BarrierPort {
+impl BarrierHandle {
     /// `waker` asks for a call of [`Self::run`].
     pub fn new(catalog: Catalog, waker: Waker) -> Self {
         Self {
@@ -59,15 +59,15 @@ impl BarrierPort {
         request_count: usize,
     ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<> {
         self.request_count += request_count;
-        let barrier = (self.catalog.node.barrier).start_for_port(&self.caller, request_count);
+        let barrier = (self.catalog.node.barrier).start_for_handle(&self.caller, request_count);
         self.catalog.convert_barrier(barrier)
     }
 
-    /// Sends probes, reads replies and finishes barriers, if this port is the owner.
+    /// Sends probes, reads replies and finishes barriers, if this handle is the owner.
     pub fn run(&mut self) -> BarrierSchedule {
         let node = &self.catalog.node;
         let mut schedule = BarrierSchedule::default();
-        if let Some(wake_time) = node.barrier.run_as_port(&self.caller) {
+        if let Some(wake_time) = node.barrier.run_as_handle(&self.caller) {
             (schedule.awaits_replies, schedule.wake_time) = (true, wake_time);
         }
         let next_round_time = node.barrier.get_next_round_time();
@@ -87,14 +87,14 @@ impl BarrierPort {
     }
 }
 
-impl AsFd for BarrierPort {
+impl AsFd for BarrierHandle {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.catalog.node.barrier.as_fd()
     }
 }
 
-impl Drop for BarrierPort {
+impl Drop for BarrierHandle {
     fn drop(&mut self) {
-        self.catalog.node.barrier.release_port();
+        self.catalog.node.barrier.release_handle();
     }
 }
