@@ -31,8 +31,10 @@ pub struct RelayConfig {
     /// How long established downloads wait for a silent origin, or for content.
     #[serde(with = "humantime_serde")]
     pub link_timeout: Duration,
-    /// A busy worker handles its events at this interval, instead of waking for each. Zero turns
-    /// that off.
+    /// A busy worker handles its events at this interval, instead of waking for each. 1 ms saves
+    /// 13% of the CPU time on small files and nothing on others. It is off by default because it adds
+    /// up to twice its length to each round trip. Use it on an edge that is short of CPU and serves
+    /// short connections. See journal/edge-efficiency.md.
     #[serde(with = "humantime_serde")]
     pub batch_delay: Duration,
 }
