@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use anyhow::{Result, ensure};
-use splitkey_harness::{Cluster, RunCommand, write_file, write_hard_links};
+use splitkey_harness::{Cluster, Node, RunCommand, write_file, write_hard_links};
 
 use crate::flood::{MIB, run_flood};
 
@@ -37,23 +37,56 @@ fn rejected_publishes_free_their_memory() -> Result<()> {
     })
 }
 
+/// Moves `origin`'s data to a file system of 128 MiB, which only that process sees.
+fn restart_on_small_disk(cluster: &Cluster, origin: &Node) -> Result<()> {
+    origin.kill()?;
+    let script = r#"mv "$2" "$2.old" && mkdir "$2" && mount -t tmpfs -o size=128m tmpfs "$2" &&
+        cp -r "$2.old/." "$2" && exec "$0" origin --config "$1""#;
+    origin.start_command(
+        Command::new("unshare")
+            .args(["--map-root-user", "--mount", "sh", "-c", script])
+            .args([&cluster.binary, &origin.config, &origin.data_directory]),
+    )?;
+    origin.wait_until_ready()
+}
+
+#[test]
+fn publish_to_a_full_disk_names_the_cause() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let origin = &cluster.origins[0];
+    restart_on_small_disk(&cluster, origin)?;
+    let (pid, directory) = (origin.get_process().pid, origin.data_directory.display());
+    let filler = format!("/proc/{pid}/root{directory}/filler");
+    let error = fs::write(&filler, vec![0; 128 << 20]).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+
+    // Symlinks need no blob, and these need more than the 4 MiB that the log has preallocated.
+    let source = cluster.create_directory()?;
+    for index in 0..1500 {
+        std::os::unix::fs::symlink("x".repeat(4000), source.join(index.to_string()))?;
+    }
+    let publish = |timeout| {
+        let mut command = cluster.create_admin_command("publish");
+        command.args(["--timeout", timeout]).arg(&source);
+        command.run_unchecked()
+    };
+    let output = publish("1s")?;
+    ensure!(
+        output.status.code() == Some(1) && output.stderr.contains("this origin's disk is full"),
+        "{output:?}"
+    );
+    fs::remove_file(filler)?;
+    let output = publish("60s")?;
+    ensure!(output.status.success(), "{output:?}");
+    Ok(())
+}
+
 #[test]
 fn publish_larger_than_the_disk_blocks_no_other() -> Result<()> {
     let cluster = Cluster::start(2, 1)?;
     // The publisher's origin has room, so only the copy to the other one fails.
     let small_origin = &cluster.origins[1];
-    small_origin.kill()?;
-    let script = r#"mount -t tmpfs -o size=128m tmpfs "$2" && exec "$0" origin --config "$1""#;
-    small_origin.start_command(
-        Command::new("unshare")
-            .args(["--map-root-user", "--mount", "sh", "-c", script])
-            .args([
-                &cluster.binary,
-                &small_origin.config,
-                &small_origin.data_directory,
-            ]),
-    )?;
-    small_origin.wait_until_ready()?;
+    restart_on_small_disk(&cluster, small_origin)?;
     let publish = |name: &str, file_count, timeout: &str| {
         let source = cluster.create_directory()?;
         for index in 0..file_count {

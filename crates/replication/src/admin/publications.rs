@@ -22,6 +22,8 @@ const MAX_COMMIT_DELAY_SECONDS: u64 = 2;
 /// The part of `max_generations` that one publisher may fill within `minimum_retention`. By default
 /// it allows a publish every 5 minutes.
 const PUBLISHER_GENERATION_PERCENT: u64 = 60;
+/// On a full disk a proposal fails after this time, instead of after the catalog's commit timeout.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Context {
     /// This is the only check of a credential's prefixes. The catalog keeps a publication's changes
@@ -67,7 +69,21 @@ impl Context {
     }
 
     async fn propose(&self, command: Command) -> Result<u64, RequestError> {
-        Ok(self.replicator.0.catalog.propose(command).await??)
+        let replicator = &self.replicator;
+        let wait_for_full_disk = async {
+            loop {
+                tokio::time::sleep(FULL_DISK_TIMEOUT).await;
+                if (replicator.run_blocking(|inner| inner.free_space.is_disk_full())).await {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            outcome = replicator.0.catalog.propose(command) => Ok(outcome??),
+            () = wait_for_full_disk => Err(RequestError::from_transient(format!(
+                "the log entry was not stored within {FULL_DISK_TIMEOUT:?}"
+            ))),
+        }
     }
 }
 
