@@ -17,7 +17,7 @@ use splitkey_load::{
     history::Outcome,
 };
 
-use crate::assert_contains;
+use crate::{assert_contains, wait_for_load};
 
 /// More than socket buffers and the initial lookahead hold.
 const IMAGE_SIZE: u64 = 40 << 20;
@@ -68,12 +68,7 @@ fn restarts_in_place_under_load_refuse_no_connection_and_lose_no_download() -> R
         .parse()?;
     cluster.publish_corpus(&options.corpus, 1)?;
     let load = Load::start(&cluster.get_target(), &options)?;
-    let wait_for_downloads = || {
-        let expected_count = load.count_complete_downloads() + 100;
-        wait_until("downloads complete", || {
-            load.count_complete_downloads() >= expected_count
-        })
-    };
+    let wait_for_downloads = || wait_for_load(&load, 100, 0);
     for node in (cluster.edges.iter().chain(&cluster.origins)).chain(&cluster.edges) {
         wait_for_downloads()?;
         restart_in_place(&cluster, node)?;

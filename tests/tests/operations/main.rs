@@ -12,7 +12,8 @@ mod upgrade;
 use std::{path::Path, process::Command};
 
 use anyhow::Result;
-use splitkey_harness::{RunCommand, find_binary, programs::create_isolated_command};
+use splitkey_harness::{RunCommand, find_binary, programs::create_isolated_command, wait_until};
+use splitkey_load::generator::Load;
 use tempfile::TempDir;
 
 /// Returns `splitkey ARGUMENTS`, to run in `directory`.
@@ -55,4 +56,13 @@ fn assert_contains(text: &str, expected_texts: &[&str]) {
             "{expected_text:?} is not in:\n{text}"
         );
     }
+}
+
+/// Waits until `download_count` more downloads are complete and `min_active_count` responses are in progress.
+fn wait_for_load(load: &Load, download_count: u64, min_active_count: u64) -> Result<()> {
+    let expected_count = load.count_complete_downloads() + download_count;
+    wait_until("downloads complete", || {
+        load.count_complete_downloads() >= expected_count
+            && load.count_active_responses() >= min_active_count
+    })
 }

@@ -8,7 +8,7 @@ use splitkey_load::{
     history::Outcome,
 };
 
-use crate::assert_contains;
+use crate::{assert_contains, wait_for_load};
 
 /// Replaces the site's ECDSA key and certificate, and returns the certificate in DER.
 fn rotate_certificate(cluster: &Cluster) -> Result<Vec<u8>> {
@@ -48,12 +48,7 @@ fn certificate_rotation_and_a_rolling_restart_interrupt_no_download() -> Result<
         .parse()?;
     cluster.publish_corpus(&options.corpus, 1)?;
     let load = Load::start(&cluster.get_target(), &options)?;
-    let wait_for_downloads = || {
-        let expected_count = load.count_complete_downloads() + 200;
-        wait_until("downloads complete", || {
-            load.count_complete_downloads() >= expected_count && load.count_active_responses() >= 16
-        })
-    };
+    let wait_for_downloads = || wait_for_load(&load, 200, 16);
 
     wait_for_downloads()?;
     let certificate = rotate_certificate(&cluster)?;

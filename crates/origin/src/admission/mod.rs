@@ -17,6 +17,7 @@ use std::{
     collections::BTreeMap,
     ops::{Index, IndexMut},
     sync::Arc,
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -37,6 +38,7 @@ pub(crate) use self::{
     passthrough::BodyPermit,
 };
 pub use self::{config::AdmissionConfig, edge::EdgeShare};
+use crate::metrics::{SentKind, count_sent_bytes};
 
 /// The capacity of [`Resource::UnreadResponses`]: this part of `connection_memory`, or the minimum.
 const UNREAD_FRACTION: f64 = 1.0 / 32.0;
@@ -189,6 +191,16 @@ impl Admission {
             .entry(edge_name.to_owned())
             .or_insert_with(create_share))
         .clone()
+    }
+
+    /// Counts a control reply of `length` bytes. One that `is_charged` first waits for the edge's share
+    /// of the uplink; the cap leaves room for the others.
+    pub(crate) async fn admit_reply(&self, edge_name: &str, length: usize, is_charged: bool) {
+        if is_charged {
+            let share = self.get_edge_share(edge_name);
+            share.acquire_uplink(length, false, Instant::now()).await;
+        }
+        count_sent_bytes(SentKind::Control, length);
     }
 
     /// Returns the statistics of every edge that has contacted this origin, in name order.

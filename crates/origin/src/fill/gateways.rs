@@ -14,10 +14,7 @@ use splitkey_link::{
     rpc::{self, Routes},
 };
 
-use crate::{
-    admission::Admission,
-    metrics::{SentKind, count_sent_bytes},
-};
+use crate::admission::Admission;
 
 /// An edge's round trip is the least of this many samples, which leaves out queueing.
 const SAMPLE_COUNT: usize = 16;
@@ -35,11 +32,8 @@ pub fn create_routes(admission: Admission) -> Routes {
         let reply =
             (distances.lock()).handle_probe(&edge.name, probe, rand::random(), Instant::now());
         let length = rpc::estimate_wire_length(&reply);
-        if reply.gateways.is_some() {
-            let share = admission.get_edge_share(&edge.name);
-            share.acquire_uplink(length, false, Instant::now()).await;
-        }
-        count_sent_bytes(SentKind::Control, length);
+        let is_charged = reply.gateways.is_some();
+        admission.admit_reply(&edge.name, length, is_charged).await;
         Ok(reply)
     })
 }

@@ -7,11 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use http::StatusCode;
 use parking_lot::Mutex;
 use splitkey_admin_api::credentials::AssignPlacement;
 use splitkey_catalog::{
-    Catalog, Command,
+    Catalog,
     state::{CatalogState, ExtensionCommand, FormatVersion},
 };
 use splitkey_link::{
@@ -26,8 +25,7 @@ use tokio::sync::watch;
 use self::registry::Registry;
 use crate::{
     admission::Admission,
-    metrics::{SentKind, count_sent_bytes},
-    operations::reject_as_unavailable,
+    operations::{propose_extension, reject_as_invalid, reject_as_unavailable},
 };
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -79,9 +77,8 @@ impl Fleet {
         Routes::default()
             .add_rpc(AssignPlacement, async move |_, (edge, placement)| {
                 (validate_name(&edge).and(placement.validate())).map_err(reject_as_invalid)?;
-                placement_fleet
-                    .propose_command(ExtensionCommand::AssignPlacement(edge, placement))
-                    .await
+                let command = ExtensionCommand::AssignPlacement(edge, placement);
+                propose_extension(&placement_fleet.catalog, command).await
             })
             .add_rpc(SendHeartbeat, async move |edge, heartbeat| {
                 handle_heartbeat(&heartbeat_fleet, &admission, &edge, heartbeat).await
@@ -92,15 +89,6 @@ impl Fleet {
     /// Returns the edges heard from in the last day, sorted by name.
     pub fn get_edges(&self) -> Vec<EdgeStatus> {
         self.get_status().edges
-    }
-
-    async fn propose_command(&self, command: ExtensionCommand) -> Result<(), Rejection> {
-        let outcome = self
-            .catalog
-            .propose(Command::Extension(command))
-            .await
-            .map_err(reject_as_unavailable)?;
-        outcome.map(drop).map_err(reject_as_unavailable)
     }
 
     /// Returns the placement to which `edge` is bound. One that has none is bound to `announced`,
@@ -117,7 +105,7 @@ impl Fleet {
             && state.get_format_version() >= FormatVersion::SECOND
         {
             let command = ExtensionCommand::PinPlacement(edge.name.to_string(), announced.clone());
-            self.propose_command(command).await?;
+            propose_extension(&self.catalog, command).await?;
             // Another origin may have pinned another announcement first.
             self.catalog
                 .read_barrier()
@@ -155,14 +143,7 @@ async fn handle_heartbeat(
         delta,
     };
     let length = rpc::estimate_wire_length(&reply);
-    if length > MAX_UNCHARGED_REPLY_LENGTH {
-        let share = admission.get_edge_share(&edge.name);
-        share.acquire_uplink(length, false, Instant::now()).await;
-    }
-    count_sent_bytes(SentKind::Control, length);
+    let is_charged = length > MAX_UNCHARGED_REPLY_LENGTH;
+    admission.admit_reply(&edge.name, length, is_charged).await;
     Ok(reply)
-}
-
-fn reject_as_invalid(error: anyhow::Error) -> Rejection {
-    (StatusCode::BAD_REQUEST, format!("{error:#}"))
 }

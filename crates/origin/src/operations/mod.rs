@@ -11,7 +11,7 @@ mod traffic;
 
 use http::StatusCode;
 use splitkey_admin_api::credentials::ProbeQuorum;
-use splitkey_catalog::Catalog;
+use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
 use splitkey_link::rpc::{Rejection, Routes};
 
 pub(crate) use self::{
@@ -27,6 +27,19 @@ pub(crate) fn create_routes(catalog: Catalog) -> Routes {
         let result = catalog.read_barrier().await;
         result.map(drop).map_err(reject_as_unavailable)
     })
+}
+
+pub(crate) async fn propose_extension(
+    catalog: &Catalog,
+    command: ExtensionCommand,
+) -> Result<(), Rejection> {
+    let result = catalog.propose(Command::Extension(command)).await;
+    let outcome = result.map_err(reject_as_unavailable)?;
+    outcome.map(drop).map_err(reject_as_unavailable)
+}
+
+pub(crate) fn reject_as_invalid(error: anyhow::Error) -> Rejection {
+    (StatusCode::BAD_REQUEST, format!("{error:#}"))
 }
 
 pub(crate) fn reject_as_unavailable(error: impl std::fmt::Display) -> Rejection {

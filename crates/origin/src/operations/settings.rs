@@ -1,12 +1,11 @@
 //! Reads and replaces the site's replicated settings.
 
-use http::StatusCode;
 use splitkey_admin_api::settings::{GetSettings, SetSettings};
-use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
+use splitkey_catalog::{Catalog, state::ExtensionCommand};
 use splitkey_http::Settings;
 use splitkey_link::rpc::{Rejection, Routes};
 
-use super::reject_as_unavailable;
+use super::{propose_extension, reject_as_invalid, reject_as_unavailable};
 
 pub(super) fn add_routes(routes: Routes, catalog: Catalog) -> Routes {
     let read_catalog = catalog.clone();
@@ -24,18 +23,13 @@ async fn get_settings(catalog: Catalog) -> Result<String, Rejection> {
 }
 
 async fn set_settings(catalog: Catalog, text: String) -> Result<(), Rejection> {
-    let settings =
-        Settings::parse(&text).map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))?;
+    let settings = Settings::parse(&text).map_err(reject_as_invalid)?;
     let roots = settings.get_roots().clone();
-    let command = Command::Extension(ExtensionCommand::SetSiteSettings {
+    let command = ExtensionCommand::SetSiteSettings {
         text: text.into(),
         roots,
-    });
-    let outcome = catalog
-        .propose(command)
-        .await
-        .map_err(reject_as_unavailable)?;
-    outcome.map_err(reject_as_unavailable)?;
+    };
+    propose_extension(&catalog, command).await?;
     tracing::info!("replaced the site settings");
     Ok(())
 }

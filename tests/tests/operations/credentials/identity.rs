@@ -14,7 +14,7 @@ use splitkey_load::{
     history::Outcome,
 };
 
-use crate::{assert_contains, assert_failure, create_command};
+use crate::{assert_contains, assert_failure, create_command, wait_for_load};
 
 fn run_admin_command(cluster: &Cluster, arguments: &str) -> Result<String> {
     cluster.create_admin_command(arguments).run_checked()
@@ -87,12 +87,7 @@ fn run_under_load(
     let mut target = cluster.get_target();
     target.addresses.truncate(2);
     let load = Load::start(&target, &options)?;
-    let wait_for_downloads = || {
-        let expected_count = load.count_complete_downloads() + 200;
-        wait_until("downloads complete", || {
-            load.count_complete_downloads() >= expected_count && load.count_active_responses() >= 8
-        })
-    };
+    let wait_for_downloads = || wait_for_load(&load, 200, 8);
     wait_for_downloads()?;
     steps(&wait_for_downloads)?;
     wait_for_downloads()?;

@@ -71,6 +71,14 @@ impl CatalogState {
             nonce: rand::random(),
         };
         self.apply(Command::Begin { id, time })?;
+        self.stage_first_batch(id, changes)
+    }
+
+    fn stage_first_batch(
+        &mut self,
+        id: PublicationId,
+        changes: Arc<[Change]>,
+    ) -> Result<PublicationId, Rejection> {
         self.apply(Command::Stage {
             id,
             batch_index: 0,

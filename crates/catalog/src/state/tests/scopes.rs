@@ -34,12 +34,7 @@ impl CatalogState {
         time: u64,
     ) -> Result<PublicationId, Rejection> {
         let id = self.begin_scoped(self.generation, prefix, time)?;
-        self.apply(Command::Stage {
-            id,
-            batch_index: 0,
-            changes,
-        })?;
-        Ok(id)
+        self.stage_first_batch(id, changes)
     }
 
     pub(super) fn stage_below(&mut self, prefix: &str, changes: &str) -> PublicationId {
