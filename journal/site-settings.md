@@ -43,3 +43,15 @@ that the library reads after ChangeCipherSpec.
 ## Port 80
 
 The edge answers by itself. Relaying plain HTTP to an origin would spend uplink on a response that the edge can forge anyway.
+
+## Files as users type them
+
+Of 25 variants of a settings file, such as other line endings, a byte order mark and other scripts, none crashed. These went wrong, the first two found by reading:
+
+| Input | At first | Now |
+|---|---|---|
+| `prefix = "/old%20isos"`, copied from a URL like the `redirect` beside it | Matched nothing | Decoded like a request's path |
+| `prefix = "/daily/*"`, or a `path` with a query | Matched nothing | Refused |
+| An empty file, as a failed `splitkey settings >FILE` leaves | Removed all settings, which have no history | Refused; a comment alone removes them |
+| A field value that is not ASCII | "failed to parse header value" | The message names the cause |
+| A path in another Unicode normalization form | Matches nothing | Unchanged: names are bytes, and both forms may be published |
