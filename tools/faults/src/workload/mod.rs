@@ -141,7 +141,8 @@ impl<'a> Workload<'a> {
         std::thread::scope(|scope| {
             let mut threads = vec![scope.spawn(|| {
                 // Expiry and snapshots are drawn rarely, and even a short run must have them.
-                publisher.expire_path(tree::IMMUTABLE_PATH)?;
+                // This period is long enough to show an early expiry on a slow machine.
+                publisher.expire_path(tree::IMMUTABLE_PATH, 6)?;
                 publisher.attempt_forbidden_write(true)?;
                 repeat_step(&mut || publisher.commit_random_change(options.max_write_delay))
             })];

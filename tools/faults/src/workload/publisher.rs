@@ -13,7 +13,6 @@ use super::Workload;
 use super::committer::{Committer, Tree};
 use super::tree::*;
 
-const DELETE_AFTER_SECONDS: u64 = 1;
 /// With paths of 1 kB, these fill more than the 1 MiB of log after which origins write a snapshot.
 const PADDING_FILE_COUNT: usize = 1500;
 
@@ -50,7 +49,7 @@ impl<'a> Publisher<'a> {
                 let path = self.workload.site.resolve_path(package_path);
                 self.committer.commit_tree(&tree, &["remove", &path])
             }
-            17..20 if tree.contains_key(package_path) => self.expire_path(package_path),
+            17..20 if tree.contains_key(package_path) => self.expire_path(package_path, 1),
             20..35 => self.committer.commit_random_rollback(),
             35..55 => {
                 let path = format!("{ARCHIVE_DIRECTORY}/{}", self.random.next_u64());
@@ -114,16 +113,16 @@ impl<'a> Publisher<'a> {
     }
 
     /// Omits `path` from a publish with `--delete-after`, and waits for its removal.
-    pub fn expire_path(&mut self, path: &str) -> Result<()> {
+    pub fn expire_path(&mut self, path: &str, period_seconds: u64) -> Result<()> {
         let mut tree = self.committer.copy_current_tree();
         let index = create_version(&mut self.random, INDEX_PATHS[0]);
         tree.insert(INDEX_PATHS[0].into(), index);
         let start_time = self.workload.recorder.get_time();
-        let option = format!("--delete-after={DELETE_AFTER_SECONDS}s");
+        let option = format!("--delete-after={period_seconds}s");
         self.publish_directory(tree, Some(path), &[option])?;
         let mut tree = self.committer.copy_current_tree();
         tree.remove(path);
-        let period = start_time..start_time + DELETE_AFTER_SECONDS * 1_000_000;
+        let period = start_time..start_time + period_seconds * 1_000_000;
         self.committer.wait_for_expiry(&tree, period)
     }
 
