@@ -41,10 +41,12 @@ def configure_apt(client: Client) -> Commands:
     (client.directory / "etc/apt/sources.list").write_text(
         f"deb [trusted=yes] {client.repository_url} ./\n"
     )
+    (client.directory / "status").touch()
     # The job's environment names this file in APT_CONFIG.
     (client.directory / "apt.conf").write_text(
         f'Dir "{client.directory}";\nDir::Cache "{client.directory}";\n'
-        f'Dir::Cache::archives "{client.downloads}";\nDir::State::status "/dev/null";\n'
+        f'Dir::Cache::archives "{client.downloads}";\n'
+        f'Dir::State::status "{client.directory}/status";\n'
         f'Acquire::https::CaInfo "{client.ca_certificate}";\nAPT::Sandbox::User root;\n'
     )
     names = [corpus.get_package_name(package) for package in client.packages]
