@@ -37,3 +37,6 @@ A cold run needs empty caches on nine edges, and the client's machine cannot res
 ## Mistakes
 
 - RPM files differed between machines, because rpmbuild records times and the host name, and the check of the downloads failed on the first run on separate machines. Comparing only the end of the payload did not help, since its checksum covers the times. The build is now reproducible.
+- Running two rounds from one shell command let the edges' machines restart twice before the client had begun, so the second "cold" run was warm. A cold run that fills nothing is now an error.
+- With `/dev/null` as its status file, apt locked `/dev/lock-frontend`, and concurrent benchmarks collided.
+- Two fleets in one emulation doubled the cold apt time of both (13 s against 6 s). The probable cause is that their edges pad their connections at the same moment, on the same paths. Compare two builds that pad in separate runs.
