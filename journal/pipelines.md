@@ -52,7 +52,7 @@ Warm times did not differ. The socket option won because it needs no system-wide
 
 ## Digest mode
 
-hyper's server reads a pipelined request only after it has written the previous response, so `splitkey proxy` was serial. A reader in front of it now starts each request as it arrives. Pipelining the manifests on one session would save origins up to 9 handshakes per apt run, but hyper's client cannot pipeline, and the bodies need separate connections anyway for their fills to overlap.
+hyper's server reads a pipelined request only after it has written the previous response, so `splitkey proxy` was serial. apt took 93 s cold and 19.7 s warm through it (emulated, one run), the worst of all clients. A reader in front of hyper now starts each request as it arrives: 6.8 s and 5.4 s on separate machines. Pipelining the manifests on one session would save origins up to 9 handshakes per apt run, but hyper's client cannot pipeline, and the bodies need separate connections anyway for their fills to overlap.
 
 A response that waited long is revalidated with `HEAD` instead of being dropped. Dropping would waste a handshake and the buffered bytes of nearly every package of a slow client.
 
