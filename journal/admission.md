@@ -64,9 +64,23 @@ changes of its release up to then.
 | `kill-half`, MB/s | 99-100 | 99-100 |
 | `restart-empty` over 20 s, MB/s | 166-171 | 173-174 |
 
-Two figures fell. The 1-2% under a saturated uplink matches the 11 bytes that `max-age=0` adds to about 640 per download. The
-cause of the 12% in `image-tag` is not established. Its limit of 2 s did not change, and the outage reserve arrived in the same
-interval. A run with the reserve off recorded only the capacity, which was the same, and not the goodput.
+Two figures fell. The 1-2% under a saturated uplink matches the 11 bytes that `max-age=0` adds to about 640 per download.
+
+The 12% in `image-tag` did not reproduce on a second machine, and its cause is not established. The outage reserve was the suspect,
+because it arrived in the same interval and the limit of 2 s had not changed. The benchmark offers five times a capacity that it
+measures in 3 s, so each build gets another load: 0.1.0 measured 164 to 288 per second there. A copy of it therefore offered a
+fixed 1,050 per second. Four alternating runs with LTO, on 12 CPUs of a shared machine, where the origin got 89-100% of its CPU:
+
+| Build | Downloads per second | Mean | Tagged GB per CPU second of the origin |
+|---|---|---|---|
+| 0.1.0 | 574, 756, 593, 616 | 635 | 4.6-6.5 |
+| 6f251d6, the "New" above | 528, 788, 596, 869 | 695 | 4.2-7.3 |
+| c798396 | 805, 772, 697, 831 | 776 | 6.4-7.4 |
+| c798396 with `tagging.outage_reserve=0s` | 721, 641, 783, 769 | 729 | 5.4-6.8 |
+
+Turning the reserve off gains nothing. That fits the design: a download of 8 MB builds it only after 2.75 s, and only while no other
+sweep waits in its queue. One build's runs differ by up to 65%, so four runs cannot exclude a difference of 12%. The unchanged benchmark, at a
+load average of up to 78, gave 257-684 for 0.1.0 and 420-677 for c798396. Nothing was changed; it needs more runs on an idle machine.
 
 ## The cap
 
