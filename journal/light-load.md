@@ -22,7 +22,19 @@ was not in memory added a lookup thread and a loader thread, four more.
 
 ## Changes
 
-ABLATION
+Each row adds one change to the row above. `small-files` on 8 CPUs of an idle Zen 3, three alternating runs, ratio to nginx.
+Every row has the loads on the worker. Its capacity was 3,071 sessions a second, against 1,694 above, so the loads are higher.
+
+| | Warm, 30% | Warm, 80% |
+|---|---|---|
+| Origins in rotation | 0.89 (0.79-0.91) | 1.21 (1.17-1.24) |
+| Concentration | 0.83 (0.70-0.91) | 1.14 (1.03-1.20) |
+| Input every 4 ms | 1.01 (0.98-1.13) | 1.35 (1.33-1.40) |
+| Output waits for the barrier | 1.06 (0.92-1.12) | 1.41 (1.23-1.42) |
+| [Handshakes on rustls](tls-library.md#third-pass-rustls-for-the-common-handshake) | **1.25** (1.23-1.43) | **1.69** (1.61-1.88) |
+| The same with input every 2 ms | 0.97 (0.82-1.12) | 1.47 (1.42-1.55) |
+
+Concentration gains nothing on this traffic, and the ranges do not separate the output's wait from the row above it.
 
 ### Loads and lookups on the worker
 
@@ -63,6 +75,20 @@ clients could notice.
 
 Three idle origins took 0.1 cores, a quarter of their total at 30% of the long tail. Each RPC connection had its own 250 ms
 timer; they now share one. That was not measured apart. Raft's heartbeats, five per election timeout, remain.
+
+### The outage reserve and shared scans
+
+The first `hot-image` run with [outage reserves](outages.md) gave 1.5x nginx on Zen 3, at 3.0 tagged bytes per delivered byte.
+The workload held its clients back for 15 s, so their mean rates, and with them the reserves, were still growing a minute later.
+It no longer does. A second cause was in the product: the reserve followed the higher of the mean and the recent rate, and two
+minutes times the jitter of the latter is more than the distance within which downloads share a scan. One origin, 2,000
+clients, HMAC-SHA1, development profile, three runs side by side on a shared Zen 5:
+
+| | GB per CPU-second | Tagged per delivered byte |
+|---|---|---|
+| No reserve | 7.99 | 1.12 |
+| The higher rate | 6.29 | 1.10 |
+| **The recent rate only from 2.5 times the mean** | 7.67 | 0.98 |
 
 ## Not kept or not built
 

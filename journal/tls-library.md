@@ -100,7 +100,8 @@ rustls gets a ClientHello only if it arrives as one whole record and selects `sp
 rustls then refuses it (no X25519, an invalid name, no signature algorithms), nothing has been sent and OpenSSL starts over.
 RSA stays on OpenSSL, since the signature is most of its cost. The price is two libraries on the path of untrusted input.
 
-RUSTLS
+By itself the change took `small-files` from 1.06x nginx (0.92-1.12) to 1.25x (1.23-1.43) at 30% load, and from 1.41x
+(1.23-1.42) to 1.69x (1.61-1.88) at 80%, in three alternating runs on Zen 3.
 
 Wrong guess: that the order of `kx_groups` is the server's preference. With P-256 in the list, rustls chose it over X25519,
 and three tests failed. The list now has X25519 alone.
