@@ -110,3 +110,9 @@ clients, HMAC-SHA1, development profile, three runs side by side on a shared Zen
 - **Small files and the long tail.** Wake-ups, as above. Every request needs a barrier, and so a second origin.
 - **Cold long tail.** The origin sends 42% of the delivered bytes over TLS itself, after reading and verifying them, and
   tags all of them. Its control threads alone cost about as much as nginx does in all.
+- **Warm packages did not improve:** 1.22x against 1.25x for commit 0bbc685, on Zen 5. The session p99 of small files at 30% is
+  48 ms against nginx's 9, as it was before. Tagging short bulk tasks on an idle worker would save two of three wake-ups per
+  credit, about 15% by the profile, and was not built.
+- **The hot image** is at 6.4 and 4.4 GB per CPU-second against the shared kernels' 12 and 4.8. nginx reached 1.3 to 1.6 in
+  those runs, so the targets of 10x and 5x lie above both rooflines there. With 8 origins and 2,100 clients, HMAC had 58% of the
+  busiest origin's samples, and each idle origin took 0.03 cores: together a third of the 0.65 that 4 GB per CPU-second allows.
