@@ -76,3 +76,10 @@ A 256 MiB image through a cold edge, in the emulated wide-area benchmark on a sh
   and shared the paths. It then gains only 25% per eight round trips, and a segment took up to 5 s. After 1 MiB it is still in start-up, with a window of 1 MB.
   Wrong guesses on the way: bursts of read-ahead, the receive window (an 8 MiB `tcp_rmem` default gave 7.9-8.4 s), and staggering the openings by 150 ms (6.2-7.7 s).
 - The first padding budget was 48 MiB per edge, which is 360 MB per gateway when 300 edges restart. It is now set per gateway.
+
+## At 300 edges
+
+docs/wide-area.md has the figures. The median wait fell to an eighth, with the choice of origin and regional barriers, which were not timed apart from fill.
+The cold p99 only just halved, and varied from 0.5 to 1.1 s. In the first run it was 0.12 to 0.56 s on 22 of the 34 edge machines, and 0.6 to 3.5 s on 12, of which 11 were served by
+one site's gateways. Edge machines peaked at 3.5 of 4 cores, so the concentration on gateways is the likely cause; they were not profiled. Fills were hedged 220 to 800 times per run, against 2,800
+in release 0.1, but peers were avoided as slow 31 to 200 times, against 45 to 62. Sending large files through all edges when gateways are busy was not tried.
