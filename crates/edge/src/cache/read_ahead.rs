@@ -127,6 +127,13 @@ impl Window {
         first_index..self.next_index
     }
 
+    /// Charges a chunk that is requested before the first access, while half of the budget is free.
+    pub fn try_reserve_first_chunk(&mut self) -> bool {
+        let has_room = self.budget.used_chunk_count.load(Relaxed) < self.budget.chunk_limit / 2;
+        self.set_chunk_count(has_room.into());
+        has_room
+    }
+
     fn set_chunk_count(&mut self, chunk_count: u64) {
         self.budget
             .used_chunk_count

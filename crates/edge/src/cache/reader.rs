@@ -103,7 +103,15 @@ impl Reader {
         let request = self.create_request(self.range.start / CHUNK_SIZE, true);
         let is_on_disk =
             || (self.cache.0.disk).contains(&FileKey::from_segment(&request.unit.segment()));
-        if self.cache.peek_chunk(request).is_none() && !is_on_disk() {
+        if self.cache.peek_chunk(request).is_some() || is_on_disk() {
+            return;
+        }
+        if request.unit.is_excerpt() {
+            // An excerpt is not stored, so it is filled again if it is evicted before its read.
+            if self.open_window(Instant::now()).try_reserve_first_chunk() {
+                self.cache.read_chunk_ahead(request);
+            }
+        } else {
             self.cache.read_chunk_ahead(request);
             self.extend_read_ahead(request.index, Access::Absent);
         }
@@ -220,16 +228,21 @@ impl Reader {
         .when(is_retryable)
     }
 
+    fn open_window(&mut self, now: Instant) -> &mut Window {
+        self.window.get_or_insert_with(|| {
+            let end_index = self.range.end.div_ceil(CHUNK_SIZE);
+            Window::new(self.cache.0.read_ahead_budget.clone(), end_index, now)
+        })
+    }
+
     fn extend_read_ahead(&mut self, index: u64, access: Access) {
         if access == Access::Hit && self.window.is_none() {
             return;
         }
         let now = Instant::now();
-        let window = self.window.get_or_insert_with(|| {
-            let end_index = self.range.end.div_ceil(CHUNK_SIZE);
-            Window::new(self.cache.0.read_ahead_budget.clone(), end_index, now)
-        });
-        if self.current_index.is_none() {
+        let is_first_read = self.current_index.is_none();
+        let window = self.open_window(now);
+        if is_first_read {
             // The time between a prefetch and the first read says nothing about the consumer.
             window.received_at = now;
         }
