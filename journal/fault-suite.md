@@ -93,6 +93,15 @@ running edges' caches were damaged, which cut none of 74,452 responses.
    had 19 refusals, each after 5 s: such an origin cannot store what was published since. The manual said only that
    it serves. It also logged up to 1,700 failed copies a second.
 
+The results for release 0.1.0 were:
+
+| Run | Faults | Responses checked | Confirmed writes | Violations |
+|---|---|---|---|---|
+| The four runs of `scripts/test-faults`, on one machine | 448 | 1,493,247 | 2,750 | 0 |
+| `splitkey-faults record` on nine machines | 18 power losses, 7 of them of all origins; 10 partitions | 339,384 | 102 | 0 |
+| `splitkey-faults record` beside the scale test | An edge twice, a region and the leader | 168,246 | 132 | 0 |
+| The scale test's own clients | The same | 2,364,238 | 2 | 0 |
+
 ## Mistakes in the suite
 
 - The first model of unsatisfiable ranges reported 64 violations. A 416 has no `Last-Modified`, so the model took

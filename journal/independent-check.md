@@ -45,6 +45,20 @@ most changes collide: a step changes about three URLs. It found no wrong date, a
 
 Its limit: two concurrent publishes are observed only after both. It does not require a date to stay when the content does.
 
+## On separate machines
+
+Three sites shared eight origin machines and four edge machines, on different ports, so one schedule of faults hit a site with 8 origins,
+one with 8 in regions and one with 3. Each had its own recorder, outside every partition: its clients kept reaching a region that was cut off,
+which is where a stale answer would come from. A fourth site, on its own machines, was created and filled by the released binary and then upgraded.
+Nodes had default settings, apart from smaller caches, a `drain_timeout` of 5 s, 30 s of retention and audits every 10 s.
+
+The site with regions answered 1.9 times as many of the same clients' requests as the one without, and confirmed three quarters as many writes.
+
+The schedule was fixed and ran once. Before it, a build of `2db0704` passed 210 faults on one machine (885,909 responses), and one of `7e5bac8`
+passed 20 faults in a cluster mixed with 0.1.0.
+
+Not covered on separate machines: CA rotation, revocation, takedowns, the tag reserve and `consensus.read_group_lease`. Their tests run on one machine.
+
 ## Tests whose expectation changed
 
 Every removed or changed line in a test since 0.1.0 was read, and every removed test matched with its successor. None needed restoring.
