@@ -1,8 +1,8 @@
 //! The memory tier: verified chunks under a scan-resistant policy.
 //!
-//! A chunk that is on disk leaves with its last reader, until it has proved popular. Its buffer is
-//! then reused, whereas a growing tier makes the kernel zero new pages, which costs more than
-//! several reads from the page cache (journal/edge-efficiency.md).
+//! A small segment that is on disk leaves with its last reader, until it has proved popular. Its
+//! buffer is then reused, whereas a growing tier makes the kernel zero new pages. Chunks of bulk
+//! segments stay from their first read, because most are read again (journal/edge-efficiency.md).
 
 use std::{
     hash::BuildHasher,
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 use splitkey_link::fill::FillUnit;
-use splitkey_store::{BlobRef, Proof};
+use splitkey_store::{BlobRef, Proof, Segment};
 
 use super::{GHOST_FRACTION, disk_index::FileKey, metrics::Tier};
 
@@ -80,7 +80,7 @@ impl Chunk {
             provenance,
             reader_count: 0.into(),
             user_count: 0.into(),
-            is_transient: (provenance != Provenance::Fill).into(),
+            is_transient: (provenance != Provenance::Fill && !key.is_bulk()).into(),
         })
     }
 
@@ -95,7 +95,8 @@ impl Chunk {
 
     /// Returns `None` for a chunk that stays in memory anyway.
     pub fn begin_use(self: &Arc<Self>, earlier_reader_count: u64) -> Option<ChunkUse> {
-        let may_leave = self.provenance == Provenance::Fill || self.is_transient.load(Relaxed);
+        let may_leave = self.provenance == Provenance::Fill && !self.key.is_bulk()
+            || self.is_transient.load(Relaxed);
         (may_leave && earlier_reader_count < RETENTION_READ_COUNT).then(|| {
             self.user_count.fetch_add(1, SeqCst);
             ChunkUse(Arc::downgrade(self))
@@ -138,6 +139,10 @@ pub(super) struct ChunkKey {
 }
 
 impl ChunkKey {
+    fn is_bulk(&self) -> bool {
+        FillUnit::from(Segment::from_offset(self.blob, self.start)).is_bulk()
+    }
+
     /// Names the chunk of `unit` that starts at the blob offset `start`.
     pub fn new(unit: FillUnit, start: u64) -> Self {
         Self {
@@ -219,7 +224,7 @@ impl MemoryTier {
 
     /// Records that a filled chunk has been written to disk.
     pub fn record_stored(&self, chunk: &Chunk) {
-        chunk.is_transient.store(true, SeqCst);
+        chunk.is_transient.store(!chunk.key.is_bulk(), SeqCst);
         if chunk.user_count.load(SeqCst) == 0 && chunk.reader_count.load(Relaxed) > 0 {
             self.remove_if_transient(chunk);
         }

@@ -516,23 +516,25 @@ async fn scan_of_small_segments_stays_within_the_disk_and_spares_those_with_hits
 }
 
 #[tokio::test]
-async fn stored_content_stays_in_memory_only_once_it_is_popular() {
+async fn small_segment_stays_in_memory_only_once_it_is_popular() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(1024, 64);
     let contents = [1000, 2 * SEGMENT_SIZE].map(|size| fixture.insert_content(size).1);
     assert_eq!(fixture.count_fills(&cache, &contents).await, 3);
-    assert_eq!(cache.get_statistics().memory_used_bytes, 0);
+    // Each of the 16 bulk chunks is charged 512 bytes beyond its content.
+    let bulk_size = 2 * SEGMENT_SIZE + 16 * 512;
+    assert_eq!(cache.get_statistics().memory_used_bytes, bulk_size);
     for _ in 0..7 {
         assert_eq!(fixture.count_fills(&cache, &contents).await, 0);
     }
-    assert!(cache.get_statistics().memory_used_bytes > 2 * SEGMENT_SIZE + 1000);
+    assert!(cache.get_statistics().memory_used_bytes > bulk_size + 1000);
 }
 
 #[tokio::test]
 async fn content_that_the_disk_cannot_keep_stays_in_memory() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(8, 256);
-    let contents = fixture.insert_contents(30, 1 << 20);
+    let contents = fixture.insert_contents(120, 250_000);
     for _ in 0..2 {
         fixture.count_fills(&cache, &contents).await;
     }
@@ -541,5 +543,5 @@ async fn content_that_the_disk_cannot_keep_stays_in_memory() {
         fixture.count_fills(&cache, &contents).await;
     }
     // Those that were on disk during the second pass may be filled once more.
-    assert!(fixture.fetch_count.load(SeqCst) <= earlier_count + 8);
+    assert!(fixture.fetch_count.load(SeqCst) <= earlier_count + 33);
 }
