@@ -48,11 +48,26 @@ The two changes of the second row were not timed apart. Presumably small files g
 | A pool of buffers | Nothing to recycle until the tier is full. After that the allocator already does it |
 | `MIMALLOC_PURGE_DELAY=-1` | No gain that the order of the runs does not explain |
 | `O_DIRECT` writes, with memory as the only copy | Every second read of the long tail would wait for the disk |
-| A chunk leaves with its last reader until its eighth read (chosen) | Each filled byte takes one new page, in the page cache, as with nginx. Warm packages lose up to 10% to reads from the page cache |
+| A chunk leaves with its last reader until its eighth read (chosen for small segments; see below) | Each filled byte takes one new page, in the page cache, as with nginx. Warm packages lose up to 10% to reads from the page cache |
 
 Eight is where the reads from the page cache have cost about as much as a new page does here. On hardware without host faults the best value is nearer two.
 
 Writing a segment with one `writev` was a mistake: ext4 then takes a 2 MiB folio, and zeroing those was 23% of a cold edge against 8% with one write per chunk.
+
+### A regression on warm packages
+
+The rule first applied to every chunk, on the strength of the first table. On Zen 5 with the full corpus it doubled cold packages (1.8 to 2.0 times release 0.1, which ran first),
+but **warm packages fell to 0.5 to 0.6 times**, saturated too. The pages were not saved, only taken later: most bulk bytes do reach their eighth read. Thresholds side by side on Zen 3, one run each:
+
+| Reads until a chunk stays | 1 | 2 | 3 | 8 |
+|---|---|---|---|---|
+| Cold | 0.157 | 0.162 | 0.176 | 0.190 |
+| Warm, 80% | 0.61 | 0.49 | 0.47 | 0.47 |
+| Saturated | 0.84 | 0.88 | 0.76 | 0.70 |
+
+Chunks of bulk segments now stay from their first read again. Warm packages are 1.03 to 1.34 times release 0.1 on Zen 5, and 0.95 to 1.14 on Zen 3. The cold gain on packages is gone
+(0.73 to 0.81 times when this build runs first, 1.23 side by side), and the warm long tail fell from 0.36 to 0.25 times nginx, in a build without LTO. A threshold that followed the
+price of a new page might have both.
 
 ### Packs
 
