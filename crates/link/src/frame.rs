@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, TryGetError};
+use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobHash, BlobRef};
 
 /// Chosen by the edge, strictly increasing on each link.
@@ -32,6 +33,15 @@ pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
 pub const PIPELINE_WINDOW: u64 = 2 << 20;
 /// Set in the value of a `Ping` by an edge that understands `Load` frames.
 pub const LOAD_PING_FLAG: u64 = 1 << 63;
+/// Set in the value of a `Ping` by an edge that understands the frames of version 2. The origin
+/// answers the first such ping with `Version`.
+pub const VERSION_PING_FLAG: u64 = 1 << 62;
+/// Version 1 is that of release 0.2.0, which closes a link on any frame of version 2.
+pub const LINK_VERSION: u8 = 2;
+
+/// Names a descriptor: the remaining records of a long response, which any origin can tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DescriptorId(pub [u8; 16]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
@@ -69,6 +79,25 @@ pub enum EdgeFrame<'a> {
     Ping(u64),
     /// Link frame: the edge is shutting down, so close each connection after its current response.
     Drain,
+    /// Version 2. Opens a connection that carries only a descriptor's records.
+    Attach(Attach),
+    /// Version 2. Like `Close`, but the download continues from another origin.
+    Detach,
+}
+
+/// Asks an origin for a descriptor's records. All values are the edge's claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attach {
+    pub id: DescriptorId,
+    /// The first record that the edge lacks.
+    pub record_index: u64,
+    /// Plaintext bytes before that record that the edge has yet to write. The connection's credits
+    /// start at 0 and include them.
+    pub queued_length: u64,
+    /// The client's rate, or 0 if it is unknown.
+    pub bytes_per_second: u64,
+    /// The previous origin still sends tags, so a refusal delays nothing.
+    pub is_optional: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +106,7 @@ pub enum CloseReason {
     Finished = 0,
     /// Reset the connection at once.
     Aborted = 1,
-    /// The origin sent nothing on this connection, so another origin may take it.
+    /// Another origin may take the connection, because it has had no output or has a descriptor.
     Refused = 2,
     /// The client reported `bad_record_mac`: reset the connection.
     BadRecordMac = 3,
@@ -156,6 +185,16 @@ pub enum OriginFrame<'a> {
     Pong(u64),
     /// Link frame, sent only after a `Ping` with [`LOAD_PING_FLAG`].
     Load(OriginLoad),
+    /// Link frame: the version that both sides use from here on.
+    Version(u8),
+    /// Version 2. The connection's later records, close_notify included, are those of descriptor
+    /// `id` from index 0.
+    Descriptor {
+        id: DescriptorId,
+        record_count: u64,
+    },
+    /// Version 2. Accepts an `Attach`, and precedes its records.
+    Attached,
 }
 
 impl<'a> EdgeFrame<'a> {
@@ -188,6 +227,15 @@ impl<'a> EdgeFrame<'a> {
                     0x06
                 }
                 Self::Drain => 0x07,
+                Self::Attach(attach) => {
+                    payload.put_slice(&attach.id.0);
+                    payload.put_u64(attach.record_index);
+                    payload.put_u64(attach.queued_length);
+                    payload.put_u64(attach.bytes_per_second);
+                    payload.put_u8(attach.is_optional.into());
+                    0x08
+                }
+                Self::Detach => 0x09,
             },
         );
     }
@@ -210,6 +258,14 @@ impl<'a> EdgeFrame<'a> {
                 0x05 => Self::Close,
                 0x06 => Self::Ping(payload.try_get_u64()?),
                 0x07 => Self::Drain,
+                0x08 => Self::Attach(Attach {
+                    id: DescriptorId(*take_array(payload)?),
+                    record_index: payload.try_get_u64()?,
+                    queued_length: payload.try_get_u64()?,
+                    bytes_per_second: payload.try_get_u64()?,
+                    is_optional: payload.try_get_u8()? != 0,
+                }),
+                0x09 => Self::Detach,
                 _ => return Err(FrameError::UnknownKind(kind)),
             })
         })
@@ -274,6 +330,16 @@ impl<'a> OriginFrame<'a> {
                     payload.put_slice(&[load.rank, load.ranked_share, load.share.get()]);
                     0x89
                 }
+                Self::Version(version) => {
+                    payload.put_u8(version);
+                    0x8a
+                }
+                Self::Descriptor { id, record_count } => {
+                    payload.put_slice(&id.0);
+                    payload.put_u64(record_count);
+                    0x8b
+                }
+                Self::Attached => 0x8c,
             },
         );
     }
@@ -328,6 +394,12 @@ impl<'a> OriginFrame<'a> {
                     ranked_share: payload.try_get_u8()?,
                     share: NonZeroU8::new(payload.try_get_u8()?).ok_or(FrameError::Malformed)?,
                 }),
+                0x8a => Self::Version(payload.try_get_u8()?),
+                0x8b => Self::Descriptor {
+                    id: DescriptorId(*take_array(payload)?),
+                    record_count: payload.try_get_u64()?,
+                },
+                0x8c => Self::Attached,
                 _ => return Err(FrameError::UnknownKind(kind)),
             })
         })

@@ -78,7 +78,7 @@ fn receive_frames(link: &mut RawLink) -> io::Result<Received> {
             OriginFrame::Close(reason) => received.close_reason = Some(reason),
             OriginFrame::Pong(_) => break,
             OriginFrame::InputCredit { .. } | OriginFrame::Status { .. } => {}
-            OriginFrame::Load(_) => panic!("an edge whose pings lack the flag got a Load frame"),
+            _ => panic!("an edge whose pings have no flags got a frame that requires one"),
         }
     }
     Ok(received)

@@ -5,7 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use splitkey_link::frame::{ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, SUCCESSOR_PONG};
+use splitkey_link::frame::{
+    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, SUCCESSOR_PONG, VERSION_PING_FLAG,
+};
 
 use super::{RelayConfig, selection::Candidate};
 
@@ -94,7 +96,7 @@ impl Link {
             has_successor: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
-            last_ping: (LOAD_PING_FLAG, now),
+            last_ping: (LOAD_PING_FLAG | VERSION_PING_FLAG, now),
             min_round_trip: None,
         };
         link.send_ping(now);

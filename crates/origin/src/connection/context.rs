@@ -25,6 +25,8 @@ pub(crate) struct Peer {
     pub share: EdgeShare,
     pub tag_link: LinkId,
     pub output: FrameQueue,
+    /// The newest version of the frames that the edge understands.
+    pub link_version: u8,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
     pub controller: Controller,

@@ -14,7 +14,8 @@ use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
     frame::{
-        ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, OriginFrame, OriginLoad, SUCCESSOR_PONG,
+        ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame, OriginLoad,
+        SUCCESSOR_PONG, VERSION_PING_FLAG,
     },
 };
 use splitkey_store::BlobRef;
@@ -152,6 +153,7 @@ impl Engine {
             recorder: self.environment.evidence.create_recorder(&identity.name),
             identity,
             output: Default::default(),
+            link_version: 1,
             is_draining: false,
             controller: Default::default(),
             response_count: 0,
@@ -221,6 +223,11 @@ impl Engine {
             let link = &mut self.links[index];
             match (frame, link.connections.get(&id).copied()) {
                 (EdgeFrame::Ping(value), _) => {
+                    if value & VERSION_PING_FLAG != 0 && link.peer.link_version < LINK_VERSION {
+                        link.peer.link_version = LINK_VERSION;
+                        let frame = OriginFrame::Version(LINK_VERSION);
+                        link.peer.output.push(SentKind::Control, LINK_ID, frame);
+                    }
                     if value & LOAD_PING_FLAG != 0 {
                         link.announced_load.get_or_insert_default();
                     }
@@ -234,9 +241,10 @@ impl Engine {
                     link.announce_load(self.load);
                     self.open_connection(index, id, client_address, now)?
                 }
+                (EdgeFrame::Attach(_), _) => link.peer.output.push_refusal(id),
                 // The frame crossed this origin's Close.
                 (_, None) => {}
-                (EdgeFrame::Close, Some(key)) => {
+                (EdgeFrame::Close | EdgeFrame::Detach, Some(key)) => {
                     self.remove_connection(key, Ending::ClosedByEdge, now)
                 }
                 (EdgeFrame::ClientEof, Some(key)) => {

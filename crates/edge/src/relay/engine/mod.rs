@@ -205,7 +205,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 self.handle_close(index, link_index, reason, now);
                 return Ok(());
             }
-            OriginFrame::Status { .. } | OriginFrame::Pong(_) | OriginFrame::Load(_) => {
+            OriginFrame::Descriptor { .. } => {}
+            OriginFrame::Attached
+            | OriginFrame::Version(_)
+            | OriginFrame::Status { .. }
+            | OriginFrame::Pong(_)
+            | OriginFrame::Load(_) => {
                 return Err(FrameError::Malformed);
             }
         }
