@@ -12,9 +12,10 @@ use splitkey_catalog::ConsensusConfig;
 use splitkey_http::HttpConfig;
 use splitkey_link::{CredentialFiles, Endpoint};
 use splitkey_replication::PublishingConfig;
+pub use splitkey_tagging::TaggingConfig;
 use splitkey_tls::TlsConfig;
 
-use crate::{access_log::AccessLogConfig, admission::AdmissionConfig, tagging::TaggingConfig};
+use crate::{access_log::AccessLogConfig, admission::AdmissionConfig};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -1,4 +1,4 @@
-//! Origin node: client connections, tag scheduling, admission and the fleet registry.
+//! Origin node: client connections, admission and the fleet registry.
 
 #![forbid(unsafe_code)]
 
@@ -14,4 +14,3 @@ mod metrics;
 pub mod node;
 mod operations;
 pub mod relay;
-pub mod tagging;

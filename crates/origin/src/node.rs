@@ -13,6 +13,7 @@ use splitkey_link::{
 };
 use splitkey_replication::Replicator;
 use splitkey_store::BlobStore;
+use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
 
 use crate::{
@@ -25,7 +26,6 @@ use crate::{
     lease::LeaseFile,
     operations::{self, Reporter, Revocations},
     relay::{self, Relay},
-    tagging::Tagging,
 };
 
 /// Lets the edges learn of a handover, and requests on their open connections get an answer.

@@ -17,9 +17,9 @@ use splitkey_origin::{
     access_log::AccessLog,
     admission::{Admission, AdmissionConfig},
     relay::{Dependencies, Sha256Cache},
-    tagging::{Tagging, TaggingConfig},
 };
 use splitkey_store::{BlobRef, BlobStore};
+use splitkey_tagging::{Tagging, TaggingConfig};
 use splitkey_tls::{CertificateFiles, SiteCertificates, TlsConfig};
 use tempfile::TempDir;
 

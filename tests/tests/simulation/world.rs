@@ -19,8 +19,8 @@ use splitkey_harness::Mode;
 use splitkey_origin::{
     admission::AdmissionConfig,
     relay::{self as origin, InputClock, PendingBarrier},
-    tagging::Tagging,
 };
+use splitkey_tagging::Tagging;
 
 use crate::{
     cache::{Cache, IndexWaker, Misses},

@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use splitkey_tagging::ReservePermit;
+
 use super::{ClientShare, Resource::OutageReserve, budget::Charge};
 
 /// Bytes of content for each byte of the longest tag.
@@ -32,15 +34,14 @@ impl OutageReservePermit {
             undrained_length: 0,
         }
     }
+}
 
-    /// Returns the longest outage reserve that the connection may have.
-    pub fn get_max_length(&self) -> u64 {
+impl ReservePermit for OutageReservePermit {
+    fn get_max_length(&self) -> u64 {
         self.granted_length + STEP
     }
 
-    /// Grows toward `requested_length` as far as the client's share allows, or shrinks to it. Tags
-    /// cannot be taken back, so those that the edge holds stay charged.
-    pub fn resize(&mut self, requested_length: u64, now: Instant) {
+    fn resize(&mut self, requested_length: u64, now: Instant) {
         let length = (requested_length / STEP * STEP).max(self.undrained_length);
         if length == self.granted_length {
             return;
@@ -56,8 +57,7 @@ impl OutageReservePermit {
         });
     }
 
-    /// Records the length of the content that is tagged and not drained.
-    pub fn set_undrained_length(&mut self, length: u64) {
+    fn set_undrained_length(&mut self, length: u64) {
         self.undrained_length = length / STEP * STEP;
     }
 }

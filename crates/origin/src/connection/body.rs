@@ -6,13 +6,14 @@ use bytes::Bytes;
 use splitkey_http::ListingBody;
 use splitkey_link::digest::Part;
 use splitkey_store::BlobPin;
+use splitkey_tagging::TagHandle;
 
 use super::{
     Context, Established, Transition,
     established::Phase,
     transport::{Alert, Transport},
 };
-use crate::{admission::BodyPermit, tagging::TagHandle};
+use crate::admission::BodyPermit;
 
 /// Under a low uplink cap, a slice is as short as a piece of fill.
 const MIN_SLICE_LENGTH: u64 = 1024;

@@ -8,6 +8,7 @@ use std::{
 use splitkey_http::Site;
 use splitkey_link::{PeerIdentity, digest::TokenSigner};
 use splitkey_store::{BlobRef, BlobStore};
+use splitkey_tagging::{LinkId, TagHandle};
 use splitkey_tls::SiteCertificates;
 
 use super::{FrameQueue, Sha256Cache};
@@ -16,7 +17,6 @@ use crate::{
     admission::{Controller, EdgeShare, Refusal},
     evidence::{Evidence, Recorder},
     metrics::{METRICS, ResponseCounts},
-    tagging::{LinkId, TagHandle},
 };
 
 /// The edge at the other end of a link.

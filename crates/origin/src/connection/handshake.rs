@@ -12,7 +12,10 @@ use super::{
     pipeline::compute_burst_length,
     transport::{Alert, OutputLengths},
 };
-use crate::{admission::ClientShare, metrics::SentKind};
+use crate::{
+    admission::{ClientShare, OutageReservePermit},
+    metrics::SentKind,
+};
 
 pub(super) struct Handshaking {
     id: ConnectionId,
@@ -121,7 +124,8 @@ impl Handshaking {
                 if let Some(stream) = transport.get_stream() {
                     let handle = &mut context.environment.handle;
                     handle.set_burst_length(stream, burst_length);
-                    handle.limit_outage_reserve(stream, self.client.clone());
+                    let permit = OutageReservePermit::new(self.client.clone());
+                    handle.limit_outage_reserve(stream, Box::new(permit));
                 }
                 Ok(Some(Established::new(
                     transport,

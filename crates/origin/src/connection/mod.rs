@@ -20,6 +20,7 @@ use std::{net::IpAddr, time::Instant};
 
 use splitkey_link::frame::{CloseReason, ConnectionId};
 use splitkey_store::BlobRef;
+use splitkey_tagging::TagHandle;
 
 use self::handshake::Handshaking;
 pub use self::sha256_cache::Sha256Cache;
@@ -31,7 +32,7 @@ pub(crate) use self::{
     outcomes::Ending,
     transport::Transport,
 };
-use crate::{admission::ConnectionPermit, metrics::METRICS, tagging::TagHandle};
+use crate::{admission::ConnectionPermit, metrics::METRICS};
 
 /// An error closes the connection.
 pub(crate) type Transition<T = ()> = Result<T, CloseReason>;

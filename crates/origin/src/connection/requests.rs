@@ -10,6 +10,7 @@ use splitkey_link::{
     fill::is_bulk,
 };
 use splitkey_store::{BlobRef, Segment};
+use splitkey_tagging::INLINE_LIMIT;
 use splitkey_tls::Mode;
 
 use super::{
@@ -19,10 +20,7 @@ use super::{
     transport::Alert,
     unread::{HEAD_COST, estimate_cost},
 };
-use crate::{
-    admission::{BodyPermit, Queue, Refusal, Stage, Work},
-    tagging::INLINE_LIMIT,
-};
+use crate::admission::{BodyPermit, Queue, Refusal, Stage, Work};
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;

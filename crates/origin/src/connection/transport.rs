@@ -4,13 +4,11 @@ use std::collections::VecDeque;
 
 use splitkey_link::frame::{ConnectionId, OriginFrame, Splice};
 use splitkey_store::{BlobPin, BlobRef};
+use splitkey_tagging::{StreamId, TagHandle};
 use splitkey_tls::{Mode, OrdinarySession, ReadError, RecordReader};
 
 use super::{Context, Peer, Transition, abort};
-use crate::{
-    metrics::{METRICS, SentKind},
-    tagging::{StreamId, TagHandle},
-};
+use crate::metrics::{METRICS, SentKind};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Alert {

@@ -21,6 +21,7 @@ use splitkey_catalog::Catalog;
 use splitkey_http::HttpConfig;
 use splitkey_link::{PeerIdentity, RelayStream, ServerStream, digest::TokenSigner};
 use splitkey_store::BlobStore;
+use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
 use tokio::sync::oneshot;
 
@@ -37,7 +38,6 @@ use crate::{
     access_log::AccessLog,
     admission::{Admission, MAX_LINKS_PER_EDGE},
     evidence::Evidence,
-    tagging::Tagging,
 };
 
 /// What every worker uses.

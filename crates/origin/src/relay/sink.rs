@@ -6,6 +6,7 @@ use slotmap::{KeyData, SlotMap};
 use splitkey_link::frame::OriginFrame;
 use splitkey_record::ContentType;
 use splitkey_store::BlobRef;
+use splitkey_tagging::{ContentError, TagSink};
 
 use super::{
     engine::{ConnectionKey, LinkIndex},
@@ -14,7 +15,6 @@ use super::{
 use crate::{
     connection::{Connection, Peer, Transition, Transport, abort},
     metrics::SentKind,
-    tagging::{ContentError, TagSink},
 };
 
 pub(super) struct FrameSink<'a> {

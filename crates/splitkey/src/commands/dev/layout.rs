@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde_json::json;
 use splitkey_edge::{cache::CacheConfig, config::EdgeConfig};
 use splitkey_link::{Authority, Endpoint, Grant, Role};
-use splitkey_origin::{config::OriginConfig, tagging::TaggingConfig};
+use splitkey_origin::config::{OriginConfig, TaggingConfig};
 
 use super::{Arguments, setting::Setting, site};
 use crate::{

@@ -47,7 +47,7 @@ pub(super) struct ScanBuffer {
 }
 
 /// Holds chunks in anonymous memory, because an evicted page of a mapped file would return unverified.
-pub(super) struct ChunkCache {
+pub struct ChunkCache {
     store: BlobStore,
     chunks: Cache<ChunkKey, Bytes, ChunkWeighter>,
     /// The bytes that can be inserted before evictions begin.
@@ -57,7 +57,7 @@ pub(super) struct ChunkCache {
 }
 
 impl ChunkCache {
-    pub fn new(store: BlobStore, capacity: u64) -> Self {
+    pub(super) fn new(store: BlobStore, capacity: u64) -> Self {
         LazyLock::force(&DISK_READ_BYTES);
         let chunk_count = capacity.div_ceil(CHUNK_SIZE) as usize;
         Self {
@@ -111,7 +111,7 @@ impl ChunkCache {
 
     /// Returns true if inserting the chunk at `start` would evict another one, and it has not
     /// bypassed the cache recently. Content that is read only once is then never inserted.
-    pub fn should_bypass(&self, blob: BlobRef, start: u64) -> bool {
+    pub(super) fn should_bypass(&self, blob: BlobRef, start: u64) -> bool {
         if self.unused_capacity.load(Relaxed) > 0 || self.contains_chunk(blob, start) {
             return false;
         }
@@ -119,12 +119,12 @@ impl ChunkCache {
         self.bypassed_hashes[hash as usize % self.bypassed_hashes.len()].swap(hash, Relaxed) != hash
     }
 
-    pub fn contains_chunk(&self, blob: BlobRef, start: u64) -> bool {
+    pub(super) fn contains_chunk(&self, blob: BlobRef, start: u64) -> bool {
         self.chunks.contains_key(&(blob, start))
     }
 
     /// Blocks to read and verify the chunk at `start`, without inserting it.
-    pub fn read_chunk<'a>(
+    pub(super) fn read_chunk<'a>(
         &self,
         blob: BlobRef,
         start: u64,

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use splitkey_store::{BlobHash, BlobRef};
 
 use super::create_tagger;
-use crate::tagging::{
+use crate::{
     CHUNK_SIZE, StreamId, TaggingConfig,
     demand::{DrainMeter, OUTAGE_RESERVE_FACTOR},
     mailbox::{Mailbox, Recipient},

@@ -40,6 +40,17 @@ pub(super) const OUTAGE_RESERVE_FACTOR: u64 = 32;
 /// read in bursts.
 const MEAN_RATE_PERIOD: Duration = Duration::from_secs(20);
 
+/// One stream's part of the budget for outage reserves. Lengths count bytes of content.
+pub trait ReservePermit: Send {
+    /// Returns the longest outage reserve that the stream may have.
+    fn get_max_length(&self) -> u64;
+    /// Grows toward `requested_length` as far as the budget allows, or shrinks to it. Tags cannot be
+    /// taken back, so those that the edge holds stay charged.
+    fn resize(&mut self, requested_length: u64, now: Instant);
+    /// Records the length that is tagged and not drained.
+    fn set_undrained_length(&mut self, length: u64);
+}
+
 /// Thresholds for the end of the tagged bytes, in ascending order.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Demand {

@@ -20,13 +20,12 @@ use splitkey_record::{
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    CHUNK_SIZE, ContentError, Tagging,
+    CHUNK_SIZE, ContentError, ReservePermit, Tagging,
     load_queue::LoadQueue,
     mailbox::{Mailbox, Message, StreamEvent},
     stream::{Context, Fragment, Output, Stream},
     task::{LoadTask, Requester},
 };
-use crate::admission::{ClientShare, OutageReservePermit};
 
 /// One call of [`TagHandle::run`] takes no more fragments once it has this many bytes: about 0.2 ms.
 const BATCH_SIZE: u64 = 2 * CHUNK_SIZE;
@@ -171,10 +170,10 @@ impl TagHandle {
         }
     }
 
-    /// Charges the stream's outage reserve to `client`, and keeps it within that client's share.
-    pub(crate) fn limit_outage_reserve(&mut self, id: StreamId, client: ClientShare) {
+    /// Charges the stream's outage reserve to `permit`, and keeps it within what that grants.
+    pub fn limit_outage_reserve(&mut self, id: StreamId, permit: Box<dyn ReservePermit>) {
         if let Some(stream) = find_stream(&mut self.links, id) {
-            stream.permit = Some(OutageReservePermit::new(client));
+            stream.permit = Some(permit);
         }
     }
 

@@ -13,13 +13,12 @@ use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
     CHUNK_SIZE, INLINE_LIMIT, StreamId, TagSink, TaggingState,
-    demand::{Demand, DrainMeter},
+    demand::{Demand, DrainMeter, ReservePermit},
     load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
     scheduler::Download,
     task::{LoadTask, Requester},
 };
-use crate::admission::OutageReservePermit;
 
 /// With this many undrained blob ranges, a stream waits for a credit before it starts another.
 const MAX_UNDRAINED_RANGE_COUNT: usize = 1024;
@@ -87,7 +86,7 @@ pub(super) struct Stream {
     drained_length: u64,
     pub meter: DrainMeter,
     /// Without one, only the configuration limits the outage reserve.
-    pub permit: Option<OutageReservePermit>,
+    pub permit: Option<Box<dyn ReservePermit>>,
     /// The end position and pin of each blob range whose content the edge may still have to fetch.
     undrained_pins: VecDeque<(u64, BlobPin)>,
 }
@@ -95,7 +94,7 @@ pub(super) struct Stream {
 /// Returns `meter`'s demand, with the outage reserve that `permit` allows.
 fn get_demand(
     meter: &DrainMeter,
-    permit: &Option<OutageReservePermit>,
+    permit: &Option<Box<dyn ReservePermit>>,
     shared: &TaggingState,
 ) -> Demand {
     let mut demand = meter.get_demand(&shared.config);

@@ -5,6 +5,8 @@
 //! ranges go to the scheduler, whose threads read each chunk of a blob once for all the
 //! connections that are about to need it.
 
+#![forbid(unsafe_code)]
+
 mod cache;
 mod demand;
 mod executor;
@@ -36,11 +38,12 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobRef, BlobStore};
 
 use self::{
-    cache::ChunkCache,
     executor::BulkExecutor,
     scheduler::{PerQueue, Queue, Scheduler},
     task::{BulkTask, LoadTask},
 };
+pub use cache::ChunkCache;
+pub use demand::ReservePermit;
 pub use handle::{LinkId, StreamId, TagHandle, TagSink};
 pub use splitkey_store::ReadError as ContentError;
 
@@ -161,6 +164,10 @@ impl Tagging {
                 .spawn(move || run(&shared))?;
         }
         Ok(())
+    }
+
+    pub fn get_cache(&self) -> &ChunkCache {
+        &self.shared.cache
     }
 
     /// Creates a worker's handle. `waker` asks the worker to call [`TagHandle::run`].

@@ -16,7 +16,7 @@ use splitkey_record::{ContentType, RecordTagger, TagBatch, split_into_records};
 use splitkey_store::{BlobRef, BlobStore};
 
 use super::create_tagger;
-use crate::tagging::{
+use crate::{
     CHUNK_SIZE, ContentError, LinkId, StreamId, TagHandle, TagSink, Tagging, TaggingConfig,
     cache::ChunkCache, scheduler::Queue,
 };
