@@ -198,10 +198,10 @@ impl Command {
                 (changes.iter().map(Change::get_format_version).max()).unwrap_or_default()
             }
             Self::RaiseFormat(version) => *version,
-            Self::RecordHistoryLoss { .. }
-            | Self::BeginScoped { .. }
-            | Self::Abandon { .. }
-            | Self::Extension(_) => FormatVersion::SECOND,
+            Self::RecordHistoryLoss { .. } | Self::BeginScoped { .. } | Self::Abandon { .. } => {
+                FormatVersion::SECOND
+            }
+            Self::Extension(command) => command.get_format_version(),
         }
     }
 }

@@ -6,15 +6,28 @@ use serde::{Deserialize, Serialize};
 
 /// A catalog starts at [`Self::FIRST`]. Its version is the highest that any applied command needs,
 /// and its snapshots have that version, so older origins can read it until the first such command.
+///
+/// At a released version, a command must keep the effect that it has in that release, or origins of
+/// different releases, and a replayed log, would diverge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FormatVersion(pub(super) u64);
 
 impl FormatVersion {
     /// The format of release 0.1.0.
     pub const FIRST: Self = Self(1);
+    /// The format of release 0.2.0.
     pub const SECOND: Self = Self(2);
+    pub const THIRD: Self = Self(3);
     /// The newest format that this build reads and writes.
-    pub const LATEST: Self = Self::SECOND;
+    pub const LATEST: Self = Self::THIRD;
+
+    pub(crate) fn iter_known() -> impl Iterator<Item = Self> {
+        (Self::FIRST.0..=Self::LATEST.0).map(Self)
+    }
+
+    pub(crate) fn get_number(self) -> u64 {
+        self.0
+    }
 }
 
 impl Default for FormatVersion {

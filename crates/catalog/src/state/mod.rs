@@ -25,8 +25,8 @@ use std::{
 pub use command::{
     Change, Command, Content, Entry, FileAttributes, Outcome, Provenance, PublicationId, Rejection,
 };
-use extensions::Extensions;
 pub use extensions::*;
+use extensions::{Extensions, ExtensionsV3};
 pub use format::FormatVersion;
 pub use path::{CatalogPath, Escaped, InvalidPath};
 use publication::Publication;
@@ -82,6 +82,7 @@ pub struct CatalogState {
     coordination: Arc<Coordination>,
     format_version: FormatVersion,
     extensions: Extensions,
+    extensions_v3: ExtensionsV3,
 }
 
 impl CatalogState {
@@ -91,6 +92,11 @@ impl CatalogState {
 
     pub fn get_format_version(&self) -> FormatVersion {
         self.format_version
+    }
+
+    /// Whether commands have their effect of format 3, and may change `extensions_v3`.
+    pub fn has_third_format(&self) -> bool {
+        self.format_version >= FormatVersion::THIRD
     }
 
     /// Returns a date that no response has exceeded so far.

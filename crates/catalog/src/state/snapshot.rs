@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Coordination, Entry, Extensions, FormatVersion, Generation,
-    Provenance, PublicationId, Tree,
+    CatalogPath, CatalogState, Coordination, Entry, Extensions, ExtensionsV3, FormatVersion,
+    Generation, Provenance, PublicationId, Tree,
     history::{FormerContent, SymlinkTargets},
     publication::PublicationDetails,
     symlink_dates::SymlinkDate,
@@ -24,7 +24,7 @@ use super::{
 
 const BATCH_SIZE: usize = 256 * 1024;
 
-/// The variants after `End` are written only in format 2.
+/// The variants after `End` need format 2, and those after `Extensions` format 3.
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
     /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
@@ -62,6 +62,7 @@ enum Record<'a> {
         takedowns_changed_at: u64,
     },
     Extensions(Box<Extensions>),
+    ExtensionsV3(Box<ExtensionsV3>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -191,6 +192,9 @@ impl CatalogState {
             })?;
             writer.write_record(&Record::Extensions(self.extensions.clone().into()))?;
         }
+        if self.has_third_format() {
+            writer.write_record(&Record::ExtensionsV3(self.extensions_v3.clone().into()))?;
+        }
         writer.write_record(&Record::End {
             immutable_prefixes: self.site.immutable_prefixes.clone(),
             coordination: self.coordination.clone(),
@@ -305,6 +309,7 @@ impl CatalogState {
                 site.takedowns_changed_at = takedowns_changed_at;
             }
             Record::Extensions(extensions) => self.extensions = *extensions,
+            Record::ExtensionsV3(extensions) => self.extensions_v3 = *extensions,
             Record::End {
                 immutable_prefixes,
                 coordination,

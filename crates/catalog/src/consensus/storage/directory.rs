@@ -12,8 +12,6 @@ use crate::{consensus::metrics::METRICS, state::FormatVersion};
 pub const LOG_FILE: &str = "log";
 pub const SNAPSHOT_FILE: &str = "snapshot";
 const FORMAT_NAME: &str = "splitkey-catalog";
-const FIRST_FORMAT_MARKER: &str = "FORMAT-splitkey-catalog-1";
-const SECOND_FORMAT_MARKER: &str = "FORMAT-splitkey-catalog-2";
 /// A failed write is repeated until it succeeds. Meanwhile the origin acknowledges no entry, but it
 /// still votes and serves.
 pub const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,24 +22,30 @@ pub struct Directory {
     pub handle: File,
 }
 
+fn get_marker_path(directory: &Path, version: FormatVersion) -> PathBuf {
+    directory.join(format!("FORMAT-{FORMAT_NAME}-{version}"))
+}
+
+fn find_marked_version(directory: &Path) -> Option<FormatVersion> {
+    FormatVersion::iter_known().find(|version| get_marker_path(directory, *version).exists())
+}
+
 /// Creates `path` with the marker of format 1, or checks that it has a known marker.
 pub fn check_format_marker(path: &Path) -> io::Result<()> {
-    let version = if path.join(SECOND_FORMAT_MARKER).exists() {
-        2
-    } else {
-        1
-    };
-    splitkey_store::check_format_version(path, FORMAT_NAME, version)
+    let version = find_marked_version(path).unwrap_or_default();
+    splitkey_store::check_format_version(path, FORMAT_NAME, version.get_number() as u32)
 }
 
 impl Directory {
-    /// Makes release 0.1.0 refuse files of a later format, which it would take for damaged.
+    /// Makes an earlier release refuse files of format `version`, which it would take for damaged.
     pub fn update_format_marker(&self, version: FormatVersion) -> io::Result<()> {
-        let first_marker = self.path.join(FIRST_FORMAT_MARKER);
-        if version == FormatVersion::FIRST || !first_marker.exists() {
+        let Some(marked) = find_marked_version(&self.path).filter(|marked| *marked < version)
+        else {
             return Ok(());
-        }
-        fs::rename(first_marker, self.path.join(SECOND_FORMAT_MARKER))?;
+        };
+        let [old_path, new_path] =
+            [marked, version].map(|version| get_marker_path(&self.path, version));
+        fs::rename(old_path, new_path)?;
         self.handle.sync_all()
     }
 

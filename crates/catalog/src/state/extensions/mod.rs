@@ -1,11 +1,11 @@
-//! Replicated state beside the tree, and the commands that change it. Both need catalog format 2.
+//! Replicated state beside the tree, and the commands that change it.
 //!
 //! An extension is a file in this directory with its state, its command, and an `impl CatalogState`
 //! that reads the one and applies the other. Here it takes a field, a variant and a match arm. The
 //! snapshot and the upgrade gate then cover it.
 //!
-//! postcard encodes by position. Once a format is released, any change to these types needs the
-//! next [`FormatVersion`](super::FormatVersion) and a reader for the previous one.
+//! postcard encodes by position. The fields and variants of a released [`FormatVersion`] never
+//! change: state goes into the struct of the next format, and commands after the last variant.
 
 mod placements;
 mod read_groups;
@@ -18,9 +18,9 @@ pub use read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups};
 use serde::{Deserialize, Serialize};
 use splitkey_link::Placement;
 
-use super::{CatalogState, Outcome};
+use super::{CatalogState, FormatVersion, Outcome};
 
-/// Each field must be cheap to clone.
+/// The state that format 2 added. Each field must be cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Extensions {
     placements: placements::Placements,
@@ -28,6 +28,11 @@ pub(super) struct Extensions {
     site_settings: Arc<str>,
     root_history: Arc<site_settings::RootHistory>,
 }
+
+/// The state that format 3 added. Each field must be cheap to clone, and must keep its default value
+/// until [`CatalogState::has_third_format`], because earlier snapshots omit it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ExtensionsV3 {}
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +48,19 @@ pub enum ExtensionCommand {
 }
 
 impl ExtensionCommand {
+    /// Returns the first format in which origins understand this command.
+    pub(super) fn get_format_version(&self) -> FormatVersion {
+        match self {
+            Self::ReadGroups(ReadGroupCommand::Commit(_, prepared)) => {
+                prepared.get_format_version().max(FormatVersion::SECOND)
+            }
+            Self::AssignPlacement(..)
+            | Self::PinPlacement(..)
+            | Self::ReadGroups(_)
+            | Self::SetSiteSettings { .. } => FormatVersion::SECOND,
+        }
+    }
+
     /// Returns whether read groups must acknowledge a `Prepare` before it. It then fails while a
     /// whole group is silent.
     fn changes_responses(&self) -> bool {
