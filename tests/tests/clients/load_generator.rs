@@ -121,7 +121,8 @@ fn paced_downloads_resume_at_another_edge() -> Result<()> {
 #[test]
 fn deployed_benchmark_checks_sessions_beside_publishes_and_reports_every_phase() -> Result<()> {
     let arguments = "bench-deployed packages --servers splitkey --edges 2 --rounds 1 --scale 0.01 \
-        --threads 1 --capacity 200 --phases cold-50,warm-50 --duration 1s --publish-interval 200ms";
+        --threads 1 --capacity 200 --phases cold-50,warm-50,hits --duration 1s --unpinned \
+        --publish-interval 200ms";
     let output = Command::new(find_binary("splitkey-load")?)
         .args(arguments.split_whitespace())
         .run_checked()?;
@@ -131,7 +132,7 @@ fn deployed_benchmark_checks_sessions_beside_publishes_and_reports_every_phase()
             .filter_map(|line| line.trim().strip_prefix(name));
         Vec::from_iter(lines.filter_map(|rest| rest.split_whitespace().next()?.parse().ok()))
     };
-    assert_eq!(list_values("origin GB/CPU-s").len(), 2, "{output}");
+    assert_eq!(list_values("origin GB/CPU-s").len(), 3, "{output}");
     assert!(
         matches!(list_values("fill/distinct bytes")[..], [ratio] if ratio >= 0.99),
         "{output}"

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use splitkey_harness::{
@@ -14,13 +14,14 @@ use splitkey_harness::{
 };
 
 use super::DeployedBenchmarkOptions;
-use crate::benchmark::measurement::sum_cpu_seconds;
+use super::isolation::{CpuAllocation, evict_files};
+use crate::benchmark::measurement::{Figures, sum_cpu_seconds};
 use crate::benchmark::nginx::{Nginx, NginxContent, NginxSettings};
 use crate::generator::sessions::Site;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum ServerKind {
-    /// nginx serves the files itself, with as many workers as all origins have
+    /// nginx serves the files itself, with one worker for each origin
     Nginx,
     /// In front of that nginx, one caching nginx takes the place of each edge
     NginxCache,
@@ -39,15 +40,12 @@ pub struct Deployment {
     pub roles: Vec<(&'static str, Vec<Arc<Process>>)>,
     /// The version of the last confirmed publish. It stays 0 for nginx, which promises no freshness.
     pub confirmed_version: AtomicU32,
+    /// The cost of publishing the corpus. Empty for nginx.
+    pub publish_figures: Figures,
     servers: Servers,
     tree: PathBuf,
     last_version: AtomicU32,
     update_group: ProcessGroup,
-}
-
-/// The workers that `splitkey dev` gives each of `node_count` nodes.
-fn compute_worker_count(node_count: usize) -> Result<usize> {
-    Ok((std::thread::available_parallelism()?.get() / 2 / node_count).clamp(1, 4))
 }
 
 fn start_nginx(
@@ -64,12 +62,11 @@ fn start_nginx(
         let group = ProcessGroup::create(&options.directory)?;
         Nginx::start(&options.nginx, &settings, content, group)
     };
-    let origin_count = options.cluster.origins;
-    let worker_count = origin_count * compute_worker_count(origin_count)?;
+    let worker_count = options.cluster.origins;
     let mut servers = vec![start_server(worker_count, NginxContent::Tree(tree))?];
     for _ in 0..cache_count {
         let content = NginxContent::CacheOf(servers[0].target.addresses[0]);
-        servers.push(start_server(compute_worker_count(cache_count)?, content)?);
+        servers.push(start_server(1, content)?);
     }
     Ok(servers)
 }
@@ -82,15 +79,21 @@ impl Deployment {
         binary: &Path,
         site: &Site,
         tree: &Path,
+        cpus: &CpuAllocation,
     ) -> Result<Self> {
+        let mut publish_figures = Figures::new();
         let update_group = ProcessGroup::create(&options.directory)?;
         site.write_update(tree, 1)?;
         let (target, roles, servers) = if kind == ServerKind::Splitkey {
             site.write_update(&update_group.directory, 1)?;
             let group = ProcessGroup::create(&options.directory)?;
-            let cluster =
-                DevCluster::start(binary, &options.cluster, &update_group.directory, group)?;
+            let mut settings = options.cluster.clone();
+            settings.origin_set.insert(0, "workers=1".into());
+            settings.edge_set.insert(0, "relay.workers=1".into());
+            let cluster = DevCluster::start(binary, &settings, &update_group.directory, group)?;
+            let start_time = Instant::now();
             publish_directory(&cluster, tree)?;
+            publish_figures.push(("seconds".into(), start_time.elapsed().as_secs_f64()));
             let get_processes = |nodes: &[Node]| nodes.iter().map(Node::get_process).collect();
             let roles = vec![
                 ("origin", get_processes(&cluster.origins)),
@@ -112,7 +115,8 @@ impl Deployment {
             let roles = vec![("nginx", servers[0].workers.clone())];
             (servers[0].target.clone(), roles, Servers::Nginx(servers))
         };
-        let deployment = Self {
+        let mut deployment = Self {
+            publish_figures,
             target,
             roles,
             confirmed_version: AtomicU32::new(0),
@@ -122,7 +126,23 @@ impl Deployment {
             update_group,
         };
         deployment.wait_until_idle()?;
+        if kind == ServerKind::Splitkey {
+            let cpu_seconds = sum_cpu_seconds(&deployment.roles[0].1)?;
+            (deployment.publish_figures).push(("origin CPU seconds".into(), cpu_seconds));
+        }
+        for (role, processes) in &deployment.roles {
+            let first_index = usize::from(*role == "edge") * options.cluster.origins;
+            cpus.pin_servers(processes, first_index)?;
+        }
         Ok(deployment)
+    }
+
+    /// Drops the corpus of the origins, or of the file server, from the page cache.
+    pub fn evict_corpus(&self) -> Result<()> {
+        match &self.servers {
+            Servers::Nginx(_) => evict_files(&self.tree),
+            Servers::Splitkey(cluster) => evict_files(&cluster.state_directory),
+        }
     }
 
     /// A confirmed publish is on a majority of the origins, and the others are still copying it.

@@ -2,6 +2,8 @@
 //! settings, beside nginx alone and nginx behind nginx caches.
 
 mod deployment;
+mod isolation;
+mod kernel;
 mod phase;
 
 use std::num::NonZeroU64;
@@ -12,13 +14,14 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use deployment::{Deployment, ServerKind};
 use humantime::parse_duration;
+use isolation::{CpuAllocation, drop_kernel_caches, prefault_memory, preload_files};
 use phase::{Phase, PhaseRunner};
 use splitkey_harness::{
     dev_cluster::{ClusterOptions, ProcessGroup, find_binary},
     tls::Mode,
 };
 
-use super::summary::{Series, format_run, print_summary};
+use super::summary::{Series, format_comparison, format_run, print_summary};
 use crate::generator::raise_descriptor_limit;
 use crate::generator::sessions::{Site, Traffic};
 
@@ -40,28 +43,32 @@ pub struct DeployedBenchmarkOptions {
     /// nginx binary, not a wrapper script
     #[arg(long, default_value = "/opt/nginx/sbin/nginx")]
     nginx: PathBuf,
-    /// Servers to measure. Each round starts them anew
+    /// Servers to measure. Each round starts them anew, in a rotated order
     #[arg(
         long,
         value_delimiter = ',',
         default_value = "nginx,nginx-cache,splitkey"
     )]
     servers: Vec<ServerKind>,
-    /// Phases of each run, in order: cold-PERCENT, warm-PERCENT or saturated. PERCENT is of --capacity
-    #[arg(
-        long,
-        value_delimiter = ',',
-        default_value = "cold-30,warm-30,warm-80,saturated"
-    )]
+    /// Phases of each run, in order: cold-PERCENT, warm-PERCENT, saturated or hits. PERCENT is of
+    /// --capacity [default: depends on the traffic]
+    #[arg(long, value_delimiter = ',')]
     phases: Vec<Phase>,
-    /// Sessions per second that are 100% [default: measured on the last server, in a closed loop]
+    /// Do not give each origin, edge and nginx worker a CPU of its own
+    #[arg(long)]
+    unpinned: bool,
+    /// Nothing else runs on this machine: prefault its memory, and drop the kernel's caches before
+    /// each run and before the cold phase of large-corpus. Needs root
+    #[arg(long)]
+    dedicated: bool,
+    /// Sessions per second that are 100% [default: what nginx alone serves in a closed loop]
     #[arg(long)]
     capacity: Option<f64>,
     /// Runs of each server
     #[arg(long, default_value = "3")]
     rounds: NonZeroU64,
     /// Length of a warm or saturated phase, and of the warm-up before the first
-    #[arg(long, default_value = "6s", value_parser = parse_duration)]
+    #[arg(long, default_value = "4s", value_parser = parse_duration)]
     duration: Duration,
     /// Time between publishes, each of which replaces 16 indexes and 20 packages
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
@@ -69,13 +76,13 @@ pub struct DeployedBenchmarkOptions {
     /// What clients offer beside TLS 1.3, which nginx selects
     #[arg(long, default_value = "sha256")]
     mode: Mode,
-    /// Client threads [default: half of the usable CPUs]
+    /// Client threads [default: one for each CPU that no server has]
     #[arg(long)]
     threads: Option<NonZeroU64>,
     /// Multiplies the number of packages and the size of images
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
-    /// Seed of the first round's sessions
+    /// Seed of the first round's sessions and of its order of servers
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Parent of the temporary directories of the corpus and the nodes
@@ -112,25 +119,62 @@ fn get_value_name(value: &impl ValueEnum) -> String {
     (value.to_possible_value()).map_or_else(String::new, |value| value.get_name().into())
 }
 
-pub fn run_deployed_benchmark(options: &DeployedBenchmarkOptions) -> Result<()> {
-    raise_descriptor_limit()?;
-    (options.traffic.iter()).try_for_each(|traffic| run_traffic(options, *traffic))
+/// A cold phase's load is one that nginx caches sustain outside the bursts.
+fn list_default_phases(traffic: Traffic) -> Vec<Phase> {
+    use Phase::{Cold, Hits, Saturated, Warm};
+    match traffic {
+        Traffic::Packages => vec![Cold { load_percent: 30 }, Saturated, Hits],
+        Traffic::SmallFiles => vec![Warm { load_percent: 80 }],
+        Traffic::LongTail => vec![Cold { load_percent: 20 }, Warm { load_percent: 80 }],
+        Traffic::LargeCorpus => vec![Cold { load_percent: 10 }],
+    }
 }
 
-fn run_traffic(options: &DeployedBenchmarkOptions, traffic: Traffic) -> Result<()> {
+pub fn run_deployed_benchmark(options: &DeployedBenchmarkOptions) -> Result<()> {
+    raise_descriptor_limit()?;
+    let process_count = options.cluster.origins + options.cluster.edges;
+    let cpus = CpuAllocation::new(process_count, !options.unpinned)?;
+    let mut comparisons = String::new();
+    for traffic in &options.traffic {
+        comparisons += &run_traffic(options, *traffic, &cpus)?;
+    }
+    print!("\n{comparisons}");
+    Ok(())
+}
+
+/// Prints all figures, and returns one line for each phase and splitkey binary.
+fn run_traffic(
+    options: &DeployedBenchmarkOptions,
+    traffic: Traffic,
+    cpus: &CpuAllocation,
+) -> Result<String> {
     let traffic_name = get_value_name(&traffic);
     let site = Site::new(traffic, options.scale);
+    if options.dedicated {
+        let copy_count = 2 + options.cluster.origins + options.cluster.edges;
+        prefault_memory(site.sum_sizes() * copy_count as u64);
+    }
     let corpus_group = ProcessGroup::create(&options.directory)?;
     let tree = &corpus_group.directory;
     site.write_pool(tree, rand::random())?;
     let servers = options.list_servers()?;
+    let phases = match &options.phases[..] {
+        [] => list_default_phases(traffic),
+        phases => phases.to_vec(),
+    };
 
     let capacity = match options.capacity {
         Some(capacity) => capacity,
         None => {
-            let (_, kind, binary) = servers.last().context("--servers is empty")?;
-            let deployment = Deployment::start(options, *kind, binary, &site, tree)?;
-            PhaseRunner::new(options, &site, &deployment, 0).measure_capacity()?
+            let nginx = Deployment::start(
+                options,
+                ServerKind::Nginx,
+                &options.nginx,
+                &site,
+                tree,
+                cpus,
+            )?;
+            PhaseRunner::new(options, &site, &nginx, cpus, 0).measure_capacity()?
         }
     };
     println!(
@@ -139,19 +183,28 @@ fn run_traffic(options: &DeployedBenchmarkOptions, traffic: Traffic) -> Result<(
         site.sum_sizes() as f64 / 1e9
     );
 
-    let create_series = |(name, ..): &(String, _, _)| Series {
-        name: name.clone(),
-        runs: Vec::new(),
+    let create_all_series = || {
+        Vec::from_iter(servers.iter().map(|(name, ..)| Series {
+            name: name.clone(),
+            runs: Vec::new(),
+        }))
     };
-    let mut series_by_phase: Vec<Vec<Series>> = (options.phases.iter())
-        .map(|_| servers.iter().map(create_series).collect())
-        .collect();
+    let mut publish_series = create_all_series();
+    let mut series_by_phase = Vec::from_iter(phases.iter().map(|_| create_all_series()));
     let mut lowest_completion = 1.0_f64;
-    for round in 0..options.rounds.get() {
-        for (server_index, (name, kind, binary)) in servers.iter().enumerate() {
-            let deployment = Deployment::start(options, *kind, binary, &site, tree)?;
-            let mut runner = PhaseRunner::new(options, &site, &deployment, options.seed + round);
-            for (phase, all_series) in options.phases.iter().zip(&mut series_by_phase) {
+    for seed in (options.seed..).take(options.rounds.get() as usize) {
+        for position in 0..servers.len() {
+            let server_index = (seed as usize + position) % servers.len();
+            let (name, kind, binary) = &servers[server_index];
+            if options.dedicated {
+                // ext4 allocates inodes slowly while it has recently deleted ones in its cache.
+                drop_kernel_caches()?;
+                preload_files(tree)?;
+            }
+            let deployment = Deployment::start(options, *kind, binary, &site, tree, cpus)?;
+            (publish_series[server_index].runs).push(deployment.publish_figures.clone());
+            let mut runner = PhaseRunner::new(options, &site, &deployment, cpus, seed);
+            for (phase, all_series) in phases.iter().zip(&mut series_by_phase) {
                 let (figures, completion) = (runner.measure_phase(*phase, capacity))
                     .with_context(|| deployment.read_logs())?;
                 eprintln!("{traffic_name} {phase}, {name}: {}", format_run(&figures));
@@ -160,12 +213,15 @@ fn run_traffic(options: &DeployedBenchmarkOptions, traffic: Traffic) -> Result<(
             }
         }
     }
-    for (phase, all_series) in options.phases.iter().zip(&series_by_phase) {
-        print_summary(&format!("{traffic_name} {phase}"), all_series)?;
+    let mut comparisons = format_comparison(&format!("{traffic_name} publish"), &publish_series);
+    for (phase, all_series) in phases.iter().zip(&series_by_phase) {
+        let name = format!("{traffic_name} {phase}");
+        print_summary(&name, all_series)?;
+        comparisons += &format_comparison(&name, all_series);
     }
     ensure!(
         lowest_completion >= 0.999,
         "the figures do not count: a run's completion is {lowest_completion}"
     );
-    Ok(())
+    Ok(comparisons)
 }

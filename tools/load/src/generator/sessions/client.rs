@@ -15,11 +15,19 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::plan::{Request, Session};
 use super::{SessionLoad, SessionReport};
+use crate::generator::batch_reader::BatchReader;
 use crate::generator::download::{PACING_SLACK, RECORDS_PER_YIELD, WrongResponse};
 use crate::generator::{connection::Connection, exchange::Exchange, traffic::create_rng};
 
 const ATTEMPT_COUNT: u32 = 9;
 const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// OpenSSL's CBC decryption would saturate the client before the servers. It still reads short
+/// sessions and an eighth of the others, as an independent check of the tags.
+fn uses_batch_reader(session: &Session) -> bool {
+    !session.id.is_multiple_of(8)
+        && session.list_downloads().map(|file| file.size).sum::<u64>() > 256 << 10
+}
 
 struct CachedIndex {
     etag: String,
@@ -73,7 +81,11 @@ impl<'a> SessionClient<'a> {
                 let address = self.load.target.addresses.choose(&mut rng);
                 let ssl = create_session(&self.context, &self.load.target.hostname)?;
                 let connection = Connection::open(*address.context("no address")?, None, ssl, None);
-                let connection = timeout(TIMEOUT, connection).await.context("connect")??;
+                let mut connection = timeout(TIMEOUT, connection).await.context("connect")??;
+                if uses_batch_reader(session) {
+                    connection.batch_reader =
+                        BatchReader::from_session(connection.stream.ssl()).map(Box::new);
+                }
                 (self.send_requests(connection, session, &mut remaining, pacing_end)).await
             };
             let Err(error) = attempt_result.await else {

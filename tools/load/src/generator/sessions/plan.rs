@@ -43,7 +43,7 @@ pub(super) struct Session {
 }
 
 impl Session {
-    fn list_downloads(&self) -> impl Iterator<Item = &CorpusFile> {
+    pub fn list_downloads(&self) -> impl Iterator<Item = &CorpusFile> {
         let downloads = self.requests.iter().filter(|request| !request.is_head);
         downloads.map(|request| &*request.file)
     }
@@ -70,6 +70,27 @@ impl Plan {
             let is_needed = requested_bytes < byte_count;
             requested_bytes += session.list_downloads().map(|file| file.size).sum::<u64>();
             is_needed
+        });
+        Self {
+            sessions: sessions.collect(),
+        }
+    }
+
+    /// Requests every file once, all at the start.
+    pub fn cover_site(site: &Site) -> Self {
+        const SESSION_COUNT: usize = 16;
+        let files = site.packages.iter().chain(&site.images);
+        let sessions = (0..SESSION_COUNT).map(|index| Session {
+            start_offset: Duration::ZERO,
+            id: index as u64,
+            requests: (files.clone().skip(index).step_by(SESSION_COUNT))
+                .map(|file| Request {
+                    file: file.clone(),
+                    is_head: false,
+                })
+                .collect(),
+            pipeline_depth: APT_PIPELINE_DEPTH,
+            read_rate: None,
         });
         Self {
             sessions: sessions.collect(),

@@ -57,7 +57,7 @@ impl Site {
             Traffic::Packages => (1000.0, 59e3, 1.34, 200e6),
             Traffic::SmallFiles => (4000.0, 10e3, 0.7, 64e3),
             Traffic::LongTail => (20_000.0, 30e3, 0.8, 4e6),
-            Traffic::LargeCorpus => (500_000.0, 10e3, 0.6, 1e6),
+            Traffic::LargeCorpus => (500_000.0, 4e3, 0.6, 1e6),
         };
         let sizes = SizeDistribution {
             median,

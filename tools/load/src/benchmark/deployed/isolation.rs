@@ -1,0 +1,103 @@
+//! Keeps the client, earlier runs and the kernel's caches from biasing a server's figures.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use rustix::fs::{Advice, fadvise, syncfs};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use splitkey_harness::dev_cluster::Process;
+
+/// Gives each server process one CPU, and the client the rest.
+pub struct CpuAllocation {
+    server_cpus: Vec<usize>,
+    pub client_cpus: Vec<usize>,
+    is_enforced: bool,
+}
+
+impl CpuAllocation {
+    /// Servers get at most half of the usable CPUs, and share them if `process_count` is larger.
+    pub fn new(process_count: usize, is_enforced: bool) -> Result<Self> {
+        let usable = sched_getaffinity(None)?;
+        let mut server_cpus =
+            Vec::from_iter((0..CpuSet::MAX_CPU).filter(|cpu| usable.is_set(*cpu)));
+        let client_cpus = server_cpus.split_off(process_count.min(server_cpus.len() / 2));
+        Ok(Self {
+            is_enforced: is_enforced && !server_cpus.is_empty(),
+            server_cpus,
+            client_cpus,
+        })
+    }
+
+    /// Pins `processes` to consecutive server CPUs from `first_index` on.
+    pub fn pin_servers(&self, processes: &[Arc<Process>], first_index: usize) -> Result<()> {
+        let cpus = self.server_cpus.iter().cycle().skip(first_index);
+        for (process, cpu) in processes.iter().zip(cpus).filter(|_| self.is_enforced) {
+            for thread in fs::read_dir(format!("/proc/{}/task", process.pid))? {
+                let thread_id = thread?.file_name().to_string_lossy().parse()?;
+                match sched_setaffinity(Pid::from_raw(thread_id), &create_cpu_set(&[*cpu])) {
+                    Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+                    Err(error) => return Err(error).context("cannot pin a server thread"),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Pins the calling thread, and the threads that it starts, to the client's CPUs.
+    pub fn pin_client(&self) -> Result<()> {
+        if self.is_enforced {
+            sched_setaffinity(None, &create_cpu_set(&self.client_cpus))?;
+        }
+        Ok(())
+    }
+}
+
+fn create_cpu_set(cpus: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|cpu| set.set(*cpu));
+    set
+}
+
+/// Touches and frees `size` bytes, or half of the free memory if that is less. A virtual machine's
+/// first use of a page costs up to 25 times a later one, which the first server would pay.
+pub fn prefault_memory(size: u64) {
+    const BUFFER_SIZE: usize = 256 << 20;
+    let system = rustix::system::sysinfo();
+    let size = size.min(system.freeram * u64::from(system.mem_unit) / 2);
+    let buffers = (0..size as usize / BUFFER_SIZE).into_par_iter();
+    std::hint::black_box(Vec::from_par_iter(buffers.map(|_| vec![1_u8; BUFFER_SIZE])));
+}
+
+/// Drops the whole machine's page, inode and directory caches.
+pub fn drop_kernel_caches() -> Result<()> {
+    rustix::fs::sync();
+    fs::write("/proc/sys/vm/drop_caches", "3").context("--dedicated needs root")
+}
+
+/// Drops the content of the files under `directory` from the page cache. Their inodes stay cached.
+pub fn evict_files(directory: &Path) -> Result<()> {
+    syncfs(File::open(directory)?)?;
+    visit_files(directory, |file| {
+        Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+    })
+}
+
+/// Reads the files under `directory` into the page cache.
+pub fn preload_files(directory: &Path) -> Result<()> {
+    visit_files(directory, |mut file| {
+        Ok(std::io::copy(&mut file, &mut std::io::sink()).map(drop)?)
+    })
+}
+
+/// Skips files that are deleted meanwhile.
+fn visit_files(directory: &Path, visit: impl Fn(File) -> Result<()> + Sync + Send) -> Result<()> {
+    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+    (entries.filter(|entry| entry.file_type().is_file()))
+        .par_bridge()
+        .filter_map(|entry| File::open(entry.path()).ok())
+        .try_for_each(visit)
+}
