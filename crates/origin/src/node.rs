@@ -20,7 +20,7 @@ use crate::{
     access_log::AccessLog,
     admission::Admission,
     config::OriginConfig,
-    evidence::Evidence,
+    evidence::{Evidence, Ledger},
     fill,
     fleet::Fleet,
     lease::LeaseFile,
@@ -39,6 +39,7 @@ pub struct OriginNode {
     catalog: Catalog,
     relay: Relay,
     lease_file: Arc<LeaseFile>,
+    ledger: Arc<Ledger>,
     store: BlobStore,
     /// Keeps a successor from deleting blobs.
     reader_lock: OnceLock<File>,
@@ -102,6 +103,7 @@ impl OriginNode {
         let (sha256_cache, hashing) = relay::Sha256Cache::new(store.clone());
         splitkey_link::spawn_supervised(hashing);
         let evidence = Evidence::default();
+        let ledger = Ledger::open(&config.data_directory, evidence.clone());
         let dependencies = relay::Dependencies {
             evidence: evidence.clone(),
             sha256_cache,
@@ -176,6 +178,7 @@ impl OriginNode {
             catalog,
             relay,
             lease_file,
+            ledger,
             store,
             reader_lock: OnceLock::new(),
         })
@@ -215,10 +218,11 @@ impl OriginNode {
         }
     }
 
-    /// Transfers this origin's leadership and vote, and saves its leases. Responses cannot start
-    /// afterwards.
+    /// Transfers this origin's leadership and vote, and saves its leases and byte counts. Responses
+    /// cannot start afterwards.
     pub async fn leave_quorum(&self) {
         self.catalog.drain().await;
         self.lease_file.clone().close().await;
+        self.ledger.clone().save_counts().await;
     }
 }

@@ -159,6 +159,33 @@ fn only_origin_serves_again_while_its_old_process_finishes_downloads() -> Result
     origin.get_process().wait_for_exit(TIMEOUT)
 }
 
+#[test]
+fn invoice_bound_counts_the_bytes_of_replaced_and_killed_processes() -> Result<()> {
+    const RELEASED_BYTES: &str = r#"splitkey_origin_edge_bytes_total{kind="released"}"#;
+    let cluster = Cluster::start(1, 1)?;
+    let origin = &cluster.origins[0];
+    origin.restart()?;
+    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    cluster.wait_until_serving(0)?;
+    let clients = start_downloads(&cluster)?;
+    let delivered_length = (clients.len() as u64 * IMAGE_SIZE) as f64;
+    let successor = restart_in_place(&cluster, origin)?;
+    finish_downloads(clients)?;
+    origin.get_process().wait_for_exit(TIMEOUT)?;
+    let wait_for_bound = || {
+        wait_until("the released bytes bound the delivered bytes", || {
+            origin.read_metrics().is_ok_and(|metrics| {
+                (delivered_length..1.5 * delivered_length).contains(&metrics.sum(RELEASED_BYTES))
+            })
+        })
+    };
+    wait_for_bound()?;
+    successor.send_signal(Signal::KILL);
+    successor.wait_for_exit(TIMEOUT)?;
+    origin.restart()?;
+    wait_for_bound()
+}
+
 fn assert_failure(output: CommandOutput, expected_text: &str) {
     assert_eq!(output.status.code(), Some(1), "{output:?}");
     assert_contains(&output.stderr, &[expected_text]);

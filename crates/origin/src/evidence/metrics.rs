@@ -11,6 +11,8 @@ use splitkey_admin_api::evidence::{
 };
 use splitkey_link::fleet::EdgeStatus;
 
+use super::ledger::ByteCounts;
+
 pub(crate) struct EvidenceMetrics {
     responses: IntCounterVec,
     bytes: IntCounterVec,
@@ -70,6 +72,7 @@ impl EvidenceMetrics {
         &mut self,
         edge: &EdgeStatus,
         counts: Option<&Counts>,
+        total_bytes: ByteCounts,
         dns_state: Option<DnsState>,
     ) {
         let labels = [edge.name.as_str(), &edge.region];
@@ -81,6 +84,13 @@ impl EvidenceMetrics {
             self.add_counts(labels, &Counts::default());
         }
         counts.inspect(|counts| self.add_counts(labels, counts));
+        for (kind, total) in ByteKind::LABELS.into_iter().zip(total_bytes) {
+            let counter = self.bytes.with_label_values(&[labels[0], labels[1], kind]);
+            if total < counter.get() {
+                counter.reset();
+            }
+            counter.inc_by(total - counter.get());
+        }
         let is_excluded = dns_state == Some(DnsState::CutsDownloads);
         (self.excluded.with_label_values(&labels)).set(is_excluded.into());
     }
@@ -98,9 +108,6 @@ impl EvidenceMetrics {
     fn add_counts(&self, labels @ [name, region]: [&str; 2], counts: &Counts) {
         for (outcome, count) in Outcome::LABELS.into_iter().zip(counts.responses) {
             (self.responses.with_label_values(&[name, region, outcome])).inc_by(count);
-        }
-        for (kind, count) in ByteKind::LABELS.into_iter().zip(counts.bytes) {
-            (self.bytes.with_label_values(&[name, region, kind])).inc_by(count);
         }
         let mut handshake_count = 0;
         for (index, count) in counts.handshakes.iter().enumerate() {

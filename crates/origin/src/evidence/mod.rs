@@ -1,5 +1,6 @@
 //! What this origin knows about the service that each edge gives.
 
+mod ledger;
 mod metrics;
 
 use std::{
@@ -25,7 +26,8 @@ use splitkey_link::{
     rpc::Routes,
 };
 
-pub(crate) use self::metrics::EvidenceMetrics;
+use self::ledger::LedgerEntry;
+pub(crate) use self::{ledger::Ledger, metrics::EvidenceMetrics};
 
 /// The recent counts expire in this many steps.
 const INTERVAL_COUNT: u32 = 6;
@@ -52,6 +54,7 @@ struct EdgeRecord {
     /// Not yet in `total`, `intervals` and the metrics.
     pending: Option<Box<Observations>>,
     total: Counts,
+    ledger_entry: LedgerEntry,
     /// Each with its start.
     intervals: VecDeque<(Instant, Observations)>,
     /// Each with the time of its arrival.
@@ -128,8 +131,9 @@ impl Evidence {
             let mut record = record.lock();
             let counts = record.advance_time(now);
             let dns_state = record.dns_states.values().map(|(state, _)| *state).max();
+            let total_bytes = record.ledger_entry.exported;
             drop(record);
-            metrics.update_edge(edge, counts.as_ref(), dns_state);
+            metrics.update_edge(edge, counts.as_ref(), total_bytes, dns_state);
             counts.inspect(|counts| sums += counts);
         }
         metrics.remove_other_edges(edges);
@@ -210,7 +214,9 @@ impl Recorder {
 
     pub fn flush(&mut self) {
         if let Some(observations) = mem::take(&mut self.observations) {
-            match &mut self.record.lock().pending {
+            let mut record = self.record.lock();
+            record.ledger_entry.add_counts(observations.counts.bytes);
+            match &mut record.pending {
                 Some(pending) => **pending += &observations,
                 pending => *pending = Some(observations),
             }
