@@ -34,7 +34,7 @@ pub const PIPELINE_WINDOW: u64 = 2 << 20;
 /// Set in the value of a `Ping` by an edge that understands `Load` frames.
 pub const LOAD_PING_FLAG: u64 = 1 << 63;
 /// Set in the value of a `Ping` by an edge that understands the frames of version 2. The origin
-/// answers the first such ping with `Version`.
+/// answers the first such ping with `Demand`.
 pub const VERSION_PING_FLAG: u64 = 1 << 62;
 /// Version 1 is that of release 0.2.0, which closes a link on any frame of version 2.
 pub const LINK_VERSION: u8 = 2;
@@ -130,11 +130,7 @@ pub struct Splice<'a> {
 pub struct OriginLoad {
     /// What the read barrier adds to a request. It is sent in whole milliseconds.
     pub barrier_latency: Duration,
-    /// Equally near origins are first offered a connection in ascending order of this.
-    pub rank: u8,
-    /// The share of those offers that the origin takes.
-    pub ranked_share: u8,
-    /// The share that it takes of the offers in rotation. The rest go to further origins.
+    /// The share of offered connections that the origin takes. The rest go to other origins.
     pub share: NonZeroU8,
 }
 
@@ -147,10 +143,37 @@ impl Default for OriginLoad {
     fn default() -> Self {
         Self {
             barrier_latency: Duration::ZERO,
-            rank: 0,
-            ranked_share: 0,
             share: Self::FULL_SHARE,
         }
+    }
+}
+
+/// An origin's tag work, in bytes per second at the cost of HMAC-SHA1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OriginDemand {
+    /// The sum of its downloads' rates. At least `capacity` while their tags are late.
+    pub committed: u64,
+    pub capacity: u64,
+    /// It lacks content that other origins probably have.
+    pub is_catching_up: bool,
+}
+
+impl OriginDemand {
+    /// From this utilization an origin refuses new downloads.
+    pub const ADMISSION_LIMIT: f64 = 0.95;
+    /// From this utilization an origin gets connections only if no other has room. The margin
+    /// covers the downloads that start before edges have learnt of it.
+    pub const SPILL_LIMIT: f64 = 0.88;
+
+    pub fn get_utilization(&self) -> f64 {
+        self.committed as f64 / self.capacity.max(1) as f64
+    }
+
+    /// Returns the positive weight by which origins share new work: the spare capacity, or among
+    /// full origins the capacity.
+    pub fn get_weight(&self) -> f64 {
+        let utilization = self.get_utilization().min(Self::ADMISSION_LIMIT);
+        (self.capacity as f64 * (1.0 - utilization)).max(1.0)
     }
 }
 
@@ -185,8 +208,8 @@ pub enum OriginFrame<'a> {
     Pong(u64),
     /// Link frame, sent only after a `Ping` with [`LOAD_PING_FLAG`].
     Load(OriginLoad),
-    /// Link frame: the version that both sides use from here on.
-    Version(u8),
+    /// Version 2, link frame.
+    Demand(OriginDemand),
     /// Version 2. The connection's later records, close_notify included, are those of descriptor
     /// `id` from index 0.
     Descriptor {
@@ -327,11 +350,13 @@ impl<'a> OriginFrame<'a> {
                 Self::Load(load) => {
                     let milliseconds = load.barrier_latency.as_millis();
                     payload.put_u16(milliseconds.try_into().unwrap_or(u16::MAX));
-                    payload.put_slice(&[load.rank, load.ranked_share, load.share.get()]);
+                    payload.put_slice(&[0, 0, load.share.get()]);
                     0x89
                 }
-                Self::Version(version) => {
-                    payload.put_u8(version);
+                Self::Demand(demand) => {
+                    payload.put_u64(demand.committed);
+                    payload.put_u64(demand.capacity);
+                    payload.put_u8(demand.is_catching_up.into());
                     0x8a
                 }
                 Self::Descriptor { id, record_count } => {
@@ -390,11 +415,15 @@ impl<'a> OriginFrame<'a> {
                 0x88 => Self::Pong(payload.try_get_u64()?),
                 0x89 => Self::Load(OriginLoad {
                     barrier_latency: Duration::from_millis(payload.try_get_u16()?.into()),
-                    rank: payload.try_get_u8()?,
-                    ranked_share: payload.try_get_u8()?,
-                    share: NonZeroU8::new(payload.try_get_u8()?).ok_or(FrameError::Malformed)?,
+                    // Two reserved bytes precede it.
+                    share: NonZeroU8::new(take_array::<3>(payload)?[2])
+                        .ok_or(FrameError::Malformed)?,
                 }),
-                0x8a => Self::Version(payload.try_get_u8()?),
+                0x8a => Self::Demand(OriginDemand {
+                    committed: payload.try_get_u64()?,
+                    capacity: payload.try_get_u64()?,
+                    is_catching_up: payload.try_get_u8()? != 0,
+                }),
                 0x8b => Self::Descriptor {
                     id: DescriptorId(*take_array(payload)?),
                     record_count: payload.try_get_u64()?,

@@ -39,10 +39,9 @@ pub struct OriginConfig {
     pub drain_timeout: Duration,
     /// Origins of one region prove freshness among themselves; see docs/replication.md.
     pub region: Option<String>,
-    /// Whether edges fill equally near origins one after another, which takes a third less origin CPU
-    /// time at light load. Otherwise they rotate, so that a failure affects fewer downloads.
-    #[serde(default = "get_default_concentrate_load")]
-    pub concentrate_load: bool,
+    /// A key of release 0.2.0, which only causes a warning.
+    #[serde(default, skip_serializing)]
+    pub concentrate_load: Option<bool>,
     /// Private key of the cluster CA, with which this origin renews credentials.
     pub ca_private_key: Option<PathBuf>,
     /// The cluster's origins, this one included.
@@ -66,10 +65,6 @@ pub struct OriginConfig {
 
 fn get_default_metrics_address() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 9400).into()
-}
-
-fn get_default_concentrate_load() -> bool {
-    true
 }
 
 fn get_core_count() -> NonZeroUsize {

@@ -115,7 +115,12 @@ impl OriginNode {
             tagging: Tagging::start(&config.tagging, store.clone(), config.workers.get())?,
             token_signer,
         };
-        let load_config = relay::LoadConfig::new(config, &name);
+        let tag_demand = admission.tag_demand.clone();
+        let load_config = relay::LoadConfig::new(config, tag_demand.clone());
+        splitkey_link::spawn_supervised(
+            (replicator.clone())
+                .watch_catch_up(move |is_catching_up| tag_demand.set_catching_up(is_catching_up)),
+        );
         let relay = relay::start(
             dependencies,
             catalog.clone(),

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod admin;
+mod catch_up;
 mod clock;
 mod exchange;
 mod expiry;

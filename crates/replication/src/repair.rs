@@ -100,6 +100,9 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         }
         drop(missing);
         replicator.0.lost_blobs.lock().clone_from(&remaining);
+        if remaining.is_empty() {
+            replicator.0.complete_generation.send_replace(generation);
+        }
         if remaining.is_empty() || remaining.len() < missing_count {
             retry_delays = REPAIR_BACKOFF.build();
         }

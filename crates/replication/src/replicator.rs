@@ -25,7 +25,7 @@ use splitkey_link::{
 };
 use splitkey_store::{BlobRef, BlobStore};
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Notify, Semaphore, watch},
     time::sleep,
 };
 use tokio_util::sync::CancellationToken;
@@ -68,6 +68,8 @@ pub(super) struct ReplicatorState {
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
+    /// The latest generation of which this origin was found to have all blobs.
+    pub complete_generation: watch::Sender<u64>,
     /// Signals that `inventory` has new missing blobs.
     pub repair_signal: Notify,
     pub control_client: rpc::Client,
@@ -106,6 +108,7 @@ impl Replicator {
             transfers: Mutex::default(),
             repair_signal: Notify::new(),
             lost_blobs: Mutex::default(),
+            complete_generation: watch::Sender::new(0),
             runtime: tokio::runtime::Handle::current(),
         }));
         let checker = replicator.clone();

@@ -156,6 +156,15 @@ impl DrainMeter {
         self.age += elapsed;
     }
 
+    /// Returns `None` until a credit has reported more than what socket buffers took.
+    pub fn get_mean_rate(&self) -> Option<u64> {
+        (self.mean_rate > 0.0).then_some(self.mean_rate as u64)
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        (self.updated_at).is_some_and(|time| now >= time + MEAN_RATE_PERIOD)
+    }
+
     fn compute_outage_reserve(&self, config: &TaggingConfig) -> u64 {
         // The recent rate takes over when a download starts on a connection that was idle.
         let recent_rate = self.recent_bytes / RESERVE_DURATION.as_secs_f64();

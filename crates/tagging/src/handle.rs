@@ -20,7 +20,7 @@ use splitkey_record::{
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    CHUNK_SIZE, ContentError, ReservePermit, Tagging,
+    CHUNK_SIZE, Commitment, ContentError, ReservePermit, Tagging,
     load_queue::LoadQueue,
     mailbox::{Mailbox, Message, StreamEvent},
     stream::{Context, Fragment, Output, Stream},
@@ -149,6 +149,24 @@ impl TagHandle {
     pub fn get_lateness(&self, link_id: LinkId) -> Duration {
         let milliseconds = &self.links[link_id].lateness_milliseconds;
         Duration::from_millis(milliseconds.load(Ordering::Relaxed).into())
+    }
+
+    /// Sums the link's downloads that need more bulk tags.
+    pub fn measure_commitment(&self, link_id: LinkId, now: Instant) -> Commitment {
+        let mut sum = Commitment::default();
+        for stream in self.links[link_id].streams.values() {
+            sum += stream.get_commitment(now);
+        }
+        sum
+    }
+
+    /// Returns the bytes per second that the origin can tag, in the unit of [`Commitment`].
+    pub fn measure_capacity(&self, now: Instant) -> u64 {
+        self.tagging
+            .shared
+            .capacity_meter
+            .lock()
+            .measure_capacity(now)
     }
 
     /// Counts the link's streams that wait for this handle or for a load.

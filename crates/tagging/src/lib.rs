@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod cache;
+mod commitment;
 mod demand;
 mod executor;
 mod handle;
@@ -38,11 +39,13 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobRef, BlobStore};
 
 use self::{
+    commitment::CapacityMeter,
     executor::BulkExecutor,
     scheduler::{PerQueue, Queue, Scheduler},
     task::{BulkTask, LoadTask},
 };
 pub use cache::ChunkCache;
+pub use commitment::Commitment;
 pub use demand::ReservePermit;
 pub use handle::{LinkId, StreamId, TagHandle, TagSink};
 pub use splitkey_store::ReadError as ContentError;
@@ -103,6 +106,7 @@ struct TaggingState {
     /// False in simulations, whose course must not depend on the page cache.
     has_inline_loads: bool,
     scheduler: Mutex<Scheduler>,
+    capacity_meter: Mutex<CapacityMeter>,
     bulk_task_ready: PerQueue<Condvar>,
     load_tasks: Mutex<VecDeque<LoadTask>>,
     load_task_ready: Condvar,
@@ -123,6 +127,7 @@ impl Tagging {
             config: config.clone(),
             has_inline_loads,
             scheduler: Mutex::default(),
+            capacity_meter: Mutex::new(CapacityMeter::new(1)),
             bulk_task_ready: PerQueue::default(),
             load_tasks: Mutex::default(),
             load_task_ready: Condvar::new(),
@@ -142,6 +147,7 @@ impl Tagging {
         thread_count: usize,
     ) -> io::Result<Self> {
         let tagging = Self::create(config, store, true);
+        *tagging.shared.capacity_meter.lock() = CapacityMeter::new(thread_count);
         tagging.spawn_threads("tag-memory", thread_count, |shared| {
             shared.run_bulk_thread(Queue::Memory)
         })?;
@@ -262,7 +268,11 @@ impl TaggingState {
                 if has_backlog {
                     task_ready.notify_one();
                 }
+                let length = task.get_weighted_length();
                 executor.execute_task(task, &self.cache, now);
+                self.capacity_meter
+                    .lock()
+                    .record_task(length, now.elapsed());
             });
         }
     }

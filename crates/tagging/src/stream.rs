@@ -12,7 +12,7 @@ use splitkey_record::{CHUNK_LENGTH, ContentType, RecordTagger, Reservation, coun
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    CHUNK_SIZE, INLINE_LIMIT, StreamId, TagSink, TaggingState,
+    CHUNK_SIZE, Commitment, INLINE_LIMIT, StreamId, TagSink, TaggingState,
     demand::{Demand, DrainMeter, ReservePermit},
     load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
@@ -135,6 +135,13 @@ impl Stream {
 
     pub fn is_idle(&self) -> bool {
         matches!(self.state, State::Inline(_)) && self.outputs.is_empty()
+    }
+
+    pub fn get_commitment(&self, now: Instant) -> Commitment {
+        if !matches!(self.state, State::Scheduled(_)) || self.meter.is_stalled(now) {
+            return Commitment::default();
+        }
+        Commitment::for_download(self.tagger.algorithm(), self.meter.get_mean_rate())
     }
 
     pub fn is_loading(&self) -> bool {

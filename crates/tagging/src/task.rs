@@ -8,6 +8,7 @@ use splitkey_store::{BlobPin, BlobRef};
 use super::{
     StreamId,
     cache::ChunkCache,
+    commitment::get_cost,
     load_queue::LoadPermit,
     mailbox::{Mailbox, Message, Recipient, StreamEvent},
 };
@@ -65,5 +66,15 @@ impl LoadTask {
                 Message::Stream(id, StreamEvent::Failed(error.into()))
             }
         });
+    }
+}
+
+impl BulkTask {
+    /// Returns the bytes to tag, each weighted by its MAC's cost.
+    pub fn get_weighted_length(&self) -> u64 {
+        let lengths = self.members.iter().map(|member| {
+            (member.end - self.range.start) * get_cost(member.reservation.algorithm())
+        });
+        lengths.sum()
     }
 }

@@ -7,7 +7,6 @@ use splitkey_harness::{Client, Cluster, ClusterOptions, Mode, wait_until};
 
 fn create_options() -> ClusterOptions {
     ClusterOptions::new(3, 1)
-        .with_origin_setting("concentrate_load=true")
         .with_edge_setting("relay.workers=1")
         .with_edge_setting("control.discover_origins=false")
 }
@@ -29,10 +28,11 @@ fn count_handshakes(cluster: &Cluster, count: usize) -> Vec<f64> {
 }
 
 #[test]
-fn light_load_goes_to_the_first_origin_by_name() -> Result<()> {
-    let cluster = Cluster::start_with(create_options())?;
-    wait_until("origin-0 takes every connection", || {
-        count_handshakes(&cluster, 12) == [12.0, 0.0, 0.0]
+fn light_load_rotates_over_the_origins_despite_the_obsolete_key() -> Result<()> {
+    let cluster =
+        Cluster::start_with(create_options().with_origin_setting("concentrate_load=true"))?;
+    wait_until("the origins take equal shares", || {
+        count_handshakes(&cluster, 12) == [4.0; 3]
     })
 }
 

@@ -88,6 +88,8 @@ impl ClientSocket for EdgeEnd {
         Ok(usize::from(pipe.take_writable_event()) * pipe.capacity)
     }
 
+    fn set_unsent_limit(&mut self, _: u32) {}
+
     fn shut_down_output(&mut self) {
         self.0.borrow_mut().is_shut_down_by_edge = true;
     }

@@ -165,7 +165,7 @@ impl<'a> World<'a> {
             start_time: now,
             now,
             version: 0,
-            edge: edge::Engine::new(config, Cache(site, misses.clone()), now),
+            edge: edge::Engine::new(config, Cache(site, misses.clone()), seed, now),
             origins: origins.collect::<Result<_>>()?,
             clients: Vec::new(),
             connection_indexes: Vec::new(),

@@ -39,9 +39,7 @@ impl Cluster {
         Self::start_with(ClusterOptions::new(origin_count, edge_count))
     }
 
-    /// Unless `options` say otherwise, edges rotate over the origins, so that a test reaches them all.
-    pub fn start_with(mut options: ClusterOptions) -> Result<Self> {
-        (options.origin_set).insert(0, "concentrate_load=false".into());
+    pub fn start_with(options: ClusterOptions) -> Result<Self> {
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let empty_tree = tempfile::tempdir_in(&group.directory)?.keep();
         DevCluster::start(&find_binary("splitkey")?, &options, &empty_tree, group).map(Self)

@@ -40,6 +40,44 @@ pub(crate) static FAILOVER_CLOSES: LazyLock<IntCounter> = LazyLock::new(|| {
     ))
 });
 
+pub(crate) static FAILOVER_MOVES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register(IntCounter::new(
+        "splitkey_edge_failover_moves_total",
+        "Downloads that continued on another link",
+    ))
+});
+
+static FAILOVER_ATTEMPTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let options = Opts::new(
+        "splitkey_edge_failover_attempts_total",
+        "Requests to continue a download on another link, by the state of its previous origin",
+    );
+    register(IntCounterVec::new(options, &["cause"]))
+});
+
+/// Why a download leaves its origin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MoveCause {
+    /// The link is closed or silent, or the origin has dropped the download.
+    Unreachable,
+    /// The origin is draining or has no quorum, or another link has replaced this one.
+    NotAccepting,
+    /// The client is waiting for tags.
+    Late,
+    Imbalance,
+}
+
+impl MoveCause {
+    pub fn get_counter(self) -> IntCounter {
+        FAILOVER_ATTEMPTS.with_label_values(&[match self {
+            Self::Unreachable => "unreachable",
+            Self::NotAccepting => "not_accepting",
+            Self::Late => "late",
+            Self::Imbalance => "imbalance",
+        }])
+    }
+}
+
 static CLOSED_CONNECTIONS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let options = Opts::new(
         "splitkey_edge_closed_connections_total",
@@ -82,6 +120,7 @@ pub(crate) fn initialize() {
     LazyLock::force(&SENT_BYTES);
     LazyLock::force(&OPEN_CONNECTIONS);
     LazyLock::force(&FAILOVER_CLOSES);
+    LazyLock::force(&FAILOVER_MOVES);
 }
 
 pub(crate) fn register<Metric: Collector + Clone + 'static>(

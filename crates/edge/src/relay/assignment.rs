@@ -1,60 +1,45 @@
 //! Decides which workers link to which origins. Does no I/O.
 //!
-//! A full mesh would cost an origin one descriptor per worker of every edge. Instead each worker has
-//! a fixed share of all origins, which measures them and takes spill-over, and links to the nearest.
+//! Each worker links to every origin, unless that would cost an origin too many descriptors. The
+//! workers of a larger edge have overlapping windows of the origins, and link to the nearest.
 
 use std::time::Duration;
 
 use super::selection::is_equally_near;
 
+/// The links from one edge to each origin up to which the mesh is full. 1,000 edges then take 8,000
+/// of an origin's descriptors.
+const LINKS_PER_ORIGIN: usize = 8;
 /// Each worker links to this many of the nearest origins, if there are as many.
 const NEAR_LINK_COUNT: usize = 2;
 
-/// Returns each worker's origin indexes. `origins` has each origin's latency and rank, or `None`
-/// while it accepts no connections.
+/// Returns each worker's origin indexes. `latencies` has each origin's latency, or `None` while it
+/// accepts no connections.
 pub(super) fn assign_origins(
     worker_count: usize,
-    origins: &[Option<(Duration, u8)>],
+    latencies: &[Option<Duration>],
     rotation: usize,
 ) -> Vec<Vec<usize>> {
-    let origin_count = origins.len();
-    let least_latency = origins.iter().flatten().map(|(latency, _)| *latency).min();
-    let mut nearest: Vec<_> = (0..origin_count)
-        .filter(|&index| {
-            (origins[index].zip(least_latency))
-                .is_some_and(|((latency, _), least)| is_equally_near(latency, least))
-        })
-        .collect();
-    nearest.sort_by_key(|&index| origins[index].map(|(_, rank)| rank));
-    let fixed_count = count_fixed_links(worker_count, origin_count);
+    let origin_count = latencies.len();
+    let least_latency = latencies.iter().flatten().copied().min();
+    let is_nearest = |index: &usize| {
+        (latencies[*index].zip(least_latency))
+            .is_some_and(|(latency, least)| is_equally_near(latency, least))
+    };
+    let window_length = (LINKS_PER_ORIGIN * origin_count / worker_count).max(NEAR_LINK_COUNT);
     let assign_worker = |worker_index: usize| {
-        let mut indexes: Vec<_> = (worker_index * fixed_count..(worker_index + 1) * fixed_count)
-            .map(|index| (index + rotation) % origin_count)
-            .collect();
-        for (position, &index) in nearest.iter().enumerate() {
-            let near_count = indexes
-                .iter()
-                .filter(|index| nearest.contains(index))
-                .count();
-            // Light load goes to the first in rank, so every worker needs that one.
-            if (position == 0 || near_count < NEAR_LINK_COUNT) && !indexes.contains(&index) {
-                indexes.push(index);
-            }
-        }
+        let start = worker_index * origin_count / worker_count + rotation;
+        let mut remaining = (start..start + origin_count).map(|index| index % origin_count);
+        let mut indexes = Vec::from_iter(remaining.by_ref().take(window_length));
+        let near_count = indexes.iter().copied().filter(is_nearest).count();
+        indexes.extend(
+            remaining
+                .filter(is_nearest)
+                .take(NEAR_LINK_COUNT.saturating_sub(near_count)),
+        );
         indexes
     };
     (0..worker_count).map(assign_worker).collect()
-}
-
-/// Returns the fewest links per worker that leave it an alternative and give all origins the same
-/// number of links, or at least four each.
-fn count_fixed_links(worker_count: usize, origin_count: usize) -> usize {
-    (2..origin_count)
-        .find(|count| {
-            let link_count = count * worker_count;
-            link_count.is_multiple_of(origin_count) || link_count >= 4 * origin_count
-        })
-        .unwrap_or(origin_count)
 }
 
 #[cfg(test)]
@@ -76,27 +61,27 @@ mod tests {
             assert_eq!(assignment.concat().len(), link_counts.iter().sum::<usize>());
             assert!((assignment.iter()).all(|origins| origins.len() >= origin_count.min(2)));
             link_counts.sort();
-            assert!(4 * link_counts[origin_count - 1] <= 5 * link_counts[0]);
+            assert!(link_counts[origin_count - 1] <= link_counts[0] + 1);
         }
-        assert_eq!(assign_origins(16, &[None; 8], 0).concat().len(), 32);
         assert_eq!(assign_origins(16, &[], 0).concat().len(), 0);
     }
 
     #[test]
     fn every_worker_links_to_the_nearest_origins_that_accept_connections() {
-        let mut origins: Vec<_> = ([100, 101, 20, 21, 150, 151, 200, 201].into_iter().zip(0..))
-            .map(|(milliseconds, rank)| Some((Duration::from_millis(milliseconds), rank)))
-            .collect();
+        let mut origins = [100, 101, 20, 21, 150, 151, 200, 201]
+            .map(|milliseconds| Some(Duration::from_millis(milliseconds)));
         let count = |origins: &[_]| count_links(&assign_origins(16, origins, 3), 8);
-        assert_eq!(count(&origins), [4, 4, 16, 16, 4, 4, 4, 4]);
+        assert_eq!(count(&origins), [8, 8, 16, 16, 8, 8, 8, 8]);
         origins[2..4].fill(None);
-        assert_eq!(count(&origins), [16, 16, 4, 4, 4, 4, 4, 4]);
+        assert_eq!(count(&origins), [16, 16, 8, 8, 8, 8, 8, 8]);
     }
 
     #[test]
-    fn equally_near_origins_add_links_only_to_the_first_in_rank() {
-        let origins = [5, 4, 0, 1, 2, 3, 6, 7].map(|rank| Some((Duration::from_millis(1), rank)));
-        let link_counts = count_links(&assign_origins(16, &origins, 0), 8);
-        assert_eq!(link_counts, [4, 4, 16, 4, 4, 4, 4, 4]);
+    fn equally_near_origins_get_equal_links_and_at_most_eight() {
+        let origins = [Some(Duration::from_millis(1)); 8];
+        for (worker_count, expected_count) in [(2, 2), (8, 8), (16, 8), (32, 8)] {
+            let link_counts = count_links(&assign_origins(worker_count, &origins, 0), 8);
+            assert_eq!(link_counts, [expected_count; 8]);
+        }
     }
 }

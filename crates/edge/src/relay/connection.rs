@@ -11,10 +11,16 @@ use rustls::server::Acceptor;
 use slab::Slab;
 use splitkey_link::{
     digest::BLOB_ALPN,
-    frame::{ConnectionId, EdgeFrame, INPUT_WINDOW, PIPELINE_WINDOW},
+    frame::{Attach, ConnectionId, EdgeFrame, INPUT_WINDOW, PIPELINE_WINDOW},
 };
 
-use super::{ClientSocket, ContentSource, RelayConfig, link::Link, queue::SendQueue};
+use super::{
+    ClientSocket, ContentSource, RelayConfig,
+    client_rate::ClientRate,
+    download::{Cursor, Download, PendingAttach},
+    link::Link,
+    queue::SendQueue,
+};
 
 /// Time for which input is discarded after the last byte of output. Closing a socket with unread
 /// input would reset it, and the client would lose the end of its response.
@@ -36,7 +42,12 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     pub waker: Waker,
     pub phase: Phase,
     pub route: Option<Route>,
+    /// The drained length from which the credits of an attached route count. `None` while the route
+    /// is the one that ran the handshake, which alone can decrypt the client's input.
+    credit_offset: Option<u64>,
+    pub download: Option<Box<Download>>,
     pub queue: SendQueue<Source>,
+    pub rate: ClientRate,
     /// Start of the current timeout.
     pub progress_time: Instant,
     pub is_readable: bool,
@@ -103,7 +114,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
                 input: Vec::new(),
             },
             route: None,
+            credit_offset: None,
+            download: None,
             queue: SendQueue::new(),
+            rate: ClientRate::new(now),
             progress_time: now,
             is_readable: false,
             is_hung_up: false,
@@ -150,14 +164,16 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
                 self.send_credit(links, now);
             }
-            match self.route {
+            match self.route.filter(|_| self.credit_offset.is_none()) {
                 Some(Route { link_index, id }) if data.is_empty() => {
                     links[link_index].send_later(id, EdgeFrame::ClientEof);
                 }
                 Some(Route { link_index, id }) if is_single_alert(data) => {
                     links[link_index].send_later(id, EdgeFrame::ClientData(data));
                 }
-                Some(Route { link_index, id }) => links[link_index].send_client_data(id, data, now),
+                Some(Route { link_index, id }) => {
+                    links[link_index].send_request(id, EdgeFrame::ClientData(data), now)
+                }
                 None => {}
             }
             match &mut self.phase {
@@ -190,37 +206,122 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
 
     /// Sends all input so far on `route`, and abandons any earlier route.
     pub fn open_route(&mut self, route: Route, links: &mut Slab<Link>, now: Instant) {
-        self.close_route(links);
+        self.leave_route(EdgeFrame::Close, links);
         let Phase::Opening { input, .. } = &self.phase else {
-            unreachable!("a connection that an origin has answered never migrates");
+            unreachable!("a handshake that an origin has answered is never replayed");
         };
         let link = &mut links[route.link_index];
         let client_address = self.address;
-        link.candidate.connection_count += 1;
         link.send(route.id, EdgeFrame::Open { client_address });
-        link.send_client_data(route.id, input, now);
+        link.send_request(route.id, EdgeFrame::ClientData(input), now);
         if self.has_read_eof {
             link.send(route.id, EdgeFrame::ClientEof);
         }
         self.route = Some(route);
     }
 
-    pub fn close_route(&mut self, links: &mut Slab<Link>) {
+    /// Ends the route with `frame`, which is `Close` or `Detach`.
+    pub fn leave_route(&mut self, frame: EdgeFrame, links: &mut Slab<Link>) {
         if let Some(Route { link_index, id }) = self.route.take() {
-            links[link_index].candidate.connection_count -= 1;
             // Without the last credit, the origin would count a complete response as cut.
-            let drained = self.queue.drained_length;
-            if drained > self.credited_length {
-                links[link_index].send_later(id, EdgeFrame::Credit { drained });
+            if let Some(credit) = self.take_credit() {
+                links[link_index].send_later(id, credit);
             }
-            links[link_index].send_later(id, EdgeFrame::Close);
+            links[link_index].send_later(id, frame);
         }
+    }
+
+    /// Returns the frame that asks `route` for the download's remaining records.
+    pub fn start_attach(
+        &mut self,
+        route: Route,
+        is_optional: bool,
+        deadline: Instant,
+        now: Instant,
+    ) -> Option<Attach> {
+        let download = self.download.as_mut()?;
+        download.attempt_count += 1;
+        download.pending_attach = Some(PendingAttach {
+            route,
+            start: Cursor {
+                record_index: download.next_record_index,
+                length: self.queue.pushed_length,
+            },
+            drained_length: self.queue.drained_length,
+            deadline,
+        });
+        Some(Attach {
+            id: download.id,
+            record_index: download.next_record_index,
+            queued_length: self.queue.get_queued_length(),
+            bytes_per_second: self.rate.get_bytes_per_second(now) as u64,
+            is_optional,
+        })
+    }
+
+    pub fn get_pending_route(&self) -> Option<Route> {
+        Some(self.download.as_ref()?.pending_attach?.route)
+    }
+
+    /// Replaces the route with that of the pending attach.
+    pub fn complete_attach(&mut self, links: &mut Slab<Link>, now: Instant) {
+        self.leave_route(EdgeFrame::Detach, links);
+        if let Some(download) = &mut self.download
+            && let Some(attach) = download.pending_attach.take()
+        {
+            download.route_cursor = attach.start;
+            download.reset_retry_state();
+            self.route = Some(attach.route);
+            self.credit_offset = Some(attach.drained_length);
+            self.credited_length = attach.drained_length;
+            self.send_credit(links, now);
+        }
+        if self.queue.is_empty() {
+            self.progress_time = now;
+        }
+    }
+
+    /// Excludes the link of the pending attach from this round of attempts.
+    pub fn fail_attach(&mut self) {
+        if let Some(download) = &mut self.download
+            && let Some(attach) = download.pending_attach.take()
+        {
+            download.failed_links.push(attach.route.link_index);
+        }
+    }
+
+    /// Ends any pending attach with `frame`, and prevents further ones.
+    pub fn end_download(&mut self, frame: EdgeFrame, links: &mut Slab<Link>) {
+        if let Some(Route { link_index, id }) = self.get_pending_route() {
+            links[link_index].send_later(id, frame);
+        }
+        self.download = None;
+    }
+
+    /// Returns the drained length, as far as the route's origin has sent it.
+    fn get_creditable_length(&self) -> u64 {
+        let sent_length =
+            (self.download.as_ref()).map_or(u64::MAX, |download| download.route_cursor.length);
+        self.queue.drained_length.min(sent_length)
+    }
+
+    fn take_credit(&mut self) -> Option<EdgeFrame<'static>> {
+        let length = self.get_creditable_length();
+        (length > std::mem::replace(&mut self.credited_length, length)).then(|| EdgeFrame::Credit {
+            drained: length - self.credit_offset.unwrap_or(0),
+        })
+    }
+
+    /// Returns how long the queued output lasts at the client's rate.
+    pub fn get_queue_duration(&self, now: Instant) -> Duration {
+        let bytes_per_second = self.rate.get_bytes_per_second(now).max(1.0);
+        Duration::from_secs_f64(self.queue.get_queued_length() as f64 / bytes_per_second)
     }
 
     /// Returns whether credit must be sent before `sweep_time`, when all connections send theirs in
     /// one link write. A write of its own costs the origin more than tagging 128 KiB does.
     pub fn is_credit_urgent(&self, sweep_time: Instant, now: Instant) -> bool {
-        let unreported_length = self.queue.drained_length - self.credited_length;
+        let unreported_length = self.get_creditable_length() - self.credited_length;
         let queued_length = self.queue.get_queued_length();
         if self.queue.is_range_complete {
             // Only a pipelined response can be waiting, and none waits below the least window.
@@ -238,13 +339,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     }
 
     pub fn send_credit(&mut self, links: &mut Slab<Link>, now: Instant) {
-        let drained = self.queue.drained_length;
-        if let Some(Route { link_index, id }) = self.route
-            && drained > self.credited_length
-        {
-            links[link_index].send(id, EdgeFrame::Credit { drained });
+        if let (Some(credit), Some(Route { link_index, id })) = (self.take_credit(), self.route) {
+            links[link_index].send(id, credit);
         }
-        (self.credited_length, self.credit_time) = (drained, now);
+        self.credit_time = now;
     }
 
     /// Whether a response was in progress, and not new, when its link fell silent at `silence_time`.
@@ -259,6 +357,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     pub fn get_timeout(&self, config: &RelayConfig) -> Duration {
         match self.phase {
             Phase::ReadingHello { .. } | Phase::Opening { .. } => config.handshake_timeout,
+            Phase::Relaying if self.queue.is_empty() && self.download.is_some() => {
+                config.link_timeout
+            }
             Phase::Relaying if self.queue.is_empty() => Duration::MAX,
             Phase::Relaying | Phase::Flushing if self.is_waiting_for_content => {
                 config.link_timeout.max(config.send_timeout)

@@ -11,7 +11,7 @@ use tokio::{
 
 use super::{
     assignment::assign_origins,
-    worker::{LinkPreference, LinkState, WorkerHandle},
+    worker::{LinkLatency, LinkState, WorkerHandle},
 };
 use crate::metrics;
 
@@ -33,7 +33,7 @@ const RETIREMENT_DELAY: Duration = Duration::from_secs(60);
 struct LinkTask {
     is_assigned: watch::Sender<bool>,
     assigned_at: Instant,
-    preference: LinkPreference,
+    latency: LinkLatency,
 }
 
 pub(super) async fn maintain_links(
@@ -46,18 +46,18 @@ pub(super) async fn maintain_links(
     let mut tasks = HashMap::<(usize, Endpoint), LinkTask>::new();
     let start_task = |(worker_index, origin): &(usize, Endpoint)| {
         let (is_assigned, receiver) = watch::channel(true);
-        let preference = LinkPreference::default();
+        let latency = LinkLatency::default();
         let target = LinkTarget {
             worker: Arc::clone(&workers[*worker_index]),
             credentials: credentials.clone(),
             origin: origin.clone(),
-            preference: preference.clone(),
+            latency: latency.clone(),
         };
         splitkey_link::spawn_supervised(maintain_link(target, receiver));
         LinkTask {
             is_assigned,
             assigned_at: Instant::now(),
-            preference,
+            latency,
         }
     };
     loop {
@@ -65,13 +65,13 @@ pub(super) async fn maintain_links(
         endpoints.sort();
         let measure_origin = |endpoint: &Endpoint| {
             let tasks = tasks.iter().filter(|((_, origin), _)| origin == endpoint);
-            let preference = tasks.filter_map(|(_, task)| *task.preference.lock()).min();
+            let latency = tasks.filter_map(|(_, task)| *task.latency.lock()).min();
             let gauge = metrics::ORIGIN_LATENCIES.with_label_values(&[&endpoint.name]);
-            gauge.set(preference.map_or(f64::INFINITY, |(latency, _)| latency.as_secs_f64()));
-            preference
+            gauge.set(latency.map_or(f64::INFINITY, |latency| latency.as_secs_f64()));
+            latency
         };
-        let preferences: Vec<_> = endpoints.iter().map(measure_origin).collect();
-        let assignment = assign_origins(workers.len(), &preferences, rotation);
+        let latencies: Vec<_> = endpoints.iter().map(measure_origin).collect();
+        let assignment = assign_origins(workers.len(), &latencies, rotation);
         let now = Instant::now();
         for (worker_index, origin_indexes) in assignment.into_iter().enumerate() {
             for index in origin_indexes {
@@ -94,7 +94,7 @@ struct LinkTarget {
     worker: Arc<WorkerHandle>,
     credentials: Credentials,
     origin: Endpoint,
-    preference: LinkPreference,
+    latency: LinkLatency,
 }
 
 /// A link that is not assigned keeps its connections, but is not established again.
@@ -117,7 +117,7 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
                     _ = is_assigned.wait_for(|_| false) => None,
                 };
                 gauge.dec();
-                *target.preference.lock() = None;
+                *target.latency.lock() = None;
                 let Some(error) = error else {
                     return target.worker.retire_links();
                 };
@@ -143,9 +143,9 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
         worker,
         credentials,
         origin,
-        preference,
+        latency,
     } = target;
-    let mut state = worker.add_link(stream, preference.clone());
+    let mut state = worker.add_link(stream, latency.clone());
     loop {
         let needs_replacement = match &*state.borrow_and_update() {
             LinkState::Closed(error) => return error.to_string(),
@@ -166,7 +166,7 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
                 tracing::info!(%origin, "replacing a relay link");
                 drop(state);
                 worker.retire_links();
-                state = worker.add_link(stream, preference.clone());
+                state = worker.add_link(stream, latency.clone());
             }
             else => return "the worker has stopped".into(),
         }

@@ -17,6 +17,8 @@ pub trait ClientSocket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize>;
     /// Returns a length that `write` is expected to take in full. After 0, a writable event follows.
     fn poll_capacity(&mut self) -> io::Result<usize>;
+    /// Bounds the bytes that the socket holds beyond those in flight.
+    fn set_unsent_limit(&mut self, limit: u32);
     fn shut_down_output(&mut self);
     /// Closes the connection and discards unsent bytes.
     fn reset(self);

@@ -11,7 +11,7 @@ use splitkey_link::frame::{
 
 use super::{RelayConfig, selection::Candidate};
 
-/// Silence after client data that triggers a ping.
+/// Silence after a request that triggers a ping.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(100);
 const IDLE_PING_DELAY: Duration = Duration::from_secs(5);
 /// Replaces [`IDLE_PING_DELAY`] while the link has connections that clients may reuse.
@@ -66,7 +66,7 @@ pub(super) struct Link {
     is_retired: bool,
     /// A new link would reach another process of the origin.
     pub has_successor: bool,
-    /// Whether client data was sent after the latest ping.
+    /// Whether a request was sent after the latest ping.
     has_unconfirmed_data: bool,
     probe: Probe,
     /// Value and send time of the latest ping.
@@ -156,11 +156,19 @@ impl Link {
         (!self.deferred_output.is_empty()).then(|| self.flush_time.unwrap_or(self.input_time))
     }
 
-    pub fn send_client_data(&mut self, id: ConnectionId, data: &[u8], now: Instant) {
-        self.send(id, EdgeFrame::ClientData(data));
+    /// Sends a frame whose answer a client waits for.
+    pub fn send_request(&mut self, id: ConnectionId, frame: EdgeFrame, now: Instant) {
+        self.send(id, frame);
         (self.has_unconfirmed_data, self.has_connections) = (true, true);
         if let Probe::ScheduledAt(time) = &mut self.probe {
             *time = (*time).min(now + ACTIVE_PING_DELAY);
+        }
+    }
+
+    /// Sends a ping unless one is unanswered.
+    pub fn probe_liveness(&mut self, now: Instant) {
+        if let Probe::ScheduledAt(_) = self.probe {
+            self.send_ping(now);
         }
     }
 

@@ -16,7 +16,7 @@ use socket2::Socket;
 use splitkey_link::{ACCEPT_RETRY_DELAY, Listener};
 use tokio::sync::oneshot;
 
-use super::{ClientPermit, Relay, unsent_limit::MIN_UNSENT_LENGTH, worker::WorkerHandle};
+use super::{ClientPermit, Relay, client_rate::MIN_UNSENT_LENGTH, worker::WorkerHandle};
 use crate::metrics::Outcome;
 
 /// Connections accepted in one turn of the worker.

@@ -2,10 +2,13 @@
 //! instructions into TLS records.
 
 mod assignment;
+mod balancing;
 mod batching;
+mod client_rate;
 mod config;
 mod connection;
 mod connector;
+mod download;
 mod engine;
 mod io;
 mod limits;
@@ -13,7 +16,6 @@ mod link;
 mod listener;
 mod queue;
 mod selection;
-mod unsent_limit;
 mod worker;
 
 use std::{

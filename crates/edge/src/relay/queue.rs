@@ -32,7 +32,7 @@ pub(super) struct SendQueue<Source: ContentSource> {
     suspended_reader: Option<Box<RangeReader<Source>>>,
     partial_record: Bytes,
     /// Total length of the raw bytes and plaintext ever pushed.
-    pushed_length: u64,
+    pub pushed_length: u64,
     /// The last instruction ended a blob range, so the origin has no more tags for it.
     pub is_range_complete: bool,
     /// The part of `pushed_length` that the socket has taken.

@@ -1,22 +1,18 @@
 //! Chooses the origin of a new connection: the nearest one that has capacity. Does no I/O.
 //!
 //! Origins that are about equally near form a tier. The connection is offered to the tiers in
-//! ascending order of latency, and twice within each: by rank, which concentrates light load, and
-//! then in rotation. Each origin takes the share of such offers that it has announced.
+//! ascending order of latency, and within each in a weighted rotation by spare tag capacity. Each
+//! origin takes the share of such offers that it has announced.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use splitkey_link::frame::OriginLoad;
+use splitkey_link::frame::{OriginDemand, OriginLoad};
 
 /// A latency is the least of this many round trips, so that it follows a change of route but not
 /// a lost packet or a busy worker.
 const SAMPLE_COUNT: usize = 8;
 /// Latencies that differ by less than this, plus an eighth, count as equal.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(10);
-/// Offers by rank may add [`MIN_GROWTH`] plus a quarter to a link's connections in this time.
-/// Connections never move, so a burst must be spread before the origin can report its effect.
-const GROWTH_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_GROWTH: usize = 4;
 
 /// Whether `latency` counts as no more than `least_latency`.
 pub(super) fn is_equally_near(latency: Duration, least_latency: Duration) -> bool {
@@ -45,13 +41,11 @@ pub(super) struct Candidate {
     sample_count: usize,
     round_trip: Option<Duration>,
     pub load: OriginLoad,
-    pub connection_count: usize,
-    /// The limit on `connection_count` for offers by rank, and when it expires.
-    growth_limit: Option<(usize, Instant)>,
-    ranked_offers: OfferCounter,
-    rotating_offers: OfferCounter,
-    /// When it was last chosen, in the worker's count of choices.
-    turn: u64,
+    /// `None` on a link of version 1.
+    pub demand: Option<OriginDemand>,
+    offers: OfferCounter,
+    /// The connections that its weight has earned, minus those that it took.
+    deficit: f64,
 }
 
 impl Candidate {
@@ -71,120 +65,162 @@ impl Candidate {
         Some(self.round_trip? + self.load.barrier_latency)
     }
 
-    fn take_ranked_offer(&mut self, now: Instant) -> bool {
-        let count = self.connection_count;
-        self.growth_limit.take_if(|(_, expiry)| *expiry <= now);
-        let (limit, _) = *(self.growth_limit)
-            .get_or_insert((count + count / 4 + MIN_GROWTH, now + GROWTH_INTERVAL));
-        count < limit && self.ranked_offers.take_offer(self.load.ranked_share)
+    pub fn has_content(&self) -> bool {
+        self.demand.is_none_or(|demand| !demand.is_catching_up)
+    }
+
+    /// Returns whether the origin is nearly full, and its latency. An unmeasured link is last.
+    fn get_tier_key(&self) -> (bool, Duration) {
+        let is_full = (self.demand)
+            .is_some_and(|demand| demand.get_utilization() >= OriginDemand::SPILL_LIMIT);
+        (
+            is_full,
+            self.get_latency().unwrap_or(Duration::from_hours(1)),
+        )
     }
 }
 
-/// Returns the key of the candidate that takes the connection. `turn` must increase between calls.
-pub(super) fn choose_origin<Key: Copy>(
-    mut candidates: Vec<(Key, &mut Candidate)>,
-    turn: u64,
-    now: Instant,
-) -> Option<Key> {
-    // A link that has not been measured yet is last.
-    let get_latency =
-        |candidate: &Candidate| candidate.get_latency().unwrap_or(Duration::from_hours(1));
+/// Returns the key of the candidate that takes the connection.
+pub(super) fn choose_origin<Key: Copy>(mut candidates: Vec<(Key, &mut Candidate)>) -> Option<Key> {
+    candidates.sort_by_key(|(_, candidate)| candidate.get_tier_key());
+    if candidates
+        .iter()
+        .any(|(_, candidate)| candidate.has_content())
+    {
+        candidates.retain(|(_, candidate)| candidate.has_content());
+    }
     let mut tier_start = 0;
     // No `share` is zero, so the loop ends.
-    let (key, candidate) = loop {
+    loop {
         let rest = &mut candidates[tier_start..];
-        rest.sort_by_key(|(_, candidate)| get_latency(candidate));
-        let least_latency = get_latency(rest.first()?.1);
+        let (is_tier_full, least_latency) = rest.first()?.1.get_tier_key();
         let tier_length = rest.partition_point(|(_, candidate)| {
-            is_equally_near(get_latency(candidate), least_latency)
+            let (is_full, latency) = candidate.get_tier_key();
+            is_full == is_tier_full && is_equally_near(latency, least_latency)
         });
-        if let Some(index) = offer_to_tier(&mut rest[..tier_length], now) {
-            break &mut candidates[tier_start + index];
+        if let Some(key) = offer_to_tier(&mut rest[..tier_length]) {
+            return Some(key);
         }
         tier_start = (tier_start + tier_length) % candidates.len();
-    };
-    candidate.turn = turn;
-    Some(*key)
+    }
 }
 
-/// Reorders `tier`, and returns the index of the candidate that takes the offer.
-fn offer_to_tier<Key>(tier: &mut [(Key, &mut Candidate)], now: Instant) -> Option<usize> {
-    tier.sort_by_key(|(_, candidate)| (candidate.load.rank, candidate.turn));
-    (tier.iter_mut())
-        .position(|(_, candidate)| candidate.take_ranked_offer(now))
-        .or_else(|| {
-            tier.sort_by_key(|(_, candidate)| candidate.turn);
-            tier.iter_mut().position(|(_, candidate)| {
-                (candidate.rotating_offers).take_offer(candidate.load.share.get())
-            })
-        })
+/// Smooth weighted round robin. Reorders `tier`.
+fn offer_to_tier<Key: Copy>(tier: &mut [(Key, &mut Candidate)]) -> Option<Key> {
+    let has_demands = tier.iter().all(|(_, candidate)| candidate.demand.is_some());
+    let get_weight = |candidate: &Candidate| match candidate.demand {
+        Some(demand) if has_demands => demand.get_weight(),
+        _ => 1.0,
+    };
+    let total_weight: f64 = tier
+        .iter()
+        .map(|(_, candidate)| get_weight(candidate))
+        .sum();
+    for (_, candidate) in &mut *tier {
+        // The bound keeps declined offers from accumulating.
+        candidate.deficit =
+            (candidate.deficit + get_weight(candidate) / total_weight).clamp(-2.0, 2.0);
+    }
+    tier.sort_by(|(_, left), (_, right)| right.deficit.total_cmp(&left.deficit));
+    tier.iter_mut().find_map(|(key, candidate)| {
+        let is_taken = candidate.offers.take_offer(candidate.load.share.get());
+        candidate.deficit -= f64::from(is_taken);
+        is_taken.then_some(*key)
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn create_candidate(round_trip_milliseconds: u64, ranked_share: u8, share: u8) -> Candidate {
+    fn create_candidate(round_trip_milliseconds: u64, share: u8) -> Candidate {
         let mut candidate = Candidate::default();
         candidate.record_round_trip(Duration::from_millis(round_trip_milliseconds));
-        candidate.load.ranked_share = ranked_share;
         candidate.load.share = share.try_into().unwrap();
         candidate
     }
 
-    /// Opens 300 connections at once. The ranks are in the order of `candidates`.
-    fn count_choices<const N: usize>(mut candidates: [Candidate; N], stays_open: bool) -> [u32; N] {
-        for (rank, candidate) in (0..).zip(&mut candidates) {
-            candidate.load.rank = rank;
+    /// An origin with a `capacity` of 0 is catching up.
+    fn create_with_demand((milliseconds, committed, capacity): (u64, u64, u64)) -> Candidate {
+        Candidate {
+            demand: Some(OriginDemand {
+                committed,
+                capacity,
+                is_catching_up: capacity == 0,
+            }),
+            ..create_candidate(milliseconds, 255)
         }
-        let (mut counts, now) = ([0; N], Instant::now());
-        for turn in 1..=300 {
-            let index = choose_origin(candidates.iter_mut().enumerate().collect(), turn, now);
-            counts[index.unwrap()] += 1;
-            candidates[index.unwrap()].connection_count += usize::from(stays_open);
+    }
+
+    /// Opens 300 connections at once.
+    fn count_choices<const N: usize>(mut candidates: [Candidate; N]) -> [u32; N] {
+        let mut counts = [0; N];
+        for _ in 0..300 {
+            counts[choose_origin(candidates.iter_mut().enumerate().collect()).unwrap()] += 1;
         }
         counts
     }
 
     #[test]
-    fn nearest_origins_rotate_without_a_ranked_share() {
-        let candidates = [150, 20, 100, 24].map(|latency| create_candidate(latency, 0, 255));
-        assert_eq!(count_choices(candidates, false), [0, 150, 0, 150]);
-        assert_eq!(choose_origin::<()>(Vec::new(), 1, Instant::now()), None);
+    fn nearest_origins_rotate_unless_all_report_their_demand() {
+        let mut candidates = [150, 20, 100, 24].map(|latency| create_candidate(latency, 255));
+        candidates[1] = create_with_demand((20, 0, 1000));
+        assert_eq!(count_choices(candidates), [0, 150, 0, 150]);
+        assert_eq!(choose_origin::<()>(Vec::new()), None);
     }
 
     #[test]
     fn barrier_latency_counts_as_distance() {
-        let mut candidates = [20, 100].map(|latency| create_candidate(latency, 255, 255));
+        let mut candidates = [20, 100].map(|latency| create_candidate(latency, 255));
         candidates[0].load.barrier_latency = Duration::from_millis(140);
-        assert_eq!(count_choices(candidates, false), [0, 300]);
+        assert_eq!(count_choices(candidates), [0, 300]);
     }
 
     #[test]
-    fn light_load_fills_the_nearest_origins_in_order_of_rank() {
-        let candidates = [(100, 255), (24, 170), (20, 255), (22, 255)]
-            .map(|(latency, ranked_share)| create_candidate(latency, ranked_share, 255));
-        assert_eq!(count_choices(candidates, false), [0, 200, 100, 0]);
+    fn nearest_origins_are_weighted_by_spare_capacity() {
+        let demands = [
+            (100, 0, 1000),
+            (24, 800, 1000),
+            (20, 600, 1000),
+            (22, 600, 2000),
+        ];
+        assert_eq!(
+            count_choices(demands.map(create_with_demand)),
+            [0, 30, 60, 210]
+        );
     }
 
     #[test]
-    fn burst_of_lasting_connections_is_spread_over_the_nearest_origins() {
-        let candidates = [100, 24, 20, 22].map(|latency| create_candidate(latency, 255, 255));
-        assert_eq!(count_choices(candidates, true), [0, 100, 100, 100]);
+    fn full_origin_takes_connections_only_if_all_are_full() {
+        let demands = [(100, 800, 1000), (20, 900, 1000)];
+        assert_eq!(count_choices(demands.map(create_with_demand)), [300, 0]);
+        let demands = [(100, 900, 1000), (20, 1200, 1000), (20, 1000, 1000)];
+        assert_eq!(
+            count_choices(demands.map(create_with_demand)),
+            [0, 150, 150]
+        );
+    }
+
+    #[test]
+    fn origin_that_lacks_content_takes_connections_only_if_it_is_alone() {
+        let mut candidates = [(200, 1200, 1000), (20, 0, 0)].map(create_with_demand);
+        candidates[0].load.share = 4.try_into().unwrap();
+        assert_eq!(count_choices(candidates), [300, 0]);
+        assert_eq!(count_choices([create_with_demand((20, 0, 0))]), [300]);
     }
 
     #[test]
     fn excess_goes_to_the_next_nearest_origin() {
         let candidates = [(150, 255), (20, 85), (100, 255)]
-            .map(|(latency, share)| create_candidate(latency, 0, share));
-        assert_eq!(count_choices(candidates, false), [0, 100, 200]);
+            .map(|(latency, share)| create_candidate(latency, share));
+        assert_eq!(count_choices(candidates), [0, 100, 200]);
     }
 
     #[test]
     fn overloaded_origins_divide_connections_by_their_shares() {
-        let candidates = [(150, 5), (20, 5), (100, 15)]
-            .map(|(latency, share)| create_candidate(latency, 0, share));
-        let counts = count_choices(candidates, false);
+        let candidates =
+            [(150, 5), (20, 5), (100, 15)].map(|(latency, share)| create_candidate(latency, share));
+        let counts = count_choices(candidates);
         assert_eq!(counts.map(|count| (count + 5) / 10), [6, 6, 18]);
     }
 

@@ -27,9 +27,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
-    batching::Batching,
-    listener::Acceptor,
-    unsent_limit::{MAX_UNSENT_LENGTH, UnsentLimit},
+    batching::Batching, client_rate::MAX_UNSENT_LENGTH, listener::Acceptor,
 };
 
 /// A client's token is its index, and a link's token is its index plus this value.
@@ -59,8 +57,8 @@ pub(super) enum LinkState {
     Closed(io::Error),
 }
 
-/// A link's [`Engine::get_link_preference`], which its worker keeps up to date.
-pub(super) type LinkPreference = Arc<Mutex<Option<(Duration, u8)>>>;
+/// A link's [`Engine::get_link_latency`], which its worker keeps up to date.
+pub(super) type LinkLatency = Arc<Mutex<Option<Duration>>>;
 
 enum Message {
     Client(Client, SocketAddr),
@@ -77,7 +75,7 @@ struct LinkSocket {
     input: BytesMut,
     needs_replacement: bool,
     state: watch::Sender<LinkState>,
-    preference: LinkPreference,
+    latency: LinkLatency,
 }
 
 impl WorkerHandle {
@@ -104,7 +102,7 @@ impl WorkerHandle {
             handle: worker_handle,
             acceptor: None,
             batching: Batching::new(config.batch_delay, Instant::now()),
-            engine: Engine::new(config, cache, Instant::now()),
+            engine: Engine::new(config, cache, rand::random(), Instant::now()),
             links: FxHashMap::default(),
             link_buffer: vec![0; 64 << 10].into(),
         };
@@ -127,7 +125,7 @@ impl WorkerHandle {
     pub fn add_link(
         &self,
         stream: RelayStream,
-        preference: LinkPreference,
+        latency: LinkLatency,
     ) -> watch::Receiver<LinkState> {
         let (state, receiver) = watch::channel(LinkState::Live);
         self.send(Message::Link(Box::new(LinkSocket {
@@ -135,7 +133,7 @@ impl WorkerHandle {
             input: BytesMut::new(),
             needs_replacement: false,
             state,
-            preference,
+            latency,
         })));
         receiver
     }
@@ -255,7 +253,6 @@ impl<Source: ContentSource> Worker<Source> {
             worker.client_count.fetch_add(1, Relaxed);
             let client = Client {
                 stream,
-                unsent_limit: UnsentLimit::new(now),
                 permit,
                 assignment: Assignment(Arc::clone(worker)),
             };
@@ -291,9 +288,9 @@ impl<Source: ContentSource> Worker<Source> {
         }
         handle.health.store(health as u8, Relaxed);
         for (&link_index, link) in &mut self.links {
-            // A retired link's successor has taken over its preference.
+            // A retired link's successor has taken over its latency.
             if !link.state.is_closed() {
-                *link.preference.lock() = self.engine.get_link_preference(link_index);
+                *link.latency.lock() = self.engine.get_link_latency(link_index);
             }
             let needs_replacement = self.engine.needs_replacement(link_index);
             if std::mem::replace(&mut link.needs_replacement, needs_replacement)
@@ -412,7 +409,6 @@ impl Wake for ClientWaker {
 
 struct Client {
     stream: TcpStream,
-    unsent_limit: UnsentLimit,
     permit: ClientPermit,
     assignment: Assignment,
 }
@@ -432,11 +428,7 @@ impl ClientSocket for Client {
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written_length = self.stream.write(bytes)?;
-        if let Some(limit) = self.unsent_limit.record_write(written_length, Instant::now) {
-            set_unsent_limit(&self.stream, limit);
-        }
-        Ok(written_length)
+        self.stream.write(bytes)
     }
 
     fn poll_capacity(&mut self) -> io::Result<usize> {
@@ -445,8 +437,11 @@ impl ClientSocket for Client {
             return Ok(0);
         }
         // Linux calls a socket writable when a third of its send buffer is free.
-        let free_length = sockopt::socket_send_buffer_size(&self.stream)? / 3;
-        Ok(free_length.min(self.unsent_limit.get_write_length()))
+        Ok(sockopt::socket_send_buffer_size(&self.stream)? / 3)
+    }
+
+    fn set_unsent_limit(&mut self, limit: u32) {
+        set_unsent_limit(&self.stream, limit);
     }
 
     fn shut_down_output(&mut self) {

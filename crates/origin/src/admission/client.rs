@@ -16,7 +16,7 @@ const CONNECTION_MEMORY: f64 = 32.0 * 1024.0;
 
 /// An edge may use more than one of its clients may, so that a flooding client leaves some of the
 /// edge's share to the others.
-const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
+pub(super) const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
 
 /// An edge's table of clients is pruned when it has doubled, and has at least this many entries.
 const MIN_PRUNED_CLIENT_COUNT: usize = 64;

@@ -11,6 +11,7 @@ mod edge;
 mod fairness;
 mod outage_reserve;
 mod passthrough;
+mod tag_demand;
 mod uplink;
 
 use std::{
@@ -36,8 +37,9 @@ pub(crate) use self::{
     fairness::count_items_ahead,
     outage_reserve::OutageReservePermit,
     passthrough::BodyPermit,
+    tag_demand::LinkCommitment,
 };
-pub use self::{config::AdmissionConfig, edge::EdgeShare};
+pub use self::{config::AdmissionConfig, edge::EdgeShare, tag_demand::TagDemand};
 use crate::metrics::{SentKind, count_sent_bytes};
 
 /// The capacity of [`Resource::UnreadResponses`]: this part of `connection_memory`, or the minimum.
@@ -144,6 +146,7 @@ struct OriginState {
 /// The budgets of one origin.
 #[derive(Clone)]
 pub struct Admission {
+    pub tag_demand: TagDemand,
     origin: Arc<OriginState>,
     edges: Arc<Mutex<BTreeMap<String, EdgeShare>>>,
 }
@@ -177,6 +180,7 @@ impl Admission {
             passthrough_fraction: f64::from(config.passthrough_percent) / 100.0,
         };
         Self {
+            tag_demand: TagDemand::default(),
             origin: Arc::new(origin),
             edges: Arc::default(),
         }

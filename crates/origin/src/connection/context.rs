@@ -6,7 +6,11 @@ use std::{
 };
 
 use splitkey_http::Site;
-use splitkey_link::{PeerIdentity, digest::TokenSigner};
+use splitkey_link::{
+    PeerIdentity,
+    digest::TokenSigner,
+    frame::{Attach, OriginDemand},
+};
 use splitkey_store::{BlobRef, BlobStore};
 use splitkey_tagging::{LinkId, TagHandle};
 use splitkey_tls::SiteCertificates;
@@ -14,10 +18,13 @@ use splitkey_tls::SiteCertificates;
 use super::{FrameQueue, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
-    admission::{Controller, EdgeShare, Refusal},
+    admission::{Controller, EdgeShare, LinkCommitment, Refusal},
     evidence::{Evidence, Recorder},
     metrics::{METRICS, ResponseCounts},
 };
+
+/// With its tags this late, a link's origin counts as full whatever its estimates say.
+const MAX_LATENESS: Duration = Duration::from_millis(500);
 
 /// The edge at the other end of a link.
 pub(crate) struct Peer {
@@ -30,6 +37,7 @@ pub(crate) struct Peer {
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
     pub controller: Controller,
+    pub commitment: LinkCommitment,
     /// Responses and spliced bytes that have not been reported to `share` yet.
     pub response_count: u64,
     pub offloaded_length: u64,
@@ -37,6 +45,24 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    /// Returns the origin's demand, as it affects this link.
+    pub fn get_demand(&self, handle: &TagHandle) -> OriginDemand {
+        let mut demand = self.commitment.origin.get_demand();
+        if handle.get_lateness(self.tag_link) >= MAX_LATENESS {
+            demand.committed = demand.committed.max(demand.capacity);
+        }
+        demand
+    }
+
+    /// Counts the download, unless this origin is full and the previous one still serves it.
+    pub fn admit_attach(&mut self, attach: &Attach, handle: &TagHandle) -> bool {
+        let is_admitted = !attach.is_optional || self.get_demand(handle).get_utilization() < 1.0;
+        if is_admitted {
+            (self.commitment).add_download(Some(attach.bytes_per_second).filter(|rate| *rate > 0));
+        }
+        is_admitted
+    }
+
     pub fn count_refusal(&self, refusal: Refusal) {
         METRICS.refusals[refusal as usize].inc();
         self.share

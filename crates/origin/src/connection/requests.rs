@@ -25,6 +25,9 @@ use crate::admission::{BodyPermit, Queue, Refusal, Stage, Work};
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;
 
+/// A longer body is refused if the origin's tag capacity is committed. Packages are shorter.
+const LONG_DOWNLOAD_LENGTH: u64 = 64 << 20;
+
 /// A listing up to this length is not charged to the passthrough budget.
 const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
 
@@ -337,6 +340,10 @@ impl Established {
         }
         peer.controller
             .check_work(self.client.prefix, &work, *now)?;
+        let is_long_download = mode == Mode::Split && length > LONG_DOWNLOAD_LENGTH;
+        if is_long_download {
+            peer.commitment.check_download()?;
+        }
         if let Some(blob) = cold_blob {
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
             match lookup.filter(|lookup| lookup.blob == blob) {
@@ -349,6 +356,9 @@ impl Established {
             .then(|| self.client.admit_body(length, *now))
             .transpose()?;
         peer.controller.record_work(self.client.prefix, &work);
+        if is_long_download {
+            peer.commitment.add_download(None);
+        }
         Ok(permit)
     }
 

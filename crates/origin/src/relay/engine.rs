@@ -147,8 +147,10 @@ impl Engine {
     }
 
     pub fn add_link(&mut self, identity: PeerIdentity, now: Instant) -> LinkIndex {
+        let share = self.admission.get_edge_share(&identity.name);
         let peer = Peer {
-            share: self.admission.get_edge_share(&identity.name),
+            commitment: self.admission.tag_demand.open_link(share.get_edge_index()),
+            share,
             tag_link: self.environment.handle.open_link(&identity.name),
             recorder: self.environment.evidence.create_recorder(&identity.name),
             identity,
@@ -223,25 +225,26 @@ impl Engine {
             let link = &mut self.links[index];
             match (frame, link.connections.get(&id).copied()) {
                 (EdgeFrame::Ping(value), _) => {
-                    if value & VERSION_PING_FLAG != 0 && link.peer.link_version < LINK_VERSION {
+                    if value & VERSION_PING_FLAG != 0 {
                         link.peer.link_version = LINK_VERSION;
-                        let frame = OriginFrame::Version(LINK_VERSION);
-                        link.peer.output.push(SentKind::Control, LINK_ID, frame);
                     }
                     if value & LOAD_PING_FLAG != 0 {
                         link.announced_load.get_or_insert_default();
                     }
-                    link.announce_load(self.load);
+                    link.announce_load(self.load, &self.environment.handle);
                     link.peer
                         .output
                         .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value))
                 }
                 (EdgeFrame::Drain, _) => link.peer.is_draining = true,
                 (EdgeFrame::Open { client_address }, _) => {
-                    link.announce_load(self.load);
+                    link.announce_load(self.load, &self.environment.handle);
                     self.open_connection(index, id, client_address, now)?
                 }
-                (EdgeFrame::Attach(_), _) => link.peer.output.push_refusal(id),
+                (EdgeFrame::Attach(attach), _) => {
+                    link.peer.admit_attach(&attach, &self.environment.handle);
+                    link.peer.output.push_refusal(id)
+                }
                 // The frame crossed this origin's Close.
                 (_, None) => {}
                 (EdgeFrame::Close | EdgeFrame::Detach, Some(key)) => {
@@ -432,6 +435,15 @@ impl Engine {
         self.load = load;
     }
 
+    fn measure_demand(&mut self, now: Instant) {
+        let handle = &self.environment.handle;
+        (self.admission.tag_demand).set_capacity(handle.measure_capacity(now));
+        for (_, link) in &mut self.links {
+            let commitment = handle.measure_commitment(link.peer.tag_link, now);
+            link.peer.commitment.set_commitment(commitment);
+        }
+    }
+
     pub fn has_quorum(&self) -> bool {
         self.has_quorum
     }
@@ -464,7 +476,7 @@ impl Engine {
 
     fn send_status(&mut self, index: LinkIndex) {
         let accepting = self.has_quorum && !self.environment.is_draining;
-        self.links[index].announce_load(self.load);
+        self.links[index].announce_load(self.load, &self.environment.handle);
         let peer = &mut self.links[index].peer;
         peer.is_draining |= self.environment.is_draining;
         peer.output.push(
@@ -607,6 +619,7 @@ impl Engine {
             return Vec::new();
         }
         self.tick_at = now + TICK_INTERVAL;
+        self.measure_demand(now);
         let mut buffered_lengths = vec![0; self.links.capacity()];
         for key in self.connections.keys().collect::<Vec<_>>() {
             let index = self.connections[key].0;

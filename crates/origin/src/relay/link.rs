@@ -2,12 +2,14 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    num::NonZeroU8,
     time::{Duration, Instant},
 };
 
 use splitkey_link::frame::{
-    ConnectionId, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, OriginFrame, OriginLoad,
+    ConnectionId, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, OriginDemand, OriginFrame, OriginLoad,
 };
+use splitkey_tagging::TagHandle;
 
 use super::engine::ConnectionKey;
 use crate::{
@@ -26,6 +28,9 @@ const READ_BACKLOG: usize = 4 << 20;
 /// A link without connections is closed when it has been silent, or has accepted none of its
 /// backlog, for this long. One with connections lasts for [`LINK_OUTAGE_TIMEOUT`].
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A smaller change of the utilization of the tag capacity is not announced.
+const MIN_UTILIZATION_CHANGE: f64 = 0.0005;
 
 /// Why a link must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +61,7 @@ pub(super) struct Link {
     pub is_dirty: bool,
     /// The load that the edge assumes, or `None` if it does not understand `Load` frames.
     pub announced_load: Option<OriginLoad>,
+    announced_demand: Option<OriginDemand>,
     pub received_at: Instant,
     /// When the backlog last was empty or shrank.
     sent_at: Instant,
@@ -78,6 +84,7 @@ impl Link {
             is_runnable: false,
             is_dirty: false,
             announced_load: None,
+            announced_demand: None,
             received_at: now,
             sent_at: now,
             used_at: now,
@@ -86,9 +93,24 @@ impl Link {
         }
     }
 
-    /// Sends `load` if it has changed. Call it when the edge gets an answer anyway, so that a change
-    /// costs no write to each of thousands of idle links.
-    pub fn announce_load(&mut self, load: OriginLoad) {
+    /// Sends `load` and the demand if they have changed. Call it when the edge gets an answer anyway,
+    /// so that a change costs no write to each of thousands of idle links.
+    pub fn announce_load(&mut self, mut load: OriginLoad, handle: &TagHandle) {
+        let demand = self.peer.get_demand(handle);
+        let is_announced = |announced: OriginDemand| {
+            (announced.get_utilization() - demand.get_utilization()).abs() < MIN_UTILIZATION_CHANGE
+                && announced.capacity.abs_diff(demand.capacity) <= demand.capacity / 64
+                && announced.is_catching_up == demand.is_catching_up
+        };
+        if self.peer.link_version < 2 {
+            if demand.is_catching_up || demand.get_utilization() >= OriginDemand::SPILL_LIMIT {
+                load.share = NonZeroU8::MIN;
+            }
+        } else if !self.announced_demand.is_some_and(is_announced) {
+            self.announced_demand = Some(demand);
+            let frame = OriginFrame::Demand(demand);
+            self.peer.output.push(SentKind::Control, LINK_ID, frame);
+        }
         if let Some(announced_load) = &mut self.announced_load
             && std::mem::replace(announced_load, load) != load
         {

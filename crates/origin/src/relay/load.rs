@@ -1,88 +1,106 @@
-//! Derives the shares of new connections that a worker asks edges for from its utilization.
+//! Derives the share of new connections that a worker asks edges for from its utilization.
+//!
+//! Bulk tags do not count here. Edges balance them by the committed demand.
 
 use std::{
     num::NonZeroU8,
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
+use prometheus::{Gauge, register_gauge};
 use rustix::time::{ClockId, clock_gettime};
 use splitkey_link::frame::OriginLoad;
 
-use crate::{config::OriginConfig, metrics::METRICS};
+use crate::{admission::TagDemand, config::OriginConfig, metrics::METRICS};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// Above this utilization, connections go to the equally near origin that is next in rank.
-const RANKED_TARGET: f64 = 0.5;
-/// Above this utilization, they go to further origins.
+/// Above this utilization, connections go to other origins.
 const SPILL_TARGET: f64 = 0.8;
 /// Edges learn of a change with the connections that they still open.
 const MIN_SHARE: f64 = 1.0 / 64.0;
 
-/// Adjusts a share until the utilization that it causes is at most `target`.
+static DEMAND_CORES: LazyLock<Gauge> = LazyLock::new(|| {
+    create_gauge(
+        "splitkey_origin_demand_cores",
+        "Committed demand over the measured tag capacity, times the number of workers",
+    )
+});
+static COMMITTED_RATE: LazyLock<Gauge> = LazyLock::new(|| {
+    create_gauge(
+        "splitkey_origin_demand_bytes_per_second",
+        "Sum of the rates of the downloads that need tags, with HMAC-SHA256 counted twice",
+    )
+});
+static IS_CATCHING_UP: LazyLock<Gauge> = LazyLock::new(|| {
+    create_gauge(
+        "splitkey_origin_catching_up",
+        "1 while edges avoid this origin because it lacks content",
+    )
+});
+
+fn create_gauge(name: &str, help: &str) -> Gauge {
+    register_gauge!(name, help).expect("the metric is registered once")
+}
+
+/// Adjusts a share until the utilization that it causes is at most [`SPILL_TARGET`].
 struct ShareController {
-    target: f64,
     share: f64,
 }
 
 impl ShareController {
-    fn new(target: f64) -> Self {
-        Self { target, share: 1.0 }
+    fn new() -> Self {
+        Self { share: 1.0 }
     }
 
     /// Returns the share, where 255 is all. Each step corrects only half of the error's logarithm,
     /// because connections outlast a sample and edges react late.
     fn update_share(&mut self, utilization: f64) -> u8 {
-        let factor = (self.target / utilization).sqrt().clamp(0.5, 1.5);
+        let factor = (SPILL_TARGET / utilization).sqrt().clamp(0.5, 1.5);
         self.share = (self.share * factor).clamp(MIN_SHARE, 1.0);
         (self.share * f64::from(OriginLoad::FULL_SHARE.get())).round() as u8
     }
 }
 
-/// What an origin has of each resource, and its position among the origins.
-#[derive(Clone, Copy)]
+/// What an origin has of each resource.
+#[derive(Clone)]
 pub struct LoadConfig {
     /// Per second, in the order of [`read_totals`].
-    rates: [f64; 4],
+    rates: [f64; 3],
     max_connections: f64,
-    /// `None` if load is not concentrated.
-    rank: Option<u8>,
+    core_count: f64,
+    tag_demand: TagDemand,
 }
 
 impl LoadConfig {
-    /// `name` is this origin's.
-    pub fn new(config: &OriginConfig, name: &str) -> Self {
+    pub fn new(config: &OriginConfig, tag_demand: TagDemand) -> Self {
+        if config.concentrate_load.is_some() {
+            tracing::warn!(
+                "key `concentrate_load` has no effect and should be removed: edges balance origins by their demand"
+            );
+        }
         let admission = &config.admission;
         let uplink_rate = match admission.uplink_megabits_per_second {
             0 => f64::INFINITY,
             megabits => f64::from(megabits) * 1e6 / 8.0,
         };
-        let earlier_origins = config.origins.iter().filter(|origin| *origin.name < *name);
         Self {
-            rates: [
-                1.0,
-                config.workers.get() as f64,
-                uplink_rate,
-                admission.handshakes_per_second.into(),
-            ],
+            rates: [1.0, uplink_rate, admission.handshakes_per_second.into()],
             max_connections: admission.max_connections.into(),
-            rank: (config.concentrate_load)
-                .then(|| earlier_origins.count().try_into().unwrap_or(u8::MAX)),
+            core_count: config.workers.get() as f64,
+            tag_demand,
         }
     }
 }
 
-/// Returns the CPU seconds of this thread and of the process, the bytes sent and the handshakes.
-fn read_totals() -> [f64; 4] {
-    let read_clock = |id| {
-        let time = clock_gettime(id);
-        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-    };
+/// Returns the CPU seconds of this thread, the bytes sent and the handshakes.
+fn read_totals() -> [f64; 3] {
+    let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
     let sum_counters = |counters: &[prometheus::IntCounter]| {
         counters.iter().map(|counter| counter.get() as f64).sum()
     };
     [
-        read_clock(ClockId::ThreadCPUTime),
-        read_clock(ClockId::ProcessCPUTime),
+        cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
         sum_counters(&METRICS.sent_bytes),
         sum_counters(&METRICS.handshakes),
     ]
@@ -91,10 +109,9 @@ fn read_totals() -> [f64; 4] {
 /// Must stay on one worker's thread.
 pub(super) struct LoadSampler {
     config: LoadConfig,
-    totals: [f64; 4],
+    totals: [f64; 3],
     sampled_at: Instant,
-    ranked: ShareController,
-    rotating: ShareController,
+    controller: ShareController,
 }
 
 impl LoadSampler {
@@ -103,8 +120,7 @@ impl LoadSampler {
             config,
             totals: read_totals(),
             sampled_at: now,
-            ranked: ShareController::new(RANKED_TARGET),
-            rotating: ShareController::new(SPILL_TARGET),
+            controller: ShareController::new(),
         }
     }
 
@@ -123,12 +139,13 @@ impl LoadSampler {
             .zip(self.config.rates)
             .map(|((total, previous), rate)| (total - previous) / (rate * elapsed.as_secs_f64()))
             .fold(connection_utilization.max(0.0), f64::max);
-        let ranked_share = self.ranked.update_share(utilization);
-        let share = self.rotating.update_share(utilization);
+        let share = self.controller.update_share(utilization);
+        let demand = self.config.tag_demand.get_demand();
+        DEMAND_CORES.set(demand.get_utilization() * self.config.core_count);
+        COMMITTED_RATE.set(demand.committed as f64);
+        IS_CATCHING_UP.set(f64::from(demand.is_catching_up));
         Some(OriginLoad {
             barrier_latency: Duration::from_millis(get_barrier_latency().as_millis() as u64),
-            rank: self.config.rank.unwrap_or_default(),
-            ranked_share: self.config.rank.map_or(0, |_| ranked_share),
             share: NonZeroU8::new(share).unwrap_or(NonZeroU8::MIN),
         })
     }
@@ -143,7 +160,7 @@ mod tests {
     /// Edges apply a share one sample late, and a connection's work is spread over later samples.
     #[test]
     fn utilization_settles_at_the_target_and_the_share_recovers() {
-        let mut controller = ShareController::new(SPILL_TARGET);
+        let mut controller = ShareController::new();
         let (mut shares, mut utilization) = (VecDeque::from([u8::MAX; 2]), 0.0_f64);
         for (demand, expected) in [(0.3, 0.3), (4.0, 0.8), (1.0, 0.8), (0.0, 0.0), (0.7, 0.7)] {
             for step in 0..60 {

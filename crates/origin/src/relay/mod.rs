@@ -78,6 +78,7 @@ pub fn start(
         let (sender, receiver) = mpsc::channel();
         let worker = Worker::new(&dependencies, catalog.clone(), receiver, input_interval)?;
         mailboxes.push((sender, worker.get_waker()));
+        let load_config = load_config.clone();
         std::thread::Builder::new()
             .name("origin-relay".into())
             .spawn(move || worker.run(load_config))?;

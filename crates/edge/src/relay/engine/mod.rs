@@ -2,6 +2,7 @@
 //! time, readiness events and link bytes.
 
 mod output;
+mod takeover;
 mod timeouts;
 
 use std::{
@@ -10,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::{SeedableRng, rngs::SmallRng};
 use slab::Slab;
 use splitkey_link::frame::{
     CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID, OriginFrame,
@@ -18,13 +20,14 @@ use splitkey_link::frame::{
 use super::{
     ClientSocket, ContentSource, RelayConfig,
     connection::{Connection, InputEvent, Phase, Route},
+    download::Download,
     limits::WriteBacklog,
     link::{Link, LinkHealth},
     selection::choose_origin,
 };
 use crate::metrics::Outcome;
 
-/// The low bits of a connection ID are the connection's index, and the others count `Open` frames.
+/// The low bits of a connection ID are the connection's index, and the others count routes.
 pub(super) const INDEX_BITS: u32 = 22;
 /// Without it, refusals take over a tenth of an overloaded origin's uplink.
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(10);
@@ -39,7 +42,10 @@ pub struct Engine<Socket, Source: ContentSource> {
     output: output::Output,
     write_backlog: WriteBacklog,
     input_buffer: Box<[u8]>,
-    open_count: u64,
+    route_count: u64,
+    random: SmallRng,
+    /// When [`Self::update_downloads`] is due.
+    download_deadline: Option<Instant>,
     sweep_time: Instant,
     retry_resume_time: Instant,
     is_draining: bool,
@@ -48,7 +54,7 @@ pub struct Engine<Socket, Source: ContentSource> {
 }
 
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
-    pub fn new(config: RelayConfig, source: Source, now: Instant) -> Self {
+    pub fn new(config: RelayConfig, source: Source, seed: u64, now: Instant) -> Self {
         Self {
             config,
             source,
@@ -57,7 +63,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             output: output::Output::default(),
             write_backlog: WriteBacklog::default(),
             input_buffer: vec![0; INPUT_WINDOW as usize].into(),
-            open_count: 0,
+            route_count: 0,
+            random: SmallRng::seed_from_u64(seed),
+            download_deadline: None,
             sweep_time: now,
             retry_resume_time: now,
             is_draining: false,
@@ -104,17 +112,21 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         self.links.insert(link)
     }
 
-    /// Moves the link's unanswered connections to other links. The rest finish their queues.
+    /// Moves the link's unanswered connections and its downloads to other links. The rest finish their queues.
     pub fn remove_link(&mut self, link_index: usize, now: Instant) {
         self.links.remove(link_index);
         for index in self.find_connections(link_index) {
             self.connections[index].route = None;
+            if self.connections[index].download.is_some() {
+                continue;
+            }
             if !matches!(self.connections[index].phase, Phase::Opening { .. }) {
                 self.finish_connection(index, now);
             } else if !self.open_route(index, LinkHealth::Unresponsive, None, now) {
                 self.close_connection(index, Outcome::Refused);
             }
         }
+        self.update_downloads(now);
     }
 
     /// Returns the frames to send on a link. The caller removes what it takes.
@@ -143,11 +155,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         healths.max().unwrap_or(LinkHealth::Unavailable)
     }
 
-    /// Returns the latency and rank of a link's origin, if it is measured and accepts connections.
-    pub(super) fn get_link_preference(&self, link_index: usize) -> Option<(Duration, u8)> {
+    /// Returns the latency of a link's origin, if it is measured and accepts connections.
+    pub(super) fn get_link_latency(&self, link_index: usize) -> Option<Duration> {
         let link = &self.links[link_index];
         let latency = link.candidate.get_latency()?;
-        (link.get_health() == LinkHealth::Accepting).then_some((latency, link.candidate.load.rank))
+        (link.get_health() == LinkHealth::Accepting).then_some(latency)
     }
 
     /// Whether this worker lacks the CPU time for another connection.
@@ -173,13 +185,23 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let index = (id % (1 << INDEX_BITS)) as usize;
         let connection = self.connections.get_mut(index);
         let route = Some(Route { link_index, id });
+        if (connection.as_ref()).is_some_and(|connection| connection.get_pending_route() == route) {
+            return self.handle_attach_reply(index, frame, now);
+        }
         let Some(connection) = connection.filter(|connection| connection.route == route) else {
             match frame {
                 OriginFrame::Status { accepting } => {
-                    self.links[link_index].handle_status(accepting)
+                    self.links[link_index].handle_status(accepting);
+                    self.download_deadline = Some(now);
                 }
                 OriginFrame::Pong(value) => self.links[link_index].handle_pong(value, now),
                 OriginFrame::Load(load) => self.links[link_index].candidate.load = load,
+                OriginFrame::Demand(demand) => {
+                    let previous = self.links[link_index].candidate.demand.replace(demand);
+                    if previous.is_none() {
+                        self.download_deadline = Some(now);
+                    }
+                }
                 // The frame crossed this edge's `Close`.
                 _ => {}
             }
@@ -189,6 +211,15 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         if queue.is_empty() {
             connection.progress_time = now;
         }
+        let frame = match &mut connection.download {
+            Some(download) => download.remove_duplicates(frame)?,
+            None => Some(frame),
+        };
+        let Some(frame) = frame else {
+            // The client may have drained these records already.
+            connection.send_credit(&mut self.links, now);
+            return Ok(());
+        };
         match frame {
             OriginFrame::Raw(bytes) => queue.push_raw(bytes),
             OriginFrame::KeyGrant { key, tag_length } => queue.install_key(key, tag_length)?,
@@ -205,9 +236,13 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 self.handle_close(index, link_index, reason, now);
                 return Ok(());
             }
-            OriginFrame::Descriptor { .. } => {}
-            OriginFrame::Attached
-            | OriginFrame::Version(_)
+            OriginFrame::Descriptor { id, record_count } if connection.download.is_none() => {
+                let download = Download::new(id, record_count, queue.pushed_length, now);
+                connection.download = Some(Box::new(download));
+            }
+            OriginFrame::Descriptor { .. }
+            | OriginFrame::Attached
+            | OriginFrame::Demand(_)
             | OriginFrame::Status { .. }
             | OriginFrame::Pong(_)
             | OriginFrame::Load(_) => {
@@ -225,7 +260,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     fn handle_close(&mut self, index: usize, link_index: usize, reason: CloseReason, now: Instant) {
         let connection = &mut self.connections[index];
         connection.route = None;
-        self.links[link_index].candidate.connection_count -= 1;
+        if let (Some(download), CloseReason::Refused) = (&mut connection.download, reason) {
+            download.failed_links.push(link_index);
+            return self.update_download(index, now);
+        }
         let outcome = match reason {
             CloseReason::Finished => return self.finish_connection(index, now),
             CloseReason::Aborted => Outcome::OriginAborted,
@@ -286,18 +324,24 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     && now >= link.backoff_end_time
             })
             .map(|(link_index, link)| (link_index, &mut link.candidate));
-        self.open_count += 1;
-        let Some(link_index) = choose_origin(candidates.collect(), self.open_count, now) else {
+        let Some(link_index) = choose_origin(candidates.collect()) else {
             return false;
         };
-        let id = self.open_count << INDEX_BITS | index as u64;
-        self.connections[index].open_route(Route { link_index, id }, &mut self.links, now);
+        let route = self.create_route(index, link_index);
+        self.connections[index].open_route(route, &mut self.links, now);
         true
+    }
+
+    fn create_route(&mut self, index: usize, link_index: usize) -> Route {
+        self.route_count += 1;
+        let id = self.route_count << INDEX_BITS | index as u64;
+        Route { link_index, id }
     }
 
     /// Closes a connection that has no route, once its queue is written.
     fn finish_connection(&mut self, index: usize, now: Instant) {
         let connection = &mut self.connections[index];
+        connection.end_download(EdgeFrame::Detach, &mut self.links);
         if connection.queue.is_empty() {
             connection.phase = Phase::Lingering;
             connection.progress_time = now;
@@ -310,7 +354,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
 
     fn close_connection(&mut self, index: usize, outcome: Outcome) {
         let mut connection = self.connections.remove(index);
-        connection.close_route(&mut self.links);
+        connection.leave_route(EdgeFrame::Close, &mut self.links);
+        connection.end_download(EdgeFrame::Close, &mut self.links);
         outcome.get_counter().inc();
         if outcome != Outcome::Finished {
             connection.socket.reset();

@@ -106,6 +106,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             MAX_WRITE_LENGTH
         } else {
             let capacity = connection.socket.poll_capacity().unwrap_or(usize::MAX);
+            let capacity = capacity.min(connection.rate.get_write_length());
             compute_write_length(queue.get_queued_length(), capacity)
         };
         let batch = &mut self.output.batch;
@@ -178,6 +179,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 metrics::SENT_BYTES.inc_by(written_length as u64);
                 connection.is_blocked = written_length < length;
                 connection.progress_time = now;
+                if let Some(limit) = connection.rate.record_write(written_length, now) {
+                    connection.socket.set_unsent_limit(limit);
+                }
                 if connection.is_credit_urgent(self.sweep_time, now) {
                     connection.send_credit(&mut self.links, now);
                 }

@@ -1,9 +1,11 @@
 //! Timeouts of connections, and what happens to them when their link falls silent.
 //!
-//! A silent link may be in a short outage, so established downloads keep it. Every other client is
-//! better served by a close, after which it retries through a healthy origin.
+//! A silent link may be in a short outage, so established downloads that cannot move keep it. Every
+//! other client is better served by a close, after which it retries through a healthy origin.
 
 use std::time::{Duration, Instant};
+
+use splitkey_link::frame::EdgeFrame;
 
 use super::Engine;
 use crate::{
@@ -39,13 +41,15 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         (links.clone().map(|link| link.get_deadline(&self.config)))
             .chain(links.filter_map(|link| link.get_flush_time()))
             .chain(needs_sweep.then_some(self.sweep_time))
+            .chain(self.download_deadline)
             .min()
     }
 
     /// Returns the index of a link that has timed out or is no longer needed, which the caller removes.
     pub fn handle_timeouts(&mut self, now: Instant) -> Option<usize> {
-        let mut needs_sweep = now >= self.sweep_time;
-        if needs_sweep {
+        let is_periodic_sweep = now >= self.sweep_time;
+        let mut needs_sweep = is_periodic_sweep;
+        if is_periodic_sweep {
             self.sweep_time = now + SWEEP_INTERVAL;
         }
         for (_, link) in &mut self.links {
@@ -57,6 +61,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         if needs_sweep {
             self.sweep_connections(now);
+        }
+        if needs_sweep || self.download_deadline.is_some_and(|time| time <= now) {
+            self.update_downloads(now);
+        }
+        if is_periodic_sweep {
+            self.balance_downloads(now);
         }
         self.links.iter().find_map(|(link_index, link)| {
             let is_unused = link.is_disposable() && !link.has_connections;
@@ -88,6 +98,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 self.close_connection(index, outcome);
                 continue;
             }
+            if let Some(route) = connection.get_pending_route() {
+                self.links[route.link_index].has_connections = true;
+            }
             let Some(route) = connection.route else {
                 continue;
             };
@@ -102,12 +115,13 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     self.close_connection(index, Outcome::Refused);
                 }
             } else if link.liveness >= Liveness::Silent
+                && connection.download.is_none()
                 && !connection.check_established_download(link.input_time)
                 && is_closing
                 && connection.queue.is_empty()
             {
                 metrics::FAILOVER_CLOSES.inc();
-                connection.close_route(&mut self.links);
+                connection.leave_route(EdgeFrame::Close, &mut self.links);
                 self.finish_connection(index, now);
             }
         }

@@ -1,0 +1,115 @@
+//! Sans-I/O state of a response that has a descriptor, whose records any origin can supply.
+
+use std::time::Instant;
+
+use splitkey_link::frame::{DescriptorId, FrameError, OriginFrame};
+use splitkey_record::{count_records, split_into_records};
+
+use super::connection::Route;
+
+/// A position in a descriptor's records.
+#[derive(Clone, Copy)]
+pub(super) struct Cursor {
+    pub record_index: u64,
+    /// The connection's output before that record, in the unit of credits.
+    pub length: u64,
+}
+
+/// An `Attach` frame without an answer.
+#[derive(Clone, Copy)]
+pub(super) struct PendingAttach {
+    pub route: Route,
+    pub start: Cursor,
+    /// The drained length from which the route's credits count.
+    pub drained_length: u64,
+    pub deadline: Instant,
+}
+
+pub(super) struct Download {
+    pub id: DescriptorId,
+    record_count: u64,
+    /// The first record that no origin has supplied.
+    pub next_record_index: u64,
+    /// The next record on the current route. It lags if the previous route sent records while the
+    /// attach was pending.
+    pub route_cursor: Cursor,
+    pub pending_attach: Option<PendingAttach>,
+    /// When the first `Attach` is due, unless the queue runs low.
+    pub attach_time: Option<Instant>,
+    /// No `Attach` is sent before this time.
+    pub backoff_end_time: Instant,
+    /// Attaches since the last new record.
+    pub attempt_count: u32,
+    /// The links that have failed in the current round of attempts.
+    pub failed_links: Vec<usize>,
+    /// The first refusal since the last successful attach.
+    pub first_refusal_time: Option<Instant>,
+}
+
+impl Download {
+    /// `length` is the connection's output before the descriptor's first record.
+    pub fn new(id: DescriptorId, record_count: u64, length: u64, now: Instant) -> Self {
+        Self {
+            id,
+            record_count,
+            next_record_index: 0,
+            route_cursor: Cursor {
+                record_index: 0,
+                length,
+            },
+            pending_attach: None,
+            attach_time: None,
+            backoff_end_time: now,
+            attempt_count: 0,
+            failed_links: Vec::new(),
+            first_refusal_time: None,
+        }
+    }
+
+    pub fn has_all_records(&self) -> bool {
+        self.next_record_index == self.record_count
+    }
+
+    pub fn reset_retry_state(&mut self) {
+        (self.attach_time, self.first_refusal_time) = (None, None);
+        self.failed_links.clear();
+    }
+
+    /// Counts the records of a `frame` from the current route, and returns it without those that
+    /// an earlier route supplied.
+    pub fn remove_duplicates<'a>(
+        &mut self,
+        mut frame: OriginFrame<'a>,
+    ) -> Result<Option<OriginFrame<'a>>, FrameError> {
+        let (record_count, length) = match frame {
+            OriginFrame::Literal { plaintext, .. } => (1, plaintext.len() as u64),
+            OriginFrame::Splice(splice) => {
+                let end = splice.offset.checked_add(splice.length.into());
+                let range = splice.offset..end.ok_or(FrameError::Malformed)?;
+                (count_records(range), splice.length.into())
+            }
+            _ => return Ok(Some(frame)),
+        };
+        let duplicate_count = self.next_record_index - self.route_cursor.record_index;
+        if record_count > self.record_count - self.route_cursor.record_index {
+            return Err(FrameError::Malformed);
+        }
+        self.route_cursor.record_index += record_count;
+        self.route_cursor.length += length;
+        if duplicate_count >= record_count {
+            return Ok(None);
+        }
+        (self.next_record_index, self.attempt_count) = (self.route_cursor.record_index, 0);
+        if let OriginFrame::Splice(splice) = &mut frame
+            && let Some(first_new_record) =
+                split_into_records(splice.offset..splice.offset + length)
+                    .nth(duplicate_count as usize)
+        {
+            let tag_length = splice.tags.len() / record_count as usize;
+            splice.tags = &splice.tags[duplicate_count as usize * tag_length..];
+            splice.length -= (first_new_record.start - splice.offset) as u32;
+            splice.offset = first_new_record.start;
+        }
+        Ok(Some(frame))
+    }
+}
