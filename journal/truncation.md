@@ -23,9 +23,9 @@ and accept an incomplete chunk from a test server too.
 | Option | Result |
 |---|---|
 | Chunked for every client | Loses progress bars, segmented downloads and size checks everywhere |
-| Chunked without a length, for these libraries | `int(response.headers["Content-Length"])`, a common idiom, raises |
+| **Chunked without a length, for these libraries** | Chosen in 0.3.0, although `int(response.headers["Content-Length"])`, a common idiom, raises |
 | Both fields for every client | RFC 9112 forbids it, and Node.js and nginx reject it |
-| **Both fields for these libraries** | Chosen. They prefer the chunked framing and still expose the length. urllib3 logs a warning |
+| Both fields for these libraries | Chosen in 0.2.0, and wrong: see below. They prefer the chunked framing and still expose the length. urllib3 logs a warning |
 
 pip shows urllib3's warnings, so it gets no length, except for archives, which it cannot unpack when truncated.
 
@@ -36,3 +36,20 @@ A body is one chunk, so framing costs one more record and no tagging. Java parse
 multiples of 1 GiB.
 
 The proxy needs no list of clients: it resets the local connection (`SO_LINGER` 0), which all of them report.
+
+## Both fields were a mistake
+
+The guess was that the order of fields identifies the parser. It identifies at most the program that wrote them
+(`tests/tests/migration/framing.rs`):
+
+| Case | With both fields |
+|---|---|
+| ansible or urllib3 through nginx's `proxy_pass` over HTTP/1.1, which keeps the order | 502 |
+| aiohttp with `Accept-Encoding: identity`, which has `http.client`'s order | A parse error |
+| requests, comparing `raw.tell()` with the length | Rejects a complete file: urllib3 does not count chunks |
+| squid, filled by urllib | Drops the length, and answers later ranges with the whole file |
+
+A wrong guess must be harmless, so every response now has one valid framing. The price is that these libraries see no
+`Content-Length`. Sending only the length would bring back silent truncation, which is worse than an exception.
+Requests with a proxy's fields get the length, because caches need it. The proxy detects a cut; whether its own client does is
+beyond the origin.

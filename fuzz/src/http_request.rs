@@ -54,10 +54,8 @@ pub fn check_input(input: &[u8]) {
         .headers
         .iter()
         .any(|header| header.name == "Transfer-Encoding");
-    assert!(
-        lengths == Vec::from_iter(expected_length.iter().map(String::as_bytes))
-            || (is_chunked && lengths.is_empty())
-    );
+    let expected_length = expected_length.filter(|_| !is_chunked);
+    assert!(lengths == Vec::from_iter(expected_length.iter().map(String::as_bytes)));
     let location = head.headers.iter().find(|header| header.name == "Location");
     assert!(location.is_none_or(|header| !matches!(header.value, [b'/', b'/' | b'\\', ..])));
 }

@@ -11,33 +11,46 @@ use splitkey_link::digest::Part;
 const MAX_CHUNK_LENGTH: u64 = 1 << 30;
 pub(super) const CHUNKED_BODY_END: &str = "\r\n0\r\n\r\n";
 const USER_AGENT_PREFIXES: [&str; 4] = ["Python-urllib/", "python-requests/", "pip/", "Java/"];
+/// Clients that compare the length themselves, although their fields can have the order of one that
+/// does not. `Python/` is aiohttp.
+const LENGTH_CHECKING_AGENTS: [&str; 4] =
+    ["conda/", "python-urllib3/2", "python-httpx/", "Python/"];
+/// Fields that only an intermediary adds. A cache needs the length to answer ranges.
+const INTERMEDIARY_FIELDS: [&str; 8] = [
+    "Via",
+    "Forwarded",
+    "X-Forwarded-For",
+    "X-Forwarded-Host",
+    "X-Forwarded-Proto",
+    "X-Real-IP",
+    "CDN-Loop",
+    "Surrogate-Capability",
+];
 
-/// How the end of a file or a listing is marked.
+/// How the end of a file or a listing is marked. RFC 9112, section 6.2, forbids using both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Framing {
     #[default]
     Length,
     Chunked,
-    /// Programs that read `Content-Length` keep working. Strict parsers, such as those of Node.js
-    /// and nginx, reject the combination.
-    ChunkedWithLength,
 }
 
-/// Selects the framing for an HTTP/1.1 request.
+/// Selects the framing for an HTTP/1.1 request. Either is valid for every client.
 pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], target: &str) -> Framing {
-    // conda compares the length itself.
-    if !ignores_truncation(headers, user_agent) || user_agent.starts_with(b"conda/") {
-        Framing::Length
-    } else if !user_agent.starts_with(b"pip/") {
-        Framing::ChunkedWithLength
-    } else if [".whl", ".zip", ".tar.gz"]
-        .iter()
-        .any(|suffix| target.ends_with(suffix))
-    {
-        // pip cannot unpack a truncated archive, and needs the length to show progress and resume.
+    if !ignores_truncation(headers, user_agent) {
+        return Framing::Length;
+    }
+    let is_intermediary = headers.iter().any(|header| {
+        (INTERMEDIARY_FIELDS.iter()).any(|name| header.name.eq_ignore_ascii_case(name))
+    });
+    let checks_length =
+        (LENGTH_CHECKING_AGENTS.iter()).any(|prefix| user_agent.starts_with(prefix.as_bytes()));
+    // pip cannot unpack a truncated archive, and needs the length to show progress and resume.
+    let is_pip_archive = user_agent.starts_with(b"pip/")
+        && ([".whl", ".zip", ".tar.gz"].iter()).any(|suffix| target.ends_with(suffix));
+    if is_intermediary || checks_length || is_pip_archive {
         Framing::Length
     } else {
-        // pip prints a warning for a response with both fields.
         Framing::Chunked
     }
 }

@@ -107,10 +107,9 @@ impl Response {
             Body::Blob(..) | Body::Listing(_) if request.method != "HEAD" => request.framing,
             _ => Framing::Length,
         };
-        if framing != Framing::Length {
+        if framing == Framing::Chunked {
             self.add_field("Transfer-Encoding", &[b"chunked"]);
-        }
-        if framing != Framing::Chunked && !matches!(self.body, Body::None) {
+        } else if !matches!(self.body, Body::None) {
             let length = self.body.get_length();
             self.add_field(
                 "Content-Length",
@@ -129,10 +128,10 @@ impl Response {
                 self.head.extend(text);
                 Body::None
             }
-            Body::Blob(blob, parts) if framing != Framing::Length => {
+            Body::Blob(blob, parts) if framing == Framing::Chunked => {
                 Body::Blob(blob, encode_chunks(parts, &mut self.head))
             }
-            Body::Listing(mut listing) if framing != Framing::Length => {
+            Body::Listing(mut listing) if framing == Framing::Chunked => {
                 self.head
                     .extend(format!("{:x}\r\n", listing.get_length()).as_bytes());
                 listing.suffix = CHUNKED_BODY_END;

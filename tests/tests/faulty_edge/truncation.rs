@@ -83,7 +83,7 @@ fn check_scripts(program: &str, option: &str, scripts: &[impl AsRef<str>]) -> Re
 }
 
 #[test]
-fn python_detects_truncation_and_keeps_the_length() -> Result<()> {
+fn python_detects_truncation() -> Result<()> {
     let scripts = [
         "r = urlopen(url); copyfileobj(r, file)",
         "r = urlopen(Request(url, headers={'User-Agent': 'Mozilla/5.0'})); copyfileobj(r, file)",
@@ -98,7 +98,7 @@ fn python_detects_truncation_and_keeps_the_length() -> Result<()> {
             "import os, requests, sys, urllib3\nfrom http.client import HTTPSConnection\n\
              from shutil import copyfileobj\nfrom urllib.request import Request, urlopen\n\
              url, file = sys.argv[1], open('data', 'wb')\n{statements}\n\
-             assert int(r.headers['Content-Length']) == {SIZE}\nfile.close()"
+             assert 'Content-Length' not in r.headers\nfile.close()"
         )
     });
     check_scripts("/usr/bin/python3", "-c", &scripts)

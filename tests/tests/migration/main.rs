@@ -2,6 +2,7 @@
 
 mod cutover;
 mod differences;
+mod framing;
 mod settings;
 
 use std::{

@@ -249,11 +249,16 @@ fn framing_is_chunked_only_for_clients_that_ignore_truncation() {
     for (target, fields, expected_framing) in [
         ("/simple/a/", PIP, Chunked),
         ("/a.whl", PIP, Length),
-        ("/", "Host: h|Accept-Encoding: identity", ChunkedWithLength),
+        ("/", "Host: h|Accept-Encoding: identity", Chunked),
         (
             "/",
             "User-Agent: tool|Host: h|Accept: */*|Connection: keep-alive",
-            ChunkedWithLength,
+            Chunked,
+        ),
+        (
+            "/",
+            "Host: h|Accept-Encoding: identity|via: 1.1 cache",
+            Length,
         ),
         // wget, Node.js, and nginx as a reverse proxy for urllib and requests.
         (
@@ -302,10 +307,7 @@ fn chunked_bodies_decode_to_the_ordinary_ones() {
             rest = tail.strip_prefix("\r\n").unwrap();
         }
         assert_eq!(decoded, get(target, &[field]).body);
-        assert_eq!(
-            reply.get_field("Content-Length").unwrap(),
-            decoded.len().to_string()
-        );
+        assert_eq!(reply.get_field("Content-Length"), None);
     }
     let (mut head, length) = (Vec::new(), 5 << 30);
     let parts = framing::encode_chunks(vec![Part::Range { offset: 1, length }], &mut head);
