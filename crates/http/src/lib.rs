@@ -25,6 +25,7 @@ pub use self::{
     listing::ListingBody,
     request::{MAX_HEAD_LENGTH, Request, RequestError},
     response::{Body, Response},
+    resume_guard::GuardExemption,
     settings::Settings,
     site::Site,
 };
@@ -53,6 +54,7 @@ pub struct HttpConfig {
 
 impl Default for HttpConfig {
     fn default() -> Self {
+        // journal/resume-guard.md has the evidence for each.
         let agents = [
             "zsync",
             "dnf",
@@ -64,6 +66,13 @@ impl Default for HttpConfig {
             "PackageKit",
             "rpm-ostree",
             "libostree",
+            "bundler/",
+            "conda/",
+            "libtorrent/",
+            "qBittorrent/",
+            "Deluge/",
+            "Transmission/",
+            "KTorrent/",
         ];
         Self {
             listings: true,

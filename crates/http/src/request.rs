@@ -63,6 +63,9 @@ pub struct Request<'a> {
     /// In lowercase and without a port. It is empty if an HTTP/1.0 request names none.
     pub(super) host: Cow<'a, str>,
     pub(super) framing: Framing,
+    pub(super) field_count: usize,
+    /// Set by [`super::GuardExemption`].
+    pub(super) inherits_exemption: bool,
     pub(super) want_digest: Option<&'a [u8]>,
     pub(super) range: Option<&'a [u8]>,
     pub(super) if_range: Option<&'a [u8]>,
@@ -116,6 +119,7 @@ impl<'a> Request<'a> {
             is_http_1_0,
             keep_alive: !is_http_1_0,
             length,
+            field_count: head.headers.len(),
             ..Self::default()
         };
         let (mut host, mut content_length) = (None, None);

@@ -37,6 +37,27 @@ impl Hazard {
     }
 }
 
+/// Whether a connection's last `User-Agent` was exempt. libtorrent sends that field only in the first
+/// request of a connection.
+#[derive(Default)]
+pub struct GuardExemption(bool);
+
+impl GuardExemption {
+    /// Extends the exemption to a `request` that has only `Host` and `Range`. One with more fields may
+    /// come from another client of a proxy.
+    pub fn apply_to(&mut self, request: &mut Request, config: &HttpConfig) {
+        if request.user_agent.is_none() && request.field_count == 2 {
+            request.inherits_exemption = self.0;
+        } else {
+            self.0 = request.range.is_some() && has_exempt_agent(request, config);
+        }
+    }
+}
+
+fn has_exempt_agent(request: &Request, config: &HttpConfig) -> bool {
+    (config.resume_guard_exempt_agents.iter()).any(|agent| request.has_user_agent(agent))
+}
+
 /// aria2 verifies the assembled file against the `Digest` of the first response of each run, even
 /// one that it did not ask for.
 pub(super) fn is_aria2(request: &Request) -> bool {
@@ -57,7 +78,8 @@ pub(super) fn find_hazard(
     let is_whole_file_or_probe =
         matches!(ranges, [range] if *range == (0..size) || *range == (0..1));
     let is_verified = (is_aria2(request) && has_digest && !ranges.is_empty())
-        || (config.resume_guard_exempt_agents.iter()).any(|agent| request.has_user_agent(agent));
+        || request.inherits_exemption
+        || has_exempt_agent(request, config);
     let is_lftp = request.has_user_agent("lftp/");
     if is_whole_file_or_probe || is_verified {
         None

@@ -1,5 +1,6 @@
 //! The client direction of a connection: its flow control and its unanswered requests.
 
+use splitkey_http::GuardExemption;
 use splitkey_link::frame::INPUT_WINDOW;
 
 use super::{Transition, abort};
@@ -50,6 +51,7 @@ pub(crate) struct InputOffset(u64);
 pub(super) struct RequestBuffer {
     pub bytes: Vec<u8>,
     start: InputOffset,
+    pub exemption: GuardExemption,
 }
 
 impl RequestBuffer {

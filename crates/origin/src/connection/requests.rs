@@ -108,6 +108,7 @@ impl Established {
                 }
                 None => break,
             };
+            (self.requests.exemption).apply_to(&mut request, context.environment.site.get_config());
             // Closing makes the client's next request go to another origin or edge.
             let is_last_request = offset + request.length == input.len();
             if is_last_request && (context.peer.is_draining || state.is_none()) {
