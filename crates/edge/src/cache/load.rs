@@ -12,7 +12,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use splitkey_link::fill::{FillUnit, Layout};
-use splitkey_store::{BlobStore, Proof, SEGMENT_SIZE, Segment};
+use splitkey_store::{BlobRef, BlobStore, BlobTree, Proof, SEGMENT_SIZE, Segment};
 use tokio::sync::{Semaphore, watch};
 
 use super::{
@@ -201,6 +201,25 @@ impl Load {
 }
 
 impl Cache {
+    /// Caches a blob of one segment that an origin has sent with its tags. Does not block.
+    pub fn insert_pushed_blob(&self, content: &[u8]) {
+        if content.is_empty() || content.len() as u64 > SEGMENT_SIZE {
+            return;
+        }
+        let blob = BlobRef::from_content(content);
+        let segment = Segment::from_offset(blob, 0);
+        let tree = BlobTree::from_leaves(blob, BlobTree::compute_leaves(segment, content));
+        let proof = Proof::decode(blob, &segment.range(), &tree.encode_proof(segment));
+        let proof = Arc::new(proof.expect("the tree is that of the content"));
+        let load = self.create_load(Layout::in_order(segment), false);
+        for range in load.layout.list_chunks() {
+            let data = content[range.start as usize..range.end as usize].to_vec();
+            load.publish_chunk(range.start, data, &proof, Provenance::Fill);
+        }
+        let cache = self.clone();
+        (self.0.runtime).spawn(async move { cache.store_segment(&load).await });
+    }
+
     /// Starts loading a chunk at once. The future receives it even if it is evicted meanwhile.
     pub(super) fn load_chunk(
         &self,
@@ -269,15 +288,8 @@ impl Cache {
         let load = match loads.entry(layout.unit) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let load = entry.insert(Arc::new(Load {
-                    layout,
-                    file_key: FileKey::from_segment(&segment),
-                    memory: self.0.memory.clone(),
-                    verification_permits: self.0.verification_permits.clone(),
-                    requested_mask: 0.into(),
-                    is_marked: request.is_marked.into(),
-                    progress: Arc::default(),
-                }));
+                let load = entry.insert(self.create_load(layout, request.is_marked));
+                self.0.takedowns.record_insertion(segment.blob);
                 self.0.runtime.spawn(self.clone().run_load(load.clone()));
                 load
             }
@@ -354,17 +366,7 @@ impl Cache {
                         .read_ahead_budget
                         .record_fill_time(started_at.elapsed());
                 }
-                let chunks = load
-                    .progress
-                    .borrow()
-                    .chunks
-                    .iter()
-                    .flatten()
-                    .cloned()
-                    .collect();
-                if !load.layout.unit.is_excerpt() {
-                    self.0.disk.write_segment(&load, chunks).await;
-                }
+                self.store_segment(&load).await;
                 self.remove_load_if(&load, || true);
             }
             Err(error) => {
@@ -377,6 +379,27 @@ impl Cache {
                     .send_modify(|progress| progress.error = Some(error));
             }
         }
+    }
+
+    async fn store_segment(&self, load: &Load) {
+        let takedown = self.0.takedowns.find_takedown(load.segment().blob);
+        if takedown.is_none() && !load.layout.unit.is_excerpt() {
+            let chunks = Vec::from_iter(load.progress.borrow().chunks.iter().flatten().cloned());
+            self.0.disk.write_segment(load, chunks).await;
+        }
+        self.0.takedowns.record_insertion(load.segment().blob);
+    }
+
+    fn create_load(&self, layout: Layout, is_marked: bool) -> Arc<Load> {
+        Arc::new(Load {
+            layout,
+            file_key: FileKey::from_segment(&layout.unit.segment()),
+            memory: self.0.memory.clone(),
+            verification_permits: self.0.verification_permits.clone(),
+            requested_mask: 0.into(),
+            is_marked: is_marked.into(),
+            progress: Arc::default(),
+        })
     }
 
     /// Evaluates `condition` under the lock that requests take, so that none can join in between.

@@ -5,6 +5,7 @@
 //! segments stay from their first read, because most are read again (journal/edge-efficiency.md).
 
 use std::{
+    collections::HashSet,
     hash::BuildHasher,
     ops::Range,
     sync::{
@@ -200,8 +201,8 @@ impl MemoryTier {
     }
 
     /// Visits every chunk, because the keys of excerpts cannot be enumerated.
-    pub fn remove_blob(&self, blob: BlobRef) {
-        self.chunks.retain(|key, _| key.blob != blob);
+    pub fn remove_blobs(&self, blobs: &HashSet<BlobRef>) {
+        self.chunks.retain(|key, _| !blobs.contains(&key.blob));
     }
 
     /// Records one more reader of `chunk` and returns the number of earlier ones. The first reader

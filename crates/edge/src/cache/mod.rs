@@ -15,8 +15,9 @@ mod reader;
 mod receive;
 mod segment_file;
 mod server;
+mod takedowns;
 
-use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use bytesize::ByteSize;
@@ -39,7 +40,6 @@ pub use self::{
 };
 
 const MIN_MEMORY_SIZE: ByteSize = ByteSize::mib(4);
-const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Segments whose excerpts are counted. A segment that is forgotten starts again from zero.
 const EXCERPT_COUNTER_COUNT: usize = 1 << 16;
 
@@ -98,6 +98,7 @@ struct Inner {
     source: Arc<dyn Source>,
     loads: Mutex<HashMap<FillUnit, Arc<Load>>>,
     finished_loads: Arc<load::FinishedLoads>,
+    takedowns: takedowns::Takedowns,
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
     /// For small and for bulk fills. One with a waiter takes a permit if it can, and runs anyway.
@@ -142,6 +143,7 @@ impl Cache {
             source,
             loads: Mutex::default(),
             finished_loads: Arc::default(),
+            takedowns: Default::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
             read_ahead_permits: load::BUSY_FILL_COUNTS.map(Semaphore::new),
             read_ahead_budget: read_ahead::Budget::new(memory_size.0),
@@ -176,23 +178,6 @@ impl Cache {
                 stream::iter(chunk.encode(unproved_range, range).map(Ok))
             })
             .try_flatten()
-    }
-
-    /// Deletes `blob` from memory and disk, and again after its fills in progress have ended.
-    pub async fn remove_blob(&self, blob: BlobRef) {
-        loop {
-            let was_loading = (self.0.loads.lock().keys()).any(|unit| unit.segment().blob == blob);
-            let cache = self.0.clone();
-            let remove = move || {
-                cache.disk.remove_blob(blob);
-                cache.memory.remove_blob(blob);
-            };
-            let _ = self.0.runtime.spawn_blocking(remove).await;
-            if !was_loading {
-                return;
-            }
-            tokio::time::sleep(REMOVAL_INTERVAL).await;
-        }
     }
 
     /// Leaves the directory to another process: from now on this cache reads it, but neither adds

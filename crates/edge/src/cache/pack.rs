@@ -5,7 +5,7 @@
 //! edge owns for its region have packs of their own, and each class is evicted oldest first.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     fs::{self, File},
     io::{self, IoSlice, Seek, SeekFrom},
     os::unix::fs::FileExt,
@@ -27,6 +27,9 @@ const SLOT_SIZE: usize = 16;
 const TABLE_SIZE: u32 = (SLOT_COUNT * SLOT_SIZE) as u32;
 /// Shards keep the growth of an index of millions from blocking lookups.
 const SHARD_COUNT: usize = 64;
+
+/// The packs of a class that a predecessor can still create before its IDs meet this process's.
+const RESERVED_PACK_COUNT: u32 = 4096;
 
 /// Increases with each pack of a class. The lowest bit is the class: 1 for owned segments.
 pub(super) type PackId = u32;
@@ -85,7 +88,9 @@ struct Log {
     /// Oldest first.
     pack_ids: VecDeque<PackId>,
     created_count: u32,
-    /// The next slot and offset of the newest pack, if it can take more.
+    /// The packs that a predecessor may still append to.
+    foreign_ids: Vec<PackId>,
+    /// The next slot and offset of the newest pack, if this process created it.
     tail: Option<(usize, u32)>,
 }
 
@@ -124,31 +129,40 @@ impl Packs {
             .is_some()
     }
 
-    /// Indexes the packs of an earlier process and returns them. Must precede any append.
-    pub fn index_existing_packs(&self) -> Vec<PackId> {
+    /// Indexes what other processes have written since the last call, which must precede any append.
+    /// Returns the new packs, and whether there were new records.
+    pub fn index_foreign_packs(&self) -> (Vec<PackId>, bool) {
         let parse_id = |entry: fs::DirEntry| {
             PackId::from_str_radix(entry.file_name().to_str()?.strip_suffix(".pack")?, 16).ok()
         };
-        let files = fs::read_dir(&self.directory)
-            .into_iter()
-            .flatten()
-            .flatten();
-        let mut pack_ids: Vec<_> = files.filter_map(parse_id).collect();
-        pack_ids.sort_unstable();
         let mut logs = self.logs.lock();
-        for &pack_id in &pack_ids {
-            let log = &mut logs[pack_id as usize % 2];
-            log.pack_ids.push_back(pack_id);
-            log.created_count = pack_id / 2 + 1;
-            let mut tail = (0, TABLE_SIZE);
+        let known_ids: HashSet<_> = logs.iter().flat_map(|log| &log.pack_ids).collect();
+        let files = fs::read_dir(&self.directory).into_iter().flatten();
+        let mut new_ids: Vec<_> = files.flatten().filter_map(parse_id).collect();
+        new_ids.retain(|pack_id| !known_ids.contains(pack_id));
+        new_ids.sort_unstable();
+        let mut has_new_records = false;
+        for &pack_id in logs.iter().flat_map(|log| &log.foreign_ids).chain(&new_ids) {
             for (slot_index, slot) in self.read_slots(pack_id) {
-                self.erase_entry(slot.segment_id);
-                self.insert_entry(pack_id, slot_index, slot);
-                tail = (slot_index + 1, tail.1.max(slot.offset + slot.length));
+                if self.find_record(slot.segment_id) != Some((pack_id, slot.offset.into())) {
+                    self.erase_entry(slot.segment_id);
+                    self.insert_entry(pack_id, slot_index, slot);
+                    has_new_records = true;
+                }
             }
-            log.tail = Some(tail);
         }
-        pack_ids
+        for (class, log) in (0..).zip(logs.iter_mut()) {
+            let class_ids = new_ids.iter().rev().filter(|pack_id| *pack_id % 2 == class);
+            if let Some(&newest_id) = class_ids.clone().next() {
+                log.foreign_ids.push(newest_id);
+            }
+            class_ids.for_each(|&pack_id| log.pack_ids.push_front(pack_id));
+            if log.tail.is_none() {
+                let newest_id = log.foreign_ids.iter().max().unwrap_or(&0);
+                log.created_count = newest_id / 2 + RESERVED_PACK_COUNT;
+            }
+        }
+        (new_ids, has_new_records)
     }
 
     /// Adds the IDs of the packs that it creates to `created_ids`, also if it fails.
@@ -187,8 +201,8 @@ impl Packs {
                     None => {
                         let pack_id = 2 * log.created_count + class as PackId;
                         fs::create_dir_all(&self.directory)?;
-                        let file = File::create(self.get_path(pack_id))?;
-                        log.created_count += 1;
+                        (log.created_count, log.tail) = (log.created_count + 1, None);
+                        let file = File::create_new(self.get_path(pack_id))?;
                         log.pack_ids.push_back(pack_id);
                         created_ids.push(pack_id);
                         (file, *log.tail.insert((0, TABLE_SIZE)))
@@ -298,10 +312,11 @@ impl Packs {
             slices.extend(record.parts.iter().map(|part| IoSlice::new(part)));
             offset += length;
         }
-        file.seek(SeekFrom::Start(start.into()))?;
-        write_all_slices(&file, &mut slices)?;
+        // The slots come first, so that a crash leaves no content that a takedown cannot find.
         let table: Vec<_> = slots.iter().flat_map(Slot::encode).collect();
         file.write_all_at(&table, (first_index * SLOT_SIZE) as u64)?;
+        file.seek(SeekFrom::Start(start.into()))?;
+        write_all_slices(&file, &mut slices).inspect_err(|_| drop(file.set_len(start.into())))?;
         for (slot_index, &slot) in (first_index..).zip(&slots) {
             self.insert_entry(pack_id, slot_index, slot);
         }

@@ -20,6 +20,7 @@ use super::{
     memory::{Chunk, ChunkUse},
     metrics::{METRICS, Tier},
     read_ahead::{Access, Window},
+    takedowns::Takedown,
 };
 
 /// Delays between a client's attempts to load a chunk. They outlast an outage of all origins.
@@ -54,6 +55,7 @@ pub struct Reader {
     uses: [Option<ChunkUse>; 2],
     /// Absent until the first miss, so that hits do not read the clock.
     window: Option<Window>,
+    takedown: Option<Takedown>,
 }
 
 struct PendingChunk {
@@ -77,6 +79,7 @@ impl Reader {
             current_index: None,
             uses: [None, None],
             window: None,
+            takedown: None,
         }
     }
 
@@ -141,6 +144,7 @@ impl Reader {
                 }
                 return Poll::Ready(Ok(chunk));
             }
+            self.takedown = self.cache.0.takedowns.find_takedown(blob);
             let is_loading = self.cache.0.loads.lock().contains_key(&request.unit);
             let access = if is_loading {
                 Access::Loading

@@ -354,9 +354,35 @@ async fn removed_blob_leaves_memory_and_disk() {
     }
     read_range(&cache, blobs[1], 0..1).await.unwrap();
     assert_eq!(fixture.list_files().await.len(), 3);
-    join_all(blobs.map(|blob| cache.remove_blob(blob))).await;
+    cache.enforce_takedowns(Some(blobs.into())).await;
     assert_eq!(fixture.list_files().await.len(), 0);
     assert_eq!(cache.get_statistics().memory_used_bytes, 0);
+
+    let mut reader = cache.open_reader(blobs[1], 0..blobs[1].size);
+    let result = poll_fn(|context| reader.poll_read(context, 0)).await;
+    assert!(result.is_ok() && fixture.list_files().await.is_empty());
+    cache.enforce_takedowns(None).await;
+    assert!(cache.get_statistics().memory_used_bytes > 0);
+    drop(reader);
+    cache.enforce_takedowns(None).await;
+    assert_eq!(cache.get_statistics().memory_used_bytes, 0);
+}
+
+#[tokio::test]
+async fn takedown_erases_what_a_predecessor_packed_after_its_successor_started() {
+    let fixture = Fixture::new();
+    let contents = fixture.insert_contents(60, 250_000);
+    let predecessor = fixture.open_cache(1024, 64);
+    fixture.count_fills(&predecessor, &contents[..5]).await;
+    let successor = fixture.open_cache(1024, 64);
+    fixture.count_fills(&successor, &contents[..10]).await;
+    fixture.count_fills(&predecessor, &contents[8..]).await;
+    predecessor.stop_writing();
+    let blobs = contents.iter().map(|data| BlobRef::from_content(data));
+    successor.enforce_takedowns(Some(blobs.collect())).await;
+    for path in fixture.list_files().await {
+        assert!(fs::read(path).unwrap().iter().all(|&byte| byte == 0));
+    }
 }
 
 #[tokio::test]
@@ -418,7 +444,9 @@ impl Fixture {
         }
         self.list_files().await;
         // A removal first writes the queued segments.
-        cache.remove_blob(BlobRef::from_content(b"absent")).await;
+        for blobs in [vec![BlobRef::from_content(b"absent")], vec![]] {
+            cache.enforce_takedowns(Some(blobs)).await;
+        }
         self.fetch_count.load(SeqCst) - earlier_count
     }
 }
@@ -445,7 +473,7 @@ async fn small_segments_share_packs_beside_files_of_their_own_and_survive_restar
             expected_fill_count
         );
     }
-    assert_eq!(fixture.list_files().await.len(), 10 + 3);
+    assert_eq!(fixture.list_files().await.len(), 10 + 4);
 }
 
 #[tokio::test]
@@ -466,7 +494,7 @@ async fn damaged_or_removed_record_of_a_pack_is_refetched_once() {
 
     fixture
         .open_cache(1024, 64)
-        .remove_blob(BlobRef::from_content(&contents[0]))
+        .enforce_takedowns(Some(vec![BlobRef::from_content(&contents[0])]))
         .await;
     let mut pack = fs::read(&path).unwrap();
     assert_eq!(find_content(&pack, 0), None);

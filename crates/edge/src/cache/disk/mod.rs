@@ -108,6 +108,18 @@ impl DiskTier {
         }
     }
 
+    /// In a restart in place, the previous process appends to its packs until this one is ready.
+    /// Returns whether there were new records. Waits for the disk.
+    pub fn index_predecessor_packs(&self) -> bool {
+        futures::executor::block_on(self.packs_indexed.wait());
+        if self.is_read_only.load(Relaxed) {
+            return false;
+        }
+        let (pack_ids, has_new_records) = self.packs.index_foreign_packs();
+        (pack_ids.into_iter()).for_each(|pack_id| self.charge_file(FileKey::from_pack(pack_id)));
+        has_new_records
+    }
+
     pub fn stop_writing(&self) {
         self.is_read_only.store(true, Relaxed);
         self.open_files.clear();
@@ -150,7 +162,7 @@ impl DiskTier {
 
 /// File names hold sizes, so the scan reads directories and the tables of packs, but no other inodes.
 fn index_existing_files(shards: fs::ReadDir, disk: &Weak<DiskTier>) -> Option<()> {
-    let pack_ids = disk.upgrade()?.packs.index_existing_packs();
+    let (pack_ids, _) = disk.upgrade()?.packs.index_foreign_packs();
     let _ = disk.upgrade()?.packs_indexed.set(());
     let parse_key = |entry: fs::DirEntry| {
         let name = entry.file_name();

@@ -1,5 +1,7 @@
 //! Peer fill, prefetch and the edge's self-repair, on real processes.
 
+mod takedowns;
+
 use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use anyhow::Result;

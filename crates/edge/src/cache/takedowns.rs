@@ -1,0 +1,79 @@
+//! The blobs that the site has taken down. They never reach the disk again, and are in memory only
+//! while a response that began before the takedown reads them.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::RwLock;
+use splitkey_store::BlobRef;
+
+use super::Cache;
+
+/// A reader that holds one defers the next removal of its blob from memory.
+#[derive(Clone, Default)]
+pub(super) struct Takedown {
+    may_be_cached: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+pub(super) struct Takedowns(RwLock<HashMap<BlobRef, Takedown>>);
+
+impl Takedowns {
+    pub fn find_takedown(&self, blob: BlobRef) -> Option<Takedown> {
+        self.0.read().get(&blob).cloned()
+    }
+
+    /// Schedules another removal of `blob`, if it is taken down.
+    pub fn record_insertion(&self, blob: BlobRef) {
+        if let Some(takedown) = self.find_takedown(blob) {
+            takedown.may_be_cached.store(true, Relaxed);
+        }
+    }
+
+    /// Returns those of `blobs` that were not listed before.
+    fn replace_list(&self, blobs: Vec<BlobRef>) -> HashSet<BlobRef> {
+        let mut added_blobs = HashSet::from_iter(blobs);
+        let mut takedowns = self.0.write();
+        takedowns.retain(|blob, _| added_blobs.remove(blob));
+        takedowns.extend(added_blobs.iter().map(|&blob| (blob, Takedown::default())));
+        added_blobs
+    }
+
+    /// Returns the blobs that were inserted since their last removal, and have no reader now.
+    fn take_reinserted_blobs(&self) -> Vec<BlobRef> {
+        let takedowns = self.0.read();
+        let reinserted = takedowns.iter().filter(|(_, Takedown { may_be_cached })| {
+            Arc::strong_count(may_be_cached) == 1 && may_be_cached.swap(false, Relaxed)
+        });
+        reinserted.map(|(&blob, _)| blob).collect()
+    }
+}
+
+impl Cache {
+    /// Deletes taken-down content from memory and disk, and must be called periodically.
+    /// `new_list` replaces the list of all taken-down blobs.
+    pub async fn enforce_takedowns(&self, new_list: Option<Vec<BlobRef>>) {
+        let cache = self.0.clone();
+        let remove_blobs = move || {
+            let takedowns = &cache.takedowns;
+            let mut blobs = new_list.map_or_else(HashSet::new, |list| takedowns.replace_list(list));
+            blobs.extend(takedowns.take_reinserted_blobs());
+            for unit in cache.loads.lock().keys() {
+                takedowns.record_insertion(unit.segment().blob);
+            }
+            if cache.disk.index_predecessor_packs() {
+                blobs.extend(takedowns.0.read().keys());
+            }
+            if !blobs.is_empty() {
+                blobs.iter().for_each(|&blob| cache.disk.remove_blob(blob));
+                cache.memory.remove_blobs(&blobs);
+            }
+        };
+        let _ = self.0.runtime.spawn_blocking(remove_blobs).await;
+    }
+}
