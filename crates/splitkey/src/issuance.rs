@@ -63,6 +63,19 @@ pub fn write_authority(directory: &Path, authority: &Authority) -> anyhow::Resul
     )
 }
 
+/// Returns the names of a credential's files.
+pub fn get_credential_files(role: Role) -> CredentialFiles {
+    let stem = match role {
+        Role::Admin | Role::Publisher => "publisher",
+        _ => role.as_str(),
+    };
+    CredentialFiles {
+        ca_certificate: CA_CERTIFICATE_FILE.into(),
+        certificate: format!("{stem}.pem").into(),
+        private_key: format!("{stem}.key").into(),
+    }
+}
+
 /// Writes a new credential into `directory`, and returns its paths relative to `directory`.
 pub fn write_credential(
     directory: &Path,
@@ -73,16 +86,7 @@ pub fn write_credential(
     grant: &Grant,
 ) -> anyhow::Result<CredentialFiles> {
     let credential = authority.issue_credential(role, name, lifetime, grant)?;
-    let stem = if role == Role::Publisher {
-        Role::Admin
-    } else {
-        role
-    };
-    let files = CredentialFiles {
-        ca_certificate: CA_CERTIFICATE_FILE.into(),
-        certificate: format!("{stem}.pem").into(),
-        private_key: format!("{stem}.key").into(),
-    };
+    let files = get_credential_files(role);
     write_file(
         &directory.join(&files.ca_certificate),
         authority.certificate_pem(),

@@ -4,16 +4,17 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use splitkey_catalog::state::CatalogPath;
-use splitkey_link::{Endpoint, Grant};
+use splitkey_link::{Endpoint, Grant, Role, read_pem};
+use splitkey_origin::config::OriginConfig;
 
 use crate::{
     admin::AdminConfig,
     config::load_config,
     enrollment::{
-        Enrollment, ORIGIN_LINK_PORT, PlacementArguments, RoleArgument, create_private_directory,
-        parse_address, parse_name,
+        Enrollment, ORIGIN_LINK_PORT, PlacementArguments, PreviousEnrollment, RoleArgument,
+        create_private_directory, parse_address, parse_name,
     },
-    issuance::{DEFAULT_LIFETIME, get_site_directory, load_authority},
+    issuance::{DEFAULT_LIFETIME, get_credential_files, get_site_directory, load_authority},
 };
 
 #[derive(clap::Args)]
@@ -29,13 +30,13 @@ pub struct Arguments {
     role: RoleArgument,
     #[command(flatten)]
     placement: PlacementArguments,
-    /// A directory of the site below which a publisher may publish; repeatable [default: /]
+    /// A directory of the site below which a publisher may publish; repeatable [default: unchanged; for a new name, /]
     #[arg(long, value_name = "PATH")]
     prefix: Vec<String>,
     /// Directory to create [default: NAME, beside the admin configuration]
     #[arg(long, value_name = "DIRECTORY")]
     output: Option<PathBuf>,
-    /// Lifetime of the certificate and of its renewals [default: 365d]
+    /// Lifetime of the certificate and of its renewals [default: unchanged; for a new name, 365d]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     lifetime: Option<Duration>,
 }
@@ -50,10 +51,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         CatalogPath::parse(prefix.as_bytes()).with_context(|| format!("--prefix {prefix:?}"))?;
     }
     let site_directory = get_site_directory(&arguments.config);
+    let role = Role::from(arguments.role);
+    let previous = PreviousEnrollment::load(&arguments.config, role, name)?;
     let mut enrollment = Enrollment {
         origins: load_config::<AdminConfig>(&arguments.config)?.origins,
         authority: load_authority(site_directory)?,
-        lifetime: arguments.lifetime.unwrap_or(DEFAULT_LIFETIME),
+        lifetime: (arguments.lifetime.or(previous.find_lifetime())).unwrap_or(DEFAULT_LIFETIME),
     };
     ensure!(
         enrollment.lifetime.as_secs() > 0,
@@ -63,36 +66,62 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .output
         .unwrap_or_else(|| site_directory.join(name));
     create_private_directory(directory)?;
-    match arguments.role {
-        RoleArgument::Edge => {
-            enrollment.write_edge(directory, name, arguments.placement.create_placement(None)?)?
-        }
-        RoleArgument::Origin => {
-            let [address] = arguments.placement.address.as_slice() else {
-                bail!("an origin needs exactly one --address");
+    let mut options = arguments.placement;
+    let description = match role {
+        Role::Edge => {
+            let current = match previous.find_placement() {
+                Err(_) if options.region.is_some() && !options.address.is_empty() => None,
+                result => result?,
             };
-            let origin = Endpoint {
-                name: name.clone(),
-                address: parse_address(address, ORIGIN_LINK_PORT)?,
+            let placement = options.create_placement(current)?;
+            let description = format!(
+                " in region {} at {:?}",
+                placement.region, placement.public_addresses
+            );
+            enrollment.write_edge(directory, name, placement)?;
+            description
+        }
+        Role::Origin => {
+            let mut known_origins = enrollment.origins.clone();
+            let previous_file = site_directory.join(name).join("origin.toml");
+            if previous_file.exists() {
+                let previous_config: OriginConfig = load_config(&previous_file)?;
+                options.region = options.region.or(previous_config.region);
+                known_origins.extend(previous_config.origins);
+            }
+            let listed = known_origins.iter().find(|listed| listed.name == *name);
+            let origin = match (options.address.as_slice(), listed) {
+                ([address], _) => Endpoint {
+                    name: name.clone(),
+                    address: parse_address(address, ORIGIN_LINK_PORT)?,
+                },
+                ([], Some(listed)) => listed.clone(),
+                _ => bail!("an origin needs exactly one --address"),
             };
             enrollment.origins.retain(|listed| listed.name != *name);
             enrollment.origins.push(origin.clone());
-            enrollment.write_origin(directory, &origin)?;
+            enrollment.write_origin(directory, &origin, options.region.as_deref())?;
+            (options.region).map_or_else(String::new, |region| format!(" in region {region}"))
         }
-        RoleArgument::Publisher => {
+        Role::Publisher => {
             let mut prefixes = arguments.prefix;
             if prefixes.is_empty() {
-                prefixes.push("/".into());
+                prefixes = previous.find_prefixes()?.unwrap_or(vec!["/".into()]);
             }
-            let grant = Grant::Prefixes(prefixes);
-            enrollment.write_node(directory, arguments.role.into(), name, &grant, &[])?
+            let description = format!(" for {}", prefixes.join(", "));
+            enrollment.write_node(directory, role, name, &Grant::Prefixes(prefixes), &[])?;
+            description
         }
-        role @ (RoleArgument::Admin | RoleArgument::Steering) => {
-            enrollment.write_node(directory, role.into(), name, &Grant::None, &[])?
+        Role::Admin | Role::Steering => {
+            enrollment.write_node(directory, role, name, &Grant::None, &[])?;
+            String::new()
         }
-    }
+    };
+    previous.replace_record(&read_pem(
+        &directory.join(get_credential_files(role).certificate),
+    )?)?;
     print_outcome!(
-        "Enrolled {name}. Copy the files in {} to its machine.",
+        "Enrolled {name}{description}. Copy the files in {} to its machine.",
         directory.display()
     );
     Ok(())

@@ -62,7 +62,7 @@ pub fn run(Arguments { directory, origins }: Arguments) -> anyhow::Result<()> {
     ];
     for origin in &enrollment.origins {
         create_private_directory(&directory.join(&origin.name))?;
-        enrollment.write_origin(&directory.join(&origin.name), origin)?;
+        enrollment.write_origin(&directory.join(&origin.name), origin, None)?;
         rows.push(describe_file(
             &origin.name,
             "copy its files to /etc/splitkey/origin on that origin",

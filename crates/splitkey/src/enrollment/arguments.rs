@@ -41,10 +41,10 @@ pub struct PlacementArguments {
     /// An edge's public IP[:PORT], repeatable [default port: 443]; an origin's HOST[:PORT] [default port: 7400]
     #[arg(long)]
     pub address: Vec<String>,
-    /// An edge's region [default: "default", or unchanged]
+    /// An edge's or an origin's region [default: unchanged; for a new edge, "default"]
     #[arg(long, value_parser = parse_name)]
-    region: Option<String>,
-    /// Where other edges reach this edge [default: port 7401 of the first --address]
+    pub region: Option<String>,
+    /// Where other edges reach this edge [default: unchanged; for a new address, port 7401 of the first --address]
     #[arg(long, value_name = "HOST[:PORT]", value_parser = |text: &str| parse_address(text, EDGE_LINK_PORT))]
     link_address: Option<String>,
 }
@@ -66,9 +66,16 @@ impl PlacementArguments {
                     (public_addresses.iter()).all(|address| address.port() == first.port()),
                     "every --address must have the same port"
                 );
+                let is_same_machine = |current: &Placement| {
+                    (current.public_addresses.first())
+                        .is_some_and(|address| address.ip() == first.ip())
+                };
                 Placement {
                     region: "default".into(),
-                    link_address: SocketAddr::new(first.ip(), EDGE_LINK_PORT).to_string(),
+                    link_address: match current.filter(is_same_machine) {
+                        Some(current) => current.link_address,
+                        None => SocketAddr::new(first.ip(), EDGE_LINK_PORT).to_string(),
+                    },
                     public_addresses,
                 }
             }

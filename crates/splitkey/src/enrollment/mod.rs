@@ -1,6 +1,7 @@
 //! Writes a node's directory: its credential and a commented configuration.
 
 mod arguments;
+mod previous;
 
 use std::{
     fs::DirBuilder,
@@ -12,6 +13,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 pub use arguments::{PlacementArguments, RoleArgument};
+pub use previous::PreviousEnrollment;
 use splitkey_link::{Authority, Endpoint, Grant, Placement, Role, validate_name};
 
 use crate::{
@@ -32,9 +34,21 @@ pub struct Enrollment {
 
 impl Enrollment {
     /// Only an origin's directory gets the CA's private key.
-    pub fn write_origin(&self, directory: &Path, origin: &Endpoint) -> anyhow::Result<()> {
+    pub fn write_origin(
+        &self,
+        directory: &Path,
+        origin: &Endpoint,
+        region: Option<&str>,
+    ) -> anyhow::Result<()> {
         issuance::write_authority(directory, &self.authority)?;
-        let values = [("link_address", get_listening_address(&origin.address)?)];
+        let region_line = match region {
+            Some(region) => format!("region = \"{region}\""),
+            None => "# For example: region = \"europe\"".into(),
+        };
+        let values = [
+            ("link_address", get_listening_address(&origin.address)?),
+            ("region_line", region_line),
+        ];
         self.write_node(directory, Role::Origin, &origin.name, &Grant::None, &values)
     }
 
