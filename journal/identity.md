@@ -48,3 +48,25 @@ then: a revoked administrator could have used it. Each origin therefore also kee
 A wildcard UDP socket replies from the address that the routing table picks. Binding each interface address, as BIND does,
 misses addresses that appear later, so the server reads `IP_PKTINFO` through quinn-udp. certbot's RFC 2136 plugin does not follow
 a CNAME, but it finds a zone that begins at `_acme-challenge`, so the guide delegates that name with an NS record.
+
+## A leaked origin that keeps running
+
+At 8e5b3ee an edge took membership and revocations from one origin until a heartbeat to it failed. A removed origin keeps answering
+and never learns of its own revocation, so 2 to 7 of 11 edges kept accepting a revoked edge. A DNS server had the same flaw. Outgoing
+connections were checked only at their handshake, so 2 of 11 edges still relayed to that origin 75 s after `rotate-ca finish`.
+
+| Option | Result |
+|---|---|
+| A removed origin refuses heartbeats | Rejected: a leaked origin need not cooperate |
+| Take the membership from every origin | Rejected: eight times the snapshots, for a list that is almost always empty |
+| Long-poll every origin for its revocations, and take the union | Chosen. A malicious origin can revoke honest names until edges restart, as it could before for an eighth of them |
+
+Every outgoing connection now comes with a task that fails its socket when the peer is revoked or its CA is dropped. Closing all
+relay links of the old CA would cut every download, because links to honest origins also predate the rotation. So the edge makes one new
+handshake with the same socket address, and keeps the link if that proves the same name under a trusted CA.
+
+## Enrolling a name again
+
+The documented renewal wrote the default grant, which widened a publisher to `/`. Origins do not know a publisher's prefixes, and its
+directory may have been written elsewhere, so `enroll` keeps each name's latest certificate. A name that 8e5b3ee enrolled outside the
+site's directory looks new; the output therefore states the grant.

@@ -27,8 +27,7 @@ const EVIDENCE_INTERVAL: Duration = Duration::from_secs(3);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_PACING_DELAY: Duration = Duration::from_millis(200);
 
-/// Failed calls are not logged: the poll of the fleet reports an unreachable origin, and an origin of
-/// release 0.1.0 has neither route.
+/// Failed calls are not logged: the poll of the fleet reports an unreachable origin.
 pub(crate) struct EvidenceExchange {
     state: Arc<SteeringState>,
     client: rpc::Client,
@@ -72,7 +71,7 @@ impl EvidenceExchange {
     }
 
     /// A configured address takes precedence.
-    fn list_origins(&self) -> Vec<Endpoint> {
+    pub fn list_origins(&self) -> Vec<Endpoint> {
         let mut origins = self.state.settings.load().origins.clone();
         for member in &*self.origins.lock() {
             if origins.iter().all(|origin| origin.name != member.name) {

@@ -7,9 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use splitkey_link::{
+    Role,
     fleet::{EdgeStatus, GetFleetStatus},
+    revocation::follow_revocations,
     rpc,
 };
 use tokio::time::{sleep, timeout};
@@ -51,14 +54,30 @@ impl Monitor {
             targets: Mutex::default(),
         };
         tokio::join!(
-            monitor.poll_origins(client),
+            monitor.follow_revocations(&client),
+            monitor.poll_origins(&client),
             monitor.publish_tables(),
             monitor.exchange.run()
         );
     }
 
+    async fn follow_revocations(&self, client: &rpc::Client) {
+        loop {
+            let origins = self.exchange.list_origins();
+            let wait_for_other_origins = async {
+                while self.exchange.list_origins() == origins {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                _ = join_all(origins.iter().map(|origin| follow_revocations(client, origin))) => {}
+                () = wait_for_other_origins => {}
+            }
+        }
+    }
+
     /// Asks one origin until it fails, then the next.
-    async fn poll_origins(&self, client: rpc::Client) {
+    async fn poll_origins(&self, client: &rpc::Client) {
         let mut origin_index = rand::random::<u16>() as usize;
         // Addresses are only added, so that a failed name lookup cannot expose an origin.
         let mut origin_addresses = HashSet::new();
@@ -84,6 +103,8 @@ impl Monitor {
                         self.exchange.report_states().await;
                     }
                     self.update_targets(fleet.edges, &origin_addresses);
+                    (self.targets.lock())
+                        .retain(|(name, _), _| !client.credentials().is_revoked(Role::Edge, name));
                 }
                 Err(error) => {
                     tracing::warn!(%origin, "cannot list the edges: {error:#}");

@@ -1,7 +1,7 @@
 //! Heartbeats to every origin, which return the fleet's membership and the origins' token keys.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
-    Credentials, Endpoint, PeerIdentity, Placement, Role,
+    Credentials, Endpoint, Placement, Role,
     digest::{TOKEN_LIFETIME, TokenKey, TokenKeyId},
     fleet::{
         AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply,
         Member, MembershipDelta, SendHeartbeat, VERSION_INTERVAL,
     },
+    revocation::follow_revocations,
     rpc,
 };
 use tokio::{
@@ -66,7 +67,6 @@ struct ControlState {
 struct Membership {
     cursor: Cursor,
     members: BTreeMap<String, Member>,
-    revoked: HashSet<String>,
     is_settled: bool,
 }
 
@@ -89,10 +89,6 @@ impl Control {
 
     pub fn subscribe_origins(&self) -> watch::Receiver<Vec<Endpoint>> {
         self.0.origins.subscribe()
-    }
-
-    pub fn is_revoked(&self, peer: &PeerIdentity) -> bool {
-        (self.0.membership.lock().revoked).contains(&peer.format_revocation_key())
     }
 
     /// Returns whether the edge has learned the fleet's membership.
@@ -138,6 +134,13 @@ impl Control {
         let mut origins = self.subscribe_origins();
         origins.mark_changed();
         let stop_signal = self.0.stop_signal.clone();
+        let (mut revocations, revoking_sender) =
+            (credentials.subscribe_revocations(), sender.clone());
+        splitkey_link::spawn_supervised(async move {
+            while revocations.changed().await.is_ok() {
+                revoking_sender.remove_revoked_nodes();
+            }
+        });
         let run_tasks = async move {
             let mut tasks = HashMap::new();
             while origins.changed().await.is_ok() {
@@ -147,7 +150,7 @@ impl Control {
                 for origin in current {
                     tasks.entry(origin).or_insert_with_key(|origin| {
                         AbortOnDropHandle::new(splitkey_link::spawn_supervised(
-                            sender.clone().send_heartbeats(origin.clone()),
+                            sender.clone().follow_origin(origin.clone()),
                         ))
                     });
                 }
@@ -176,6 +179,13 @@ struct HeartbeatSender {
 }
 
 impl HeartbeatSender {
+    async fn follow_origin(self: Arc<Self>, origin: Endpoint) {
+        tokio::join!(
+            self.clone().send_heartbeats(origin.clone()),
+            follow_revocations(&self.client, &origin)
+        );
+    }
+
     async fn send_heartbeats(self: Arc<Self>, origin: Endpoint) {
         let mut source_guard = None;
         let mut is_failing = false;
@@ -252,8 +262,11 @@ impl HeartbeatSender {
         if delta.is_snapshot {
             membership.members.clear();
         }
+        let credentials = self.client.credentials();
         for change in delta.changes {
             match change {
+                Change::Join(member)
+                    if credentials.is_revoked(Role::Edge, &member.endpoint.name) => {}
                 Change::Join(member) => {
                     membership
                         .members
@@ -262,33 +275,45 @@ impl HeartbeatSender {
                 Change::Leave(name) => {
                     membership.members.remove(&name);
                 }
-                Change::Revoke(name) => {
-                    membership.members.remove(&name);
-                    membership.revoked.insert(name);
-                    let origins = self.state.origins.borrow().clone();
-                    self.set_origins(origins, &membership);
-                }
-                Change::Origins(announced) => self.update_origins(announced, &membership),
+                Change::Revoke(key) => credentials.add_revocations([key]),
+                Change::Origins(announced) => self.update_origins(announced),
             }
         }
-        self.state
-            .members
-            .send_replace(Arc::new(membership.members.values().cloned().collect()));
+        self.publish_members(&membership);
     }
 
-    fn update_origins(&self, mut announced: Vec<Endpoint>, membership: &Membership) {
+    fn remove_revoked_nodes(&self) {
+        let mut membership = self.state.membership.lock();
+        let member_count = membership.members.len();
+        (membership.members)
+            .retain(|name, _| !self.client.credentials().is_revoked(Role::Edge, name));
+        if membership.members.len() < member_count {
+            self.publish_members(&membership);
+        }
+        let origins = self.state.origins.borrow().clone();
+        self.set_origins(origins);
+    }
+
+    fn publish_members(&self, membership: &Membership) {
+        (self.state.members).send_replace(Arc::new(membership.members.values().cloned().collect()));
+    }
+
+    fn update_origins(&self, mut announced: Vec<Endpoint>) {
         // An origin that has not loaded the catalog yet announces an empty list.
         if !self.config.discover_origins || announced.is_empty() {
             return;
         }
         let configured = &self.state.configured_origins;
         announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
-        self.set_origins([configured.clone(), announced].concat(), membership);
+        self.set_origins([configured.clone(), announced].concat());
     }
 
-    fn set_origins(&self, mut origins: Vec<Endpoint>, membership: &Membership) {
+    fn set_origins(&self, mut origins: Vec<Endpoint>) {
         origins.retain(|origin| {
-            !(membership.revoked).contains(&Role::Origin.format_revocation_key(&origin.name))
+            !self
+                .client
+                .credentials()
+                .is_revoked(Role::Origin, &origin.name)
         });
         if *self.state.origins.borrow() != origins {
             self.state.origins.send_replace(origins);

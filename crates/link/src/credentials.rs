@@ -1,6 +1,8 @@
 //! A node's own certificate and the mutual TLS 1.3 connections made with it.
 
 use std::{
+    collections::BTreeSet,
+    convert::Infallible,
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -8,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use arc_swap::ArcSwap;
+use futures::channel::oneshot;
 use rustls::{
     CipherSuite, ClientConfig, ServerConfig,
     client::Resumption,
@@ -20,12 +22,12 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{net::TcpStream, sync::watch, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Endpoint, PeerIdentity, Role, digest, trust::TrustStore};
+use crate::{Endpoint, OutgoingSocket, PeerIdentity, Role, digest, trust::TrustStore};
 
-pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
+pub type ClientStream = tokio_rustls::client::TlsStream<OutgoingSocket>;
 pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -93,9 +95,13 @@ pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
-/// A shared, reloadable credential. Open connections keep the certificate that they began with.
+/// A shared, reloadable credential, and the peers that this node trusts. Open connections keep the
+/// certificate that they began with.
 #[derive(Clone)]
-pub struct Credentials(Arc<ArcSwap<TlsConfigs>>);
+pub struct Credentials {
+    configs: watch::Sender<Arc<TlsConfigs>>,
+    revoked_keys: watch::Sender<BTreeSet<String>>,
+}
 
 struct TlsConfigs {
     identity: PeerIdentity,
@@ -119,7 +125,8 @@ impl Credentials {
 
     /// Replaces the credential in every clone. On an error the current one stays in use.
     pub fn reload(&self, files: &CredentialFiles) -> anyhow::Result<()> {
-        self.0.store(Self::load(files)?.0.load_full());
+        let configs = Self::load(files)?.configs.borrow().clone();
+        self.configs.send_replace(configs);
         Ok(())
     }
 
@@ -157,47 +164,130 @@ impl Credentials {
             .with_root_certificates(trust.roots.clone())
             .with_client_cert_resolver(resolver);
         client.resumption = Resumption::disabled();
-        Ok(Self(Arc::new(ArcSwap::from_pointee(TlsConfigs {
+        let configs = TlsConfigs {
             identity,
             trust,
             client: Arc::new(client),
             server,
             public_server,
-        }))))
+        };
+        Ok(Self {
+            configs: watch::Sender::new(Arc::new(configs)),
+            revoked_keys: watch::Sender::default(),
+        })
     }
 
     pub fn identity(&self) -> PeerIdentity {
-        self.0.load().identity.clone()
+        self.configs.borrow().identity.clone()
     }
 
     /// Returns false once a reload has dropped the CA of a peer that [`Self::accept`] returned.
     pub fn trusts_issuer(&self, peer: &PeerIdentity) -> bool {
-        (peer.issuer.as_ref()).is_some_and(|issuer| self.0.load().trust.contains(issuer))
+        (peer.issuer.as_ref()).is_some_and(|issuer| self.configs.borrow().trust.contains(issuer))
+    }
+
+    /// Refuses the peers with these keys from now on, on open connections too.
+    pub fn add_revocations(&self, keys: impl IntoIterator<Item = String>) {
+        self.revoked_keys.send_if_modified(|revoked_keys| {
+            let previous_count = revoked_keys.len();
+            revoked_keys.extend(keys);
+            revoked_keys.len() > previous_count
+        });
+    }
+
+    pub fn is_revoked(&self, role: Role, name: &str) -> bool {
+        (self.revoked_keys.borrow()).contains(&role.format_revocation_key(name))
+    }
+
+    pub fn subscribe_revocations(&self) -> watch::Receiver<BTreeSet<String>> {
+        self.revoked_keys.subscribe()
     }
 
     /// Returns the acceptor for an edge's digest-mode clients, which have no certificate.
     pub fn create_public_acceptor(&self) -> TlsAcceptor {
-        self.0.load().public_server.clone().into()
+        self.configs.borrow().public_server.clone().into()
     }
 
-    /// Connects to `endpoint` and verifies that it has `role` and the endpoint's name.
+    /// Connects to `endpoint` and verifies that it has `role` and the endpoint's name. The stream
+    /// fails once the peer is revoked or its CA is dropped, or the current runtime shuts down.
     pub async fn connect(
         &self,
         endpoint: &Endpoint,
         role: Role,
         protocol: Protocol,
     ) -> io::Result<ClientStream> {
+        let (stream, peer, mut trust_sender) = self.open_stream(endpoint, role, protocol).await?;
+        let endpoint = Endpoint {
+            name: endpoint.name.clone(),
+            address: stream.get_ref().0.socket.peer_addr()?.to_string(),
+        };
+        let credentials = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                () = credentials.wait_for_distrust(peer, &endpoint, protocol) => {}
+                () = trust_sender.cancellation() => {}
+            }
+        });
+        Ok(stream)
+    }
+
+    /// Returns when an outgoing connection to `peer` must end.
+    async fn wait_for_distrust(
+        &self,
+        mut peer: PeerIdentity,
+        endpoint: &Endpoint,
+        protocol: Protocol,
+    ) {
+        let (mut reloads, mut revocations) =
+            (self.configs.subscribe(), self.subscribe_revocations());
+        while !self.is_revoked(peer.role, &peer.name) {
+            if self.trusts_issuer(&peer) {
+                tokio::select! {
+                    _ = reloads.changed() => {}
+                    _ = revocations.changed() => {}
+                }
+                continue;
+            }
+            // A relay link carries downloads, so it outlives a rotation if the same socket address
+            // proves the same name under a trusted CA. Other connections are just opened again.
+            if protocol != Protocol::Relay {
+                return;
+            }
+            match Box::pin(self.open_stream(endpoint, peer.role, Protocol::Http)).await {
+                Ok((_, current_peer, _)) => peer = current_peer,
+                Err(error) => {
+                    return tracing::warn!("closing a relay link of a dropped CA: {error}");
+                }
+            }
+        }
+    }
+
+    async fn open_stream(
+        &self,
+        endpoint: &Endpoint,
+        role: Role,
+        protocol: Protocol,
+    ) -> io::Result<(ClientStream, PeerIdentity, oneshot::Sender<Infallible>)> {
         let handshake = async {
+            if self.is_revoked(role, &endpoint.name) {
+                return Err(io::Error::new(
+                    io::ErrorKind::PermissionDenied,
+                    "its credential is revoked",
+                ));
+            }
             let name = ServerName::try_from(role.format_certificate_name(&endpoint.name))
                 .map_err(io::Error::other)?;
             let socket = TcpStream::connect(&endpoint.address).await?;
             configure_socket(&socket)?;
             select_congestion_control(&socket, protocol);
-            let connector = TlsConnector::from(self.0.load().client.clone());
-            connector
+            let (socket, trust_sender) = OutgoingSocket::new(socket);
+            let connector = TlsConnector::from(self.configs.borrow().client.clone());
+            let stream = connector
                 .with_alpn(vec![protocol.alpn().into()])
                 .connect(name, socket)
-                .await
+                .await?;
+            let peer = (self.identify_peer(stream.get_ref().1)).map_err(io::Error::other)?;
+            Ok((stream, peer, trust_sender))
         };
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
         result
@@ -236,22 +326,23 @@ impl Credentials {
                     )
                 });
             // The handshake runs for an unknown protocol too, so that the peer gets the alert.
-            let stream = start.into_stream(self.0.load().server.clone()).await;
+            let config = self.configs.borrow().server.clone();
+            let stream = start.into_stream(config).await;
             anyhow::Ok((protocol?, stream?))
         };
         let (protocol, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         select_congestion_control(stream.get_ref().0, protocol);
-        let certificate = stream
-            .get_ref()
-            .1
-            .peer_certificates()
-            .and_then(<[_]>::first)
+        Ok((protocol, self.identify_peer(stream.get_ref().1)?, stream))
+    }
+
+    fn identify_peer(&self, session: &rustls::CommonState) -> anyhow::Result<PeerIdentity> {
+        let certificate = (session.peer_certificates().and_then(<[_]>::first))
             .context("the peer sent no certificate")?;
-        let peer = PeerIdentity {
-            issuer: self.0.load().trust.find_issuer(certificate),
+        let configs = self.configs.borrow().clone();
+        Ok(PeerIdentity {
+            issuer: configs.trust.find_issuer(certificate),
             ..PeerIdentity::from_certificate(certificate)?
-        };
-        Ok((protocol, peer, stream))
+        })
     }
 }
 

@@ -60,8 +60,11 @@ impl NodeListener {
         handle_stream: impl Fn(Protocol, PeerIdentity, ServerStream) + Send + Sync + 'static,
     ) {
         let credentials = self.credentials.clone();
-        let is_revoked =
-            move |peer: &PeerIdentity| !credentials.trusts_issuer(peer) || is_revoked(peer);
+        let is_revoked = move |peer: &PeerIdentity| {
+            !credentials.trusts_issuer(peer)
+                || credentials.is_revoked(peer.role, &peer.name)
+                || is_revoked(peer)
+        };
         let server = Arc::new(Server {
             credentials: self.credentials,
             rpc: Arc::new(RpcServer::new(routes, is_revoked)),

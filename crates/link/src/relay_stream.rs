@@ -9,7 +9,9 @@ use std::{
 use bytes::BytesMut;
 use socket2::SockRef;
 
-use crate::{ClientStream, ServerStream, frame::LINK_OUTAGE_TIMEOUT, set_tcp_option};
+use crate::{
+    ClientStream, ServerStream, frame::LINK_OUTAGE_TIMEOUT, outgoing::TrustSignal, set_tcp_option,
+};
 
 /// From linux/tcp.h.
 const TCP_RTO_MAX_MS: i32 = 44;
@@ -20,12 +22,17 @@ pub struct RelayStream {
     socket: TcpStream,
     session: rustls::Connection,
     unsent_length: usize,
+    /// Present on the side that connected.
+    trust_signal: Option<TrustSignal>,
 }
 
 impl RelayStream {
     pub fn from_client(stream: ClientStream) -> io::Result<Self> {
         let (socket, session) = stream.into_inner();
-        Self::new(socket.into_std()?, session.into())
+        Ok(Self {
+            trust_signal: Some(socket.trust_signal),
+            ..Self::new(socket.socket.into_std()?, session.into())?
+        })
     }
 
     pub fn from_server(stream: ServerStream) -> io::Result<Self> {
@@ -43,13 +50,19 @@ impl RelayStream {
             socket,
             session,
             unsent_length: 0,
+            trust_signal: None,
         })
+    }
+
+    fn check_trust(&mut self) -> io::Result<()> {
+        (self.trust_signal.as_mut()).map_or(Ok(()), TrustSignal::check_trust)
     }
 
     /// Reads the socket once into `scratch` and appends the plaintext to `input`. Returns whether
     /// `scratch` was filled, in which case the socket may hold more. Call it once at the start too:
     /// the handshake may have left plaintext in the session.
     pub fn receive(&mut self, scratch: &mut [u8], input: &mut BytesMut) -> io::Result<bool> {
+        self.check_trust()?;
         let length = match io::Read::read(&mut self.socket, scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -81,6 +94,7 @@ impl RelayStream {
     /// Encrypts `frames` into the send buffer, which the caller bounds with [`Self::unsent_length`].
     /// Returns their length on the wire.
     pub fn enqueue(&mut self, frames: &[u8]) -> io::Result<usize> {
+        self.check_trust()?;
         self.session.writer().write_all(frames)?;
         // Each TLS 1.3 record adds a 5-byte header, the content type and a 16-byte tag.
         let wire_length = frames.len() + frames.len().div_ceil(1 << 14) * 22;

@@ -20,6 +20,7 @@ use splitkey_link::{
         takedown::PollTakedowns,
     },
     fleet::{AnnounceVersion, SendHeartbeat},
+    revocation::PollRevocations,
     rpc::{self, Limits, Route, Rpc},
 };
 use tokio::runtime::Runtime;
@@ -76,6 +77,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         RenewCertificate::ROUTE,
         ProbeQuorum::ROUTE,
         PollTakedowns::ROUTE,
+        PollRevocations::ROUTE,
         MeasureDistance::ROUTE,
         SEGMENT_ROUTE,
     ];

@@ -1,4 +1,5 @@
 mod identity;
+mod leaked_origin;
 
 use std::{fs, io::Read, net::TcpStream, path::Path, process::Command, time::SystemTime};
 
@@ -9,7 +10,7 @@ use openssl::{
 };
 use splitkey_harness::{Cluster, Mode, Node, RunCommand, wait_until};
 use splitkey_link::{
-    CredentialFiles, Credentials, Endpoint, PeerIdentity, Role,
+    CredentialFiles, Credentials, Endpoint, Grant, PeerIdentity, Role,
     digest::BLOB_ALPN,
     fleet::{Heartbeat, SendHeartbeat},
     rpc,
@@ -298,4 +299,68 @@ fn an_origin_refuses_a_ca_key_that_would_issue_invalid_certificates() -> Result<
         "origin --config origin-0/origin.toml",
     )?;
     assert_failure(&mut origin, &["key `ca_private_key`", "does not match"])
+}
+
+#[test]
+fn enrolling_a_name_again_changes_only_what_the_options_state() -> Result<()> {
+    let (site, outputs) = (create_site()?, tempfile::tempdir()?);
+    let enroll = |arguments: &str| {
+        create_command(
+            site.path(),
+            &format!("enroll --config admin.toml {arguments}"),
+        )
+    };
+    let enroll_elsewhere = |arguments: &str, file: &str| {
+        let output = tempfile::tempdir_in(&outputs)?;
+        enroll(arguments)?
+            .arg("--output")
+            .arg(output.path())
+            .run_checked()?;
+        let identity = read_identity(&output.path().join(file))?;
+        anyhow::Ok(((*identity.grant).clone(), identity.get_lifetime()))
+    };
+    let create_prefixes = |prefix: &str| Grant::Prefixes(vec![prefix.into()]);
+
+    // Release 0.2.0 left only the credential's own directory.
+    enroll("debian --role publisher --prefix /debian")?.run_checked()?;
+    let _ = fs::remove_dir_all(site.path().join("issued_certificates"));
+    assert_eq!(
+        enroll_elsewhere("debian --role publisher", "publisher.pem")?.0,
+        create_prefixes("/debian")
+    );
+    enroll("debian --role publisher --prefix /debian/pool --output second")?.run_checked()?;
+    assert_eq!(
+        enroll_elsewhere("debian --role publisher", "publisher.pem")?.0,
+        create_prefixes("/debian/pool")
+    );
+    fs::remove_dir_all(site.path().join("issued_certificates"))?;
+    assert_failure(
+        &mut enroll("debian --role publisher --output third")?,
+        &["differ; pass --prefix"],
+    )?;
+
+    let expected = enroll_elsewhere(
+        "tokyo --region asia --address 127.0.0.7 --link-address 127.0.0.8:9 --lifetime 30d",
+        "edge.pem",
+    )?;
+    for arguments in ["tokyo --address 127.0.0.7", "tokyo"] {
+        assert_eq!(enroll_elsewhere(arguments, "edge.pem")?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_origin_is_enrolled_in_its_region() -> Result<()> {
+    let site = create_site()?;
+    for (options, directory) in [
+        ("--region asia --address 127.0.0.2", "tokyo"),
+        ("--output renewed", "renewed"),
+    ] {
+        let arguments = format!("enroll --config admin.toml tokyo --role origin {options}");
+        create_command(site.path(), &arguments)?.run_checked()?;
+        let config: toml::Table =
+            fs::read_to_string(site.path().join(directory).join("origin.toml"))?.parse()?;
+        assert_eq!(config.get("region"), Some(&"asia".into()));
+    }
+    Ok(())
 }

@@ -117,6 +117,10 @@ impl Client {
         }
     }
 
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
     /// Calls `rpc` at `endpoint`.
     pub async fn invoke<R: Rpc>(
         &self,

@@ -3,6 +3,7 @@
 mod registry;
 
 use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,9 +15,12 @@ use splitkey_catalog::{
     state::{CatalogState, ExtensionCommand, FormatVersion},
 };
 use splitkey_link::{
-    Grant, PeerIdentity, Placement,
+    Grant, PeerIdentity, Placement, Role,
     digest::TokenSigner,
-    fleet::{EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat},
+    fleet::{
+        Cursor, EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat,
+    },
+    revocation::{PollRevocations, RevocationList},
     rpc::{self, Rejection, Routes},
     validate_name,
 };
@@ -71,10 +75,22 @@ impl Fleet {
         fleet
     }
 
-    /// A heartbeat's reply that is longer than usual waits for the edge's share of the uplink.
+    /// A reply that is longer than usual waits for the edge's share of the uplink.
     pub fn create_routes(&self, admission: Admission) -> Routes {
         let (heartbeat_fleet, placement_fleet, fleet) = (self.clone(), self.clone(), self.clone());
+        let (state, poll_admission) = (self.state.clone(), admission.clone());
         Routes::default()
+            .add_rpc(PollRevocations, async move |peer, known_version| {
+                let change = wait_for_revocations(state, known_version);
+                let reply = tokio::time::timeout(PollRevocations::MAX_WAIT, change)
+                    .await
+                    .ok()
+                    .flatten();
+                if peer.role == Role::Edge {
+                    admit_reply(&poll_admission, &peer, rpc::estimate_wire_length(&reply)).await;
+                }
+                Ok(reply)
+            })
             .add_rpc(AssignPlacement, async move |_, (edge, placement)| {
                 (validate_name(&edge).and(placement.validate())).map_err(reject_as_invalid)?;
                 let command = ExtensionCommand::AssignPlacement(edge, placement);
@@ -131,9 +147,12 @@ async fn handle_heartbeat(
     mut heartbeat: Heartbeat,
 ) -> Result<HeartbeatReply, Rejection> {
     heartbeat.placement = fleet.bind_placement(edge, heartbeat.placement).await?;
+    // An edge serves its peers after its first snapshot, which must have every revocation.
+    if heartbeat.cursor == Some(Cursor::default()) {
+        (fleet.catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+    }
     let result = {
         let mut registry = fleet.registry.lock();
-        // An edge serves its peers after its first snapshot, which must have every revocation.
         registry.revoke_edges(fleet.state.borrow().get_revoked_edges());
         registry.handle_heartbeat(&edge.name, heartbeat, Instant::now())
     };
@@ -142,8 +161,31 @@ async fn handle_heartbeat(
         token_key: fleet.token_signer.get_public_key(),
         delta,
     };
-    let length = rpc::estimate_wire_length(&reply);
+    admit_reply(admission, edge, rpc::estimate_wire_length(&reply)).await;
+    Ok(reply)
+}
+
+async fn admit_reply(admission: &Admission, edge: &PeerIdentity, length: usize) {
     let is_charged = length > MAX_UNCHARGED_REPLY_LENGTH;
     admission.admit_reply(&edge.name, length, is_charged).await;
-    Ok(reply)
+}
+
+/// Returns the revocations once their version differs from `known_version`.
+async fn wait_for_revocations(
+    mut states: watch::Receiver<Arc<CatalogState>>,
+    known_version: Option<u64>,
+) -> Option<RevocationList> {
+    loop {
+        let state = states.borrow_and_update().clone();
+        let keys = state.get_revoked_edges();
+        let version = BuildHasherDefault::<DefaultHasher>::new().hash_one(keys);
+        if Some(version) != known_version {
+            let keys = keys.clone();
+            return Some(RevocationList { version, keys });
+        }
+        let key_count = keys.len();
+        drop(state);
+        let has_changed = |state: &Arc<CatalogState>| state.get_revoked_edges().len() != key_count;
+        states.wait_for(has_changed).await.ok()?;
+    }
 }

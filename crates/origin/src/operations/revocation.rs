@@ -48,9 +48,11 @@ impl Revocations {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let mut keys = BTreeSet::from_iter(String::from_utf8_lossy(&text).lines().map(Into::into));
+        let mut keys =
+            BTreeSet::<String>::from_iter(String::from_utf8_lossy(&text).lines().map(Into::into));
+        credentials.add_revocations(keys.iter().cloned());
         let revocations = Self {
-            credentials,
+            credentials: credentials.clone(),
             state: catalog.subscribe(),
             stored_keys: Arc::new(keys.clone()),
         };
@@ -62,6 +64,7 @@ impl Revocations {
                     continue;
                 }
                 keys.extend(state.get_revoked_edges().iter().cloned());
+                credentials.add_revocations(keys.iter().cloned());
                 let text = String::from_iter(keys.iter().map(|key| format!("{key}\n")));
                 let temporary_path = path.with_extension("new");
                 let store = async {

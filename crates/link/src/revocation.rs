@@ -1,0 +1,55 @@
+//! How edges and DNS servers, which have no catalog, learn of revocations.
+//!
+//! They ask every origin and take the union, so that no origin can withhold a revocation, whether
+//! it is cut off, removed or itself the subject.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Endpoint, Role,
+    rpc::{Client, Limits, Route, Rpc},
+};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Takes the version of the last list from this origin, if any. The origin replies once its list has
+/// another version, or with `None` after [`Self::MAX_WAIT`].
+pub struct PollRevocations;
+
+impl PollRevocations {
+    /// Below the route's timeout.
+    pub const MAX_WAIT: Duration = Duration::from_secs(8);
+}
+
+impl Rpc for PollRevocations {
+    const ROUTE: Route = Route {
+        path: "/{role}/revocations",
+        roles: &[Role::Edge, Role::Steering],
+        limits: Limits::CONTROL,
+    };
+    type Request = Option<u64>;
+    type Reply = Option<RevocationList>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RevocationList {
+    pub version: u64,
+    /// From [`Role::format_revocation_key`].
+    pub keys: BTreeSet<String>,
+}
+
+/// Adds the revocations that `origin` knows to the credentials of `client`, until the future is dropped.
+pub async fn follow_revocations(client: &Client, origin: &Endpoint) {
+    let mut version = None;
+    loop {
+        let next_poll = tokio::time::sleep(MIN_POLL_INTERVAL);
+        // The caller's other requests report an unreachable origin.
+        if let Ok(Some(list)) = client.invoke(PollRevocations, origin, &version).await {
+            version = Some(list.version);
+            client.credentials().add_revocations(list.keys);
+        }
+        next_poll.await;
+    }
+}
