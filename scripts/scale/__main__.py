@@ -16,6 +16,7 @@ from pathlib import Path
 import nodes
 import outages
 import package_managers
+from faults import record_fault
 from inventory import Inventory
 from monitor import run_monitor
 from recording import record_history
@@ -45,6 +46,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--regions", type=int, default=30)
     parser.add_argument("--image-size", default="4GB")
     parser.add_argument("--packages", type=int, default=1000)
+    parser.add_argument(
+        "--victims",
+        type=int,
+        default=1,
+        help="how many of the first edges `kill victims` kills",
+    )
     parser.add_argument("--seed", type=int, default=0, help="of the clients' choices")
     parser.add_argument(
         "--start-time", type=float, default=0, help="wait for this Unix time first"
@@ -69,8 +76,12 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("republish", help="publish new files every 10 s").add_argument(
         "seconds", type=int
     )
-    commands.add_parser("run", help="send a scenario's traffic").add_argument(
-        "scenario", choices=SCENARIOS
+    run = commands.add_parser("run", help="send a scenario's traffic")
+    run.add_argument("scenario", choices=SCENARIOS)
+    run.add_argument(
+        "load_options",
+        nargs=argparse.REMAINDER,
+        help="override those of `splitkey-load run`",
     )
     commands.add_parser(
         "record", help="record and check a history; restart all nodes before its end"
@@ -83,16 +94,19 @@ def parse_arguments() -> argparse.Namespace:
     pause = commands.add_parser("pause", help="stop nodes for a time")
     restart = commands.add_parser("restart", help="restart nodes in place")
     for command in (kill, pause, restart):
-        command.add_argument("target", help="a node, region or role, or `leader`")
+        command.add_argument(
+            "target", help="a node, region or role, `leader` or `victims`"
+        )
     pause.add_argument("seconds", type=float)
     kill.add_argument("--erase", action="store_true", help="also delete their data")
     report = commands.add_parser("report", help="print a scenario's results")
     report.add_argument("scenario", choices=SCENARIOS)
-    report.add_argument("--timeline", action="store_true")
+    report.add_argument(
+        "--interval", type=int, default=10, help="seconds per row of the timeline"
+    )
     report.add_argument(
         "--warmup", type=int, default=0, help="seconds to leave out of the costs"
     )
-    report.add_argument("--kill-time", type=float, help="Unix time of edge-0's death")
     commands.add_parser(
         "events", help="print what clients saw after each fault of `outages`"
     ).add_argument("events", nargs="+", metavar="NAME=UNIX_TIME")
@@ -103,7 +117,11 @@ def main() -> None:
     arguments = parse_arguments()
     inventory = Inventory(arguments.inventory, arguments.edges, arguments.regions)
     workload = Workload(
-        arguments.scale, arguments.image_size, arguments.packages, arguments.seed
+        arguments.scale,
+        arguments.image_size,
+        arguments.packages,
+        arguments.seed,
+        arguments.victims,
     )
     credentials, data, output = (
         arguments.credentials,
@@ -125,7 +143,11 @@ def main() -> None:
     ]
     time.sleep(max(0, arguments.start_time - time.time()))
     target = getattr(arguments, "target", "")
-    selected_nodes = [node for node in own_nodes if nodes.is_selected(node, target)]
+    selected_nodes = [
+        node
+        for node in own_nodes
+        if nodes.is_selected(node, target, inventory.edges[: arguments.victims])
+    ]
     match arguments.command:
         case "prepare":
             nodes.create_credentials(inventory, credentials)
@@ -151,7 +173,13 @@ def main() -> None:
             workload.republish_updates(arguments.seconds, credentials, data)
         case "run" if "client" in roles:
             workload.run_scenario(
-                arguments.scenario, inventory, arguments.host, credentials, data, output
+                arguments.scenario,
+                inventory,
+                arguments.host,
+                credentials,
+                data,
+                output,
+                arguments.load_options,
             )
         case "record" if "recorder" in roles:
             seconds = arguments.seconds
@@ -166,13 +194,15 @@ def main() -> None:
             outages.run_jobs(address, credentials, data, output, arguments.seconds)
         case "kill":
             for node in selected_nodes:
-                print(f"killing {node.name} at {time.time():.3f}")
+                record_fault("kill", node, output)
                 nodes.kill_node(node, data, arguments.erase)
         case "pause":
             for node in selected_nodes:
+                record_fault("pause", node, output)
                 nodes.pause_node(node, data, arguments.seconds)
         case "restart":
             for node in selected_nodes:
+                record_fault("restart", node, output)
                 nodes.restart_node(node, data)
         case "events":
             outages.print_events(output, arguments.events)
@@ -181,8 +211,7 @@ def main() -> None:
                 not print_report(
                     arguments.scenario,
                     output,
-                    arguments.timeline,
-                    arguments.kill_time,
+                    arguments.interval,
                     arguments.warmup,
                 )
             )

@@ -126,21 +126,22 @@ def restart_node(node: Node, data_directory: Path) -> None:
 
 def pause_node(node: Node, data_directory: Path, seconds: float) -> None:
     if pid := find_pid(node, data_directory):
-        print(f"pausing {node.name} at {time.time():.3f}")
         os.kill(pid, signal.SIGSTOP)
         time.sleep(seconds)
         os.kill(pid, signal.SIGCONT)
 
 
-def is_selected(node: Node, target: str) -> bool:
-    """`target` is a node, a region, a role or `leader`."""
+def is_selected(node: Node, target: str, victims: list[Node]) -> bool:
+    """`target` is a node, a region, a role, `leader` or `victims`."""
+    if target == "victims":
+        return node in victims
     if target == "leader":
         return bool(fetch_metrics(node).get("consensus_is_leader"))
     return target in (node.name, node.region, node.machine.role)
 
 
 def fetch_metrics(node: Node) -> dict[str, float]:
-    """Returns no metrics if the node does not answer."""
+    """Omits the series of single edges. Returns no metrics if the node does not answer."""
     try:
         with urllib.request.urlopen(
             f"http://127.0.0.1:{node.metrics_port}/metrics", timeout=2
@@ -148,5 +149,9 @@ def fetch_metrics(node: Node) -> dict[str, float]:
             lines = response.read().decode().splitlines()
     except OSError:
         return {}
-    samples = (line.rsplit(" ", 1) for line in lines if line.startswith("splitkey_"))
+    samples = (
+        line.rsplit(" ", 1)
+        for line in lines
+        if line.startswith("splitkey_") and 'edge="' not in line
+    )
     return {name.removeprefix("splitkey_"): float(value) for name, value in samples}

@@ -2,35 +2,28 @@
 
 import json
 import subprocess
-from collections import Counter, defaultdict
-from itertools import pairwise
+from collections import Counter
 from pathlib import Path
 
-from latency import print_small_package_times
+from faults import read_faults
+from latency import get_percentile, read_small_package_times
 from monitor import MACHINE_INTERVAL_SECONDS, Sample
+from samples import (
+    SENT_BYTES,
+    compute_increases,
+    read_samples,
+    sum_counters,
+    sum_series,
+)
 from scenarios import SCENARIOS
-from stalls import print_interruptions
-
-SENT_BYTES = "origin_sent_bytes_total"
+from stalls import print_interruptions, read_interruptions
+from timeline import Timeline
 
 
 def print_report(
-    scenario: str,
-    directory: Path,
-    has_timeline: bool,
-    kill_time: float | None,
-    warmup_seconds: int,
+    scenario: str, directory: Path, interval_seconds: int, warmup_seconds: int
 ) -> bool:
     """Returns whether the run counts: nothing wrong, stale or reused, and 99.9% complete."""
-    is_valid = True
-    for load in SCENARIOS[scenario]:
-        print(f"== {load}", flush=True)
-        files = [str(file) for file in directory.rglob(f"{scenario}.{load}.*.report")]
-        command = ["splitkey-load", "merge", *files] + (
-            ["--timeline"] if has_timeline else []
-        )
-        is_valid &= subprocess.run(command, check=False).returncode == 0
-    print_small_package_times(list(directory.rglob(f"{scenario}.*.times")))
     verified_bytes: Counter[int] = Counter()
     for file in directory.rglob(f"{scenario}.*.report"):
         for second, totals in json.loads(file.read_text())["timeline"].items():
@@ -38,40 +31,51 @@ def print_report(
     if not verified_bytes:
         raise SystemExit(f"{directory} has no report of scenario {scenario}")
     start_time, end_time = min(verified_bytes), max(verified_bytes) + 2
-    print_interruptions(list(directory.rglob(f"{scenario}.*.stalls")), start_time)
+    faults = read_faults(directory, start_time, end_time)
+    is_valid = True
+    interruptions = []
+    for load in SCENARIOS[scenario]:
+        print(f"== {load}", flush=True)
+        files = [str(file) for file in directory.rglob(f"{scenario}.{load}.*.report")]
+        is_valid &= (
+            subprocess.run(["splitkey-load", "merge", *files], check=False).returncode
+            == 0
+        )
+        own_interruptions = read_interruptions(
+            list(directory.rglob(f"{scenario}.{load}.*.stalls")), faults
+        )
+        print_interruptions(own_interruptions)
+        interruptions += own_interruptions
+    package_times = read_small_package_times(
+        list(directory.rglob(f"{scenario}.*.times"))
+    )
+    times = [milliseconds for _, milliseconds in package_times]
+    quantiles = ", ".join(
+        f"p{percent} {get_percentile(times, percent)} ms"
+        for percent in (50, 90, 99, 99.9)
+    )
+    print(f"== {len(times)} packages under 1 MB: {quantiles}")
+    origins = {
+        file.stem: [
+            sample
+            for sample in read_samples(file, start_time, end_time)
+            if "consensus_term" in sample
+        ]
+        for file in sorted(directory.rglob("*.samples"), key=lambda file: file.name)
+    }
+    timeline = Timeline(
+        verified_bytes, list(origins.values()), package_times, interruptions, faults
+    )
+    timeline.print_table(start_time, end_time - 2, interval_seconds)
     start_time += warmup_seconds
     byte_count = sum(
         count for second, count in verified_bytes.items() if second >= start_time
     )
-    print_origin_costs(directory, start_time, end_time, byte_count)
+    print_origin_costs(origins, start_time, end_time, byte_count)
     for role in ("edge", "client"):
         print_machine_costs(directory, role, start_time, end_time)
+    kill_time = next((fault.time for fault in faults if fault.is_edge_kill()), None)
     return check_histories(scenario, directory, kill_time) and is_valid
-
-
-def read_samples(file: Path, start_time: int, end_time: int) -> list[Sample]:
-    samples = map(json.loads, file.read_text().splitlines())
-    return [sample for sample in samples if start_time <= sample["time"] <= end_time]
-
-
-def compute_increases(samples: list[Sample]) -> list[Sample]:
-    """Samples omit zeros, so every increase gets a `cpu_seconds`."""
-    return [
-        {"cpu_seconds": 0.0}
-        | {name: max(0, value - earlier.get(name, 0)) for name, value in later.items()}
-        for earlier, later in pairwise(samples)
-        # Two monitors can share a file, and a clock can step back.
-        if later["time"] > earlier["time"]
-    ]
-
-
-def sum_counters(increases: list[Sample]) -> Sample:
-    totals: Sample = defaultdict(float)
-    for increase in increases:
-        for name, value in increase.items():
-            if "_total" in name or name == "cpu_seconds":
-                totals[name] += value
-    return totals
 
 
 def print_counters(totals: Sample) -> None:
@@ -101,29 +105,20 @@ def print_machine_costs(
 
 
 def print_origin_costs(
-    directory: Path, start_time: int, end_time: int, verified_bytes: int
+    origins: dict[str, list[Sample]],
+    start_time: int,
+    end_time: int,
+    verified_bytes: int,
 ) -> None:
     print(f"== origins, from {start_time} for {end_time - start_time} s")
     all_increases = []
-    for file in sorted(directory.rglob("*.samples"), key=lambda file: file.name):
-        samples = [
-            sample
-            for sample in read_samples(file, start_time, end_time)
-            if "consensus_term" in sample
-        ]
+    for origin, all_samples in origins.items():
+        samples = [sample for sample in all_samples if sample["time"] >= start_time]
         cores, megabits = [], []
         for increase in compute_increases(samples):
             all_increases.append(increase)
             cores.append(increase["cpu_seconds"] / increase["time"])
-            megabits.append(
-                sum(
-                    value
-                    for name, value in increase.items()
-                    if name.startswith(SENT_BYTES)
-                )
-                * 8e-6
-                / increase["time"]
-            )
+            megabits.append(sum_series(increase, SENT_BYTES) * 8e-6 / increase["time"])
         if cores:
             connections, links, memory = (
                 max(sample.get(name, 0) for sample in samples)
@@ -134,14 +129,12 @@ def print_origin_costs(
                 )
             )
             print(
-                f"{file.stem}: mean {sum(cores) / len(cores):.3f} cores; peak {max(cores):.2f} cores, "
+                f"{origin}: mean {sum(cores) / len(cores):.3f} cores; peak {max(cores):.2f} cores, "
                 f"{max(megabits):.0f} Mbit/s, {connections:.0f} connections, {links:.0f} links, {memory / 2**20:.0f} MiB"
             )
     totals = sum_counters(all_increases)
     print_counters(totals)
-    sent_bytes = sum(
-        value for name, value in totals.items() if name.startswith(SENT_BYTES)
-    )
+    sent_bytes = sum_series(totals, SENT_BYTES)
     if verified_bytes:
         share = sent_bytes / verified_bytes
         print(f"origin share: {share:.3%} of {verified_bytes / 1e9:.1f} GB")

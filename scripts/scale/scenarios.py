@@ -9,60 +9,43 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from inventory import Inventory
+from inventory import Inventory, Node
 from latency import write_small_package_times
 from outages import write_requests
 from stalls import write_interruptions
 
 PUBLISH_INTERVAL_SECONDS = 10
 PACKAGES = "--mix package --rate {500}"
-SLOW_IMAGES = "--mix image --random-offsets --slow 1 --slow-rate 30kB --slow-spread 0.16 --drain 0s"
-FAST_IMAGES = "--mix image --random-offsets --slow 1 --drain 0s --clients {2100} --ramp 30s --duration 110s"
-VICTIMS = f"{SLOW_IMAGES} --clients {{10000}} --ramp 20s --duration 60s"
+IMAGES = "--mix image --random-offsets --slow 1 --drain 0s"
+SLOW_IMAGES = f"{IMAGES} --slow-rate 30kB --slow-spread 0.16"
+LOOPBACK = "127.0.0.1"
+SOURCE_PREFIXES_PER_MACHINE = 200
 
 # Each scenario is a set of concurrent loads. A number in braces is divided among the machines.
 SCENARIOS = {
     "packages": {"packages": f"{PACKAGES} --duration 30s"},
+    # List each edge machine as a client too, so that content stays on loopback.
     "release-day": {
-        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 60s --warmup 60s --duration 140s",
-        "packages": f"{PACKAGES} --warmup 60s --duration 140s",
-        "whole-images": "--mix image --clients 1 --downloads 1 --duration 200s",
+        "images": f"{IMAGES} --clients {{200000}} --ramp 60s --duration 360s",
+        "packages": f"{PACKAGES} --duration 360s --drain 5s",
     },
     "publish": {
         "images": f"{SLOW_IMAGES} --clients {{50000}} --ramp 10s --duration 140s",
         "arrivals": f"{SLOW_IMAGES} --rate {{500}} --duration 140s",
     },
     "edge-failure": {
-        "victims": f"{VICTIMS} --slow-rate 25kB --slow-spread 0",
+        "victims": f"{IMAGES} --slow-rate 10kB --clients {{10000}} --ramp 20s --duration 60s",
         "packages": f"{PACKAGES} --duration 60s",
-    },
-    # For a machine whose interface cannot carry the 250 MB/s of edge-failure.
-    "light-edge-failure": {
-        "victims": f"{VICTIMS} --slow-rate 10kB",
-        "packages": f"{PACKAGES} --duration 60s",
-    },
-    # Kill a region after 50 s and the leader after 65 s. Its downloads' tags last for minutes.
-    "peak": {
-        "images": f"{SLOW_IMAGES} --clients {{200000}} --ramp 30s --duration 520s",
-        "packages": f"{PACKAGES} --duration 520s",
     },
     # Run `republish` beside it, and again with another --seed for warm caches.
     "cold-tail": {
-        "images": "--mix image --random-offsets --slow 1 --drain 0s --clients {2000} --ramp 5s --duration 40s",
+        "images": f"{IMAGES} --clients {{2000}} --ramp 5s --duration 40s",
         "packages": "--mix package --rate {300} --duration 40s",
     },
     # Cause faults meanwhile, and name their times to `events`. Run `warm` first.
     "outages": {
-        "images": "--mix image --random-offsets --slow 1 --slow-spread 0 --clients {2200} --ramp 20s --duration 400s --drain 0s --retries 0",
+        "images": f"{IMAGES} --slow-spread 0 --clients {{2200}} --ramp 20s --duration 400s --retries 0",
         "packages": f"{PACKAGES} --duration 400s --drain 0s --retries 0",
-    },
-    # Report these with --warmup 60, which leaves out the tags that edges still hold at the end.
-    **{
-        f"image-{mac}": {
-            "images": f"{FAST_IMAGES} --modes {mac}",
-            "packages": f"--mix package --rate {{100}} --duration 110s --modes {mac}",
-        }
-        for mac in ("sha1", "sha256")
     },
     "requests": {
         "indexes": "--mix index --conditional 0.5 --rate {52000} --new-connections 0.2 --warmup 10s --duration 20s"
@@ -78,6 +61,7 @@ class Workload:
     image_size: str
     package_count: int
     seed: int
+    victim_count: int
 
     def get_corpus_arguments(self) -> list[str]:
         return f"--packages {self.package_count} --indexes 100 --index-size 4KiB --image-size {self.image_size}".split()
@@ -156,25 +140,32 @@ class Workload:
         credentials: Path,
         data_directory: Path,
         output_directory: Path,
+        load_options: list[str],
     ) -> None:
-        """A client machine uses the edges of its site. The victims' edge is `edge-0`."""
+        """A client machine uses its own edges, or else those of its site."""
         clients = inventory.get_machines("client")
         index = [client.host for client in clients].index(host)
-        edges = [
-            edge for edge in inventory.edges if edge.machine.site == clients[index].site
+        site = clients[index].site
+        own_edges = [edge for edge in inventory.edges if edge.machine.host == host]
+        edges = own_edges or [
+            edge for edge in inventory.edges if edge.machine.site == site
         ]
-        addresses = [f"{edge.machine.host}:{edge.https_port}" for edge in edges]
-        site_clients = [
-            client for client in clients if client.site == clients[index].site
+        client_count = (
+            1 if own_edges else sum(client.site == site for client in clients)
+        )
+        site_share = self.scale / client_count
+        addresses = [format_address(edge, host) for edge in edges]
+        sources = [
+            f"127.{index + 1}.{prefix}.1"
+            for prefix in range(SOURCE_PREFIXES_PER_MACHINE)
         ]
-        site_share = self.scale / len(site_clients)
         processes: dict[str, subprocess.Popen[bytes]] = {}
         for load, template in SCENARIOS[scenario].items():
             name = f"{scenario}.{load}.{index}"
             share = site_share * len(edges) / len(inventory.edges)
             if load == "victims":
                 share = site_share if inventory.edges[0] in edges else 0
-            if share == 0 or (load == "whole-images" and site_clients[0].host != host):
+            if share == 0:
                 continue
             history = data_directory / f"{name}.history"
             history.unlink(missing_ok=True)
@@ -189,13 +180,11 @@ class Workload:
             ]
             command += divide_load(template, share) + self.get_corpus_arguments()
             command += [f"--first-address={addresses[0]}"] if load == "victims" else []
+            command += [f"--source-addresses={','.join(sources)}"] if own_edges else []
+            command += load_options
             processes[name] = subprocess.Popen(command, stdout=subprocess.DEVNULL)
         for process in processes.values():
             process.wait()
-        victim = inventory.edges[0]
-        victim_address = (
-            f"{socket.gethostbyname(victim.machine.host)}:{victim.https_port}"
-        )
         for name in processes:
             if scenario == "outages":
                 write_requests(
@@ -214,9 +203,17 @@ class Workload:
                 "summarize",
                 f"{data_directory}/{name}.history",
             ]
-            command += [f"--victim-edge={victim_address}"]
+            command += [
+                f"--victim-edge={format_address(edge, host)}"
+                for edge in inventory.edges[: self.victim_count]
+            ]
             with (output_directory / f"{name}.summary").open("w") as summary:
                 subprocess.run(command, stdout=summary, check=True)
+
+
+def format_address(edge: Node, client_host: str) -> str:
+    host = LOOPBACK if edge.machine.host == client_host else edge.machine.host
+    return f"{socket.gethostbyname(host)}:{edge.https_port}"
 
 
 def divide_load(template: str, share: float) -> list[str]:

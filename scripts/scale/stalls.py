@@ -1,65 +1,86 @@
-"""When downloads were interrupted and resumed, and what their long stalls had in common."""
+"""The requests that were cut, refused or stalled."""
 
 import json
 from collections import Counter
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-LONG_STALL_SECONDS = 5
-INTERVAL_SECONDS = 10
+from faults import Fault
+
+LONG_STALL_SECONDS = 2
+ESTABLISHED_SECONDS = 10
+CLOCK_TOLERANCE_SECONDS = 0.1
+
+
+@dataclass(frozen=True)
+class Interruption:
+    kind: str
+    end_time: float
+    # The length of a stall; otherwise the age of the request.
+    seconds: float
+    https_port: int
+    cause: str
 
 
 def write_interruptions(history: Path, output: Path) -> None:
-    """Counts by time the requests that ended or resumed a download, and lists the long stalls."""
-    counts: Counter[str] = Counter()
-    stalls = []
+    """A response that fails after its head is `cut`, even if the client then resumes it."""
+    rows = []
     for entry in map(json.loads, history.read_text().splitlines()):
-        if entry["outcome"] == "failed" and entry["body_time"]:
-            counts[f"{entry['end_time'] // 10**6} interrupted"] += 1
-        if entry["attempt"] and entry["body_time"]:
-            counts[f"{entry['body_time'] // 10**6} resumed"] += 1
+        intervals = []
+        request = (entry["start_time"], entry["end_time"])
+        if entry["outcome"] == "refused":
+            intervals.append(("refused", request, f"status {entry['status']}"))
+        if entry["outcome"] == "failed":
+            kind = "cut" if entry["head_time"] else "unanswered"
+            intervals.append((kind, request, entry["error"][:60]))
         start, end = entry.get("stall", (0, 0))
         if end - start > LONG_STALL_SECONDS * 10**6:
             phase = "in the body"
-            if end <= (entry["body_time"] or end) + 1000:
-                phase = (
-                    "before the head"
-                    if end <= entry["head_time"] + 1000
-                    else "after the head"
-                )
-            stall = {
-                "start": start / 1e6,
-                "seconds": (end - start) / 1e6,
-                "edge": entry["address"],
-                "phase": f"{phase} of attempt {entry['attempt']}",
-                "attempt_seconds": (end - entry["start_time"]) / 1e6,
-            }
-            stalls.append(stall)
-    output.write_text(json.dumps({"counts": counts, "stalls": stalls}))
+            if end <= (entry["head_time"] or end) + 1000:
+                phase = "before the head"
+            elif end <= (entry["body_time"] or end) + 1000:
+                phase = "after the head"
+            intervals.append(
+                ("stalled", (start, end), f"{phase} of attempt {entry['attempt']}")
+            )
+        port = int(entry["address"].rpartition(":")[2])
+        rows += [
+            (kind, round(end / 1e6, 2), round((end - start) / 1e6, 2), port, cause)
+            for kind, (start, end), cause in intervals
+        ]
+    output.write_text(json.dumps(rows, separators=(",", ":")))
 
 
-def print_interruptions(files: list[Path], start_time: int) -> None:
-    intervals: dict[int, Counter[str]] = {}
+def read_interruptions(files: list[Path], faults: list[Fault]) -> list[Interruption]:
+    """Gives the failures at an edge that had been killed the kind `edge dead`."""
+    kill_times = {
+        fault.https_port: fault.time for fault in faults if fault.is_edge_kill()
+    }
+    interruptions = [
+        Interruption(*row) for file in files for row in json.loads(file.read_text())
+    ]
+    return [
+        replace(item, kind="edge dead")
+        if item.kind in ("cut", "unanswered")
+        and item.end_time + CLOCK_TOLERANCE_SECONDS
+        > kill_times.get(item.https_port, float("inf"))
+        else item
+        for item in interruptions
+    ]
 
-    def get_interval(time: float) -> Counter[str]:
-        offset = int(time - start_time) // INTERVAL_SECONDS * INTERVAL_SECONDS
-        return intervals.setdefault(offset, Counter())
 
-    stalls = []
-    for file in files:
-        content = json.loads(file.read_text())
-        stalls += content["stalls"]
-        for key, count in content["counts"].items():
-            second, event = key.split()
-            get_interval(int(second))[event] += count
-    for stall in stalls:
-        get_interval(stall["start"])[f"stalled {stall['phase']}"] += 1
-    longest = max((stall["seconds"] for stall in stalls), default=0)
-    edge_count = len({stall["edge"] for stall in stalls})
+def print_interruptions(interruptions: list[Interruption]) -> None:
+    ages = [item.seconds for item in interruptions if item.kind == "cut"]
+    established_count = sum(age >= ESTABLISHED_SECONDS for age in ages)
     print(
-        f"== {len(stalls)} stalls over {LONG_STALL_SECONDS} s at {edge_count} edges; longest {longest:.1f} s"
+        f"cut at a live edge: {len(ages)}, of which {established_count} had run for {ESTABLISHED_SECONDS} s"
     )
-    for offset, events in sorted(intervals.items()):
-        print(
-            f"{offset} s: "
-            + ", ".join(f"{count} {event}" for event, count in sorted(events.items()))
-        )
+    stalls = [item for item in interruptions if item.kind == "stalled"]
+    print(
+        f"stalls over {LONG_STALL_SECONDS} s: {len(stalls)} at {len({item.https_port for item in stalls})} edges; "
+        f"over 5 s: {sum(item.seconds > 5 for item in stalls)}"
+    )
+    for (kind, cause), count in Counter(
+        (item.kind, item.cause) for item in interruptions
+    ).most_common(12):
+        print(f"    {count} {kind}: {cause}")

@@ -16,9 +16,9 @@ enum Arguments {
     /// Check a history of splitkey-load, and print a JSON summary for `merge`
     Summarize {
         history: PathBuf,
-        /// IP:PORT of the edge that `merge --kill-time` refers to
+        /// IP:PORT of an edge that `merge --kill-time` refers to; may be repeated
         #[arg(long)]
-        victim_edge: Option<SocketAddr>,
+        victim_edge: Vec<SocketAddr>,
     },
     /// Check the summaries of all client machines. Exits with 1 if they violate a guarantee
     Merge {
@@ -27,7 +27,7 @@ enum Arguments {
         /// JSON lines of version, start_time and confirmation_time, in Unix microseconds
         #[arg(long)]
         publishes: PathBuf,
-        /// Report how soon after this Unix time, in seconds, the victim edge's responses resumed
+        /// Report how soon after this Unix time, in seconds, the victim edges' responses resumed
         #[arg(long)]
         kill_time: Option<f64>,
     },

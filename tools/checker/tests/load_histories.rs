@@ -63,7 +63,7 @@ fn create_resumed_download(time: u64, retry_time: u64) -> [Entry; 2] {
 /// Version 1 is published in second 0, and version 2 in seconds 100 to 110.
 fn check_machines(histories: &[&[Entry]], kill_time: Option<u64>) -> Report {
     let summaries = histories.iter().map(|history| {
-        let mut summarizer = Summarizer::new(VICTIM_EDGE.parse().ok());
+        let mut summarizer = Summarizer::new(vec![VICTIM_EDGE.parse().unwrap()]);
         history.iter().for_each(|entry| summarizer.add_entry(entry));
         let json = serde_json::to_string(&summarizer.into_summary()).unwrap();
         serde_json::from_str(&json).unwrap()

@@ -64,7 +64,7 @@ pub struct HistoryEntry {
     /// After the first bytes of content were verified.
     pub body_time: Option<u64>,
     pub end_time: u64,
-    /// The start and end of the longest wait for content that ended during this request, if it
+    /// The start and end of the longest wait for content during this request, if it
     /// exceeded a second. It includes earlier attempts that brought none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall: Option<(u64, u64)>,

@@ -81,7 +81,7 @@ pub struct Summary {
     /// A hash of each connection's server random.
     session_hashes: Vec<u64>,
     versions: BTreeMap<u32, ServedInterval>,
-    /// The incomplete responses of the edge that is to be killed.
+    /// The incomplete responses of the edges that are to be killed.
     victims: Vec<Victim>,
 }
 

@@ -28,15 +28,15 @@ struct Download {
 #[derive(Default)]
 pub struct Summarizer {
     summary: Summary,
-    victim_edge: Option<SocketAddr>,
+    victim_edges: Vec<SocketAddr>,
     representations: HashMap<(String, String), Representation>,
     downloads: HashMap<u64, Download>,
 }
 
 impl Summarizer {
-    pub fn new(victim_edge: Option<SocketAddr>) -> Self {
+    pub fn new(victim_edges: Vec<SocketAddr>) -> Self {
         Self {
-            victim_edge,
+            victim_edges,
             ..Self::default()
         }
     }
@@ -161,7 +161,7 @@ impl Summarizer {
             }
         }
         if let (Some(200 | 206), Some(head_time)) = (entry.status, entry.head_time)
-            && Some(entry.address) == self.victim_edge
+            && self.victim_edges.contains(&entry.address)
             && matches!(entry.outcome, Outcome::Failed | Outcome::Unfinished)
         {
             download.victim_indexes.push(self.summary.victims.len());

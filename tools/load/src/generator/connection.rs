@@ -83,6 +83,14 @@ impl Connection {
         .await
     }
 
+    /// Between responses, the only input that a server sends is the end of the connection.
+    pub fn is_closed_by_server(&self) -> bool {
+        let reader = self.stream.get_ref();
+        let peeked = socket2::SockRef::from(reader.get_ref()).peek(&mut [MaybeUninit::uninit()]);
+        !reader.buffer().is_empty()
+            || !peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+
     pub fn describe_session(&self) -> Session {
         let ssl = self.stream.ssl();
         let cipher = ssl

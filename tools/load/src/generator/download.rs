@@ -68,7 +68,9 @@ pub async fn run_download(
     plan: &DownloadPlan,
     scheduled_time: Instant,
 ) {
-    if plan.needs_new_connection {
+    if plan.needs_new_connection
+        || matches!(&client.connection, Some((connection, ..)) if connection.is_closed_by_server())
+    {
         client.close_connection().await;
     }
     let mut rng = create_rng(plan.id, "download", 0);
@@ -164,6 +166,9 @@ impl Download<'_> {
                 (outcome, Some(format!("{error}: {}", error.root_cause())))
             }
         };
+        if outcome != Outcome::Complete {
+            self.record_wait(Instant::now());
+        }
         let mut recorder = worker.recorder.borrow_mut();
         if exchange.verified_bytes > 0 {
             worker.run.progress.active_responses.fetch_sub(1, Relaxed);
@@ -204,8 +209,10 @@ impl Download<'_> {
             end_time: get_unix_microseconds(),
             stall: self.stall.take(),
         });
+        let is_reusable =
+            outcome == Outcome::Complete && exchange.get_header("connection") != Some("close");
         match connection {
-            Some(connection) if outcome == Outcome::Complete => connection.request_count += 1,
+            Some(connection) if is_reusable => connection.request_count += 1,
             _ => self.client.connection = None,
         }
         outcome
@@ -313,6 +320,15 @@ impl Download<'_> {
         }
     }
 
+    fn record_wait(&mut self, now: Instant) {
+        let wait = now - self.waiting_since;
+        self.longest_stall = self.longest_stall.max(wait);
+        if wait.as_micros() as u64 > self.stall.map_or(1_000_000, |(start, end)| end - start) {
+            let end_time = get_unix_microseconds();
+            self.stall = Some((end_time - wait.as_micros() as u64, end_time));
+        }
+    }
+
     fn record_progress(&mut self, exchange: &Exchange, now: Instant, byte_count: u64) {
         let is_new_head = exchange.head.is_some() && self.head_time.is_none();
         if is_new_head {
@@ -323,12 +339,7 @@ impl Download<'_> {
         }
         let mut recorder = self.worker.recorder.borrow_mut();
         recorder.update_totals(now, |totals| totals.verified_bytes += byte_count);
-        let wait = now - self.waiting_since;
-        self.longest_stall = self.longest_stall.max(wait);
-        if wait.as_micros() as u64 > self.stall.map_or(1_000_000, |(start, end)| end - start) {
-            let end_time = get_unix_microseconds();
-            self.stall = Some((end_time - wait.as_micros() as u64, end_time));
-        }
+        self.record_wait(now);
         self.waiting_since = now;
         if byte_count > 0 && byte_count == exchange.verified_bytes {
             self.body_time = Some(get_unix_microseconds());
