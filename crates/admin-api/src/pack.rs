@@ -14,7 +14,7 @@ use splitkey_link::{
     Endpoint, Role,
     rpc::{self, Route},
 };
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, BlobStore, ReadError};
 use tokio::{sync::mpsc, task::JoinHandle};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
@@ -120,6 +120,40 @@ pub fn decode_pack(
     blobs
         .into_iter()
         .try_for_each(|blob| read_content(blob, &mut input.by_ref().take(blob.size)))
+}
+
+/// Verifies and stores the blobs of a pack, also those before a failure. Blocks.
+pub fn store_pack(
+    body: Body,
+    store: &BlobStore,
+    check_space: impl Fn(u64) -> io::Result<()>,
+) -> io::Result<Vec<BlobRef>> {
+    let mut staged = Vec::new();
+    let result = decode_pack(body, |blob, content| {
+        check_space(blob.size)?;
+        let mut writer = store.create_writer(blob)?;
+        read_chunks(content, blob.size, |chunk| writer.write_all(chunk))?;
+        staged.push(writer.finish()?);
+        Ok(())
+    });
+    let blobs = staged.iter().map(|staged| staged.blob()).collect();
+    store.commit(staged).and(result).map(|()| blobs)
+}
+
+/// Writes the verified content of `blob` to `output`, through `buffer`. Blocks.
+pub fn write_stored_blob(
+    store: &BlobStore,
+    blob: BlobRef,
+    buffer: &mut Vec<u8>,
+    output: &mut dyn Write,
+) -> Result<(), ReadError> {
+    buffer.resize(CHUNK_SIZE, 0);
+    for offset in (0..blob.size).step_by(CHUNK_SIZE) {
+        let chunk = &mut buffer[..(blob.size - offset).min(CHUNK_SIZE as u64) as usize];
+        store.read_verified(blob, offset, chunk)?;
+        output.write_all(chunk)?;
+    }
+    Ok(())
 }
 
 /// Returns the header of `body` and a reader of the rest. Both block.

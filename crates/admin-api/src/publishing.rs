@@ -42,6 +42,11 @@ pub const UPLOAD_ROUTE: Route = declare_upload_route("/admin/publishing/upload")
 pub const UPLOAD_STRIPE_ROUTE: Route = declare_upload_route("/admin/publishing/upload-stripe");
 /// Takes a list of blobs and returns their pack.
 pub const DOWNLOAD_ROUTE: Route = declare_route("/admin/publishing/download");
+/// Returns an empty header and a snapshot of the catalog.
+pub const SNAPSHOT_ROUTE: Route = Route {
+    roles: &[Role::Admin],
+    ..declare_route("/admin/publishing/snapshot")
+};
 /// Paths or blobs in one request, reply or log entry.
 pub const BATCH_LENGTH: usize = 4096;
 const MAX_BATCH_SIZE: usize = 1 << 20;

@@ -7,6 +7,6 @@ pub mod state;
 
 pub use consensus::{
     BarrierHandle, BarrierSchedule, Catalog, ClusterView, ConsensusConfig, FreshState,
-    OriginMember, ProposeError, Unavailable, admin,
+    OriginMember, ProposeError, Unavailable, admin, restore_catalog,
 };
 pub use state::{CatalogState, Command, Outcome, Resolution};

@@ -4,6 +4,7 @@
 #![forbid(unsafe_code)]
 
 mod deletion_limit;
+mod download;
 mod error;
 mod exclude;
 mod hashing;

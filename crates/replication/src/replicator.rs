@@ -426,16 +426,8 @@ impl Replicator {
     /// Stores a pack durably and returns its blobs. After a failure, the complete ones are kept.
     pub(super) async fn receive_pack(&self, body: Body) -> io::Result<Arc<[BlobRef]>> {
         self.run_blocking(|inner| {
-            let mut staged = Vec::new();
-            let result = pack::decode_pack(body, |blob, content| {
-                inner.free_space.check_size(blob.size)?;
-                let mut writer = inner.store.create_writer(blob)?;
-                pack::read_chunks(content, blob.size, |chunk| writer.write_all(chunk))?;
-                staged.push(writer.finish()?);
-                Ok(())
-            });
-            let blobs = staged.iter().map(|staged| staged.blob()).collect();
-            inner.store.commit(staged).and(result).map(|()| blobs)
+            pack::store_pack(body, &inner.store, |size| inner.free_space.check_size(size))
+                .map(Arc::from)
         })
         .await
     }
@@ -448,16 +440,11 @@ impl Replicator {
     ) -> Body {
         let store = self.0.store.clone();
         let pins = Vec::from_iter(blobs.iter().map(|blob| store.pin(*blob)));
-        let mut buffer = vec![0; pack::CHUNK_SIZE];
+        let mut buffer = Vec::new();
         let write_content = move |index: usize, output: &mut dyn Write| {
             let blob = pins[index].blob();
-            for offset in (0..blob.size).step_by(pack::CHUNK_SIZE) {
-                let chunk =
-                    &mut buffer[..(blob.size - offset).min(pack::CHUNK_SIZE as u64) as usize];
-                store.read_verified(blob, offset, chunk)?;
-                output.write_all(chunk)?;
-                sent_bytes.inspect(|counter| counter.inc_by(chunk.len() as u64));
-            }
+            pack::write_stored_blob(&store, blob, &mut buffer, output)?;
+            sent_bytes.inspect(|counter| counter.inc_by(blob.size));
             Ok(())
         };
         pack::encode_pack(&blobs, write_content).0

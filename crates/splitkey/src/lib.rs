@@ -11,6 +11,7 @@ macro_rules! print_outcome {
 }
 
 pub mod admin;
+mod backup;
 pub mod commands;
 pub mod config;
 mod daemon;

@@ -1,6 +1,7 @@
 //! Publishing, repair and garbage collection on clusters of real processes.
 
 mod archives;
+mod backup;
 mod clocks;
 mod collection;
 mod commands;

@@ -41,6 +41,7 @@ mod tasks;
 pub mod admin;
 mod catalog;
 mod handle;
+mod restore;
 
 #[cfg(test)]
 mod model;
@@ -50,5 +51,6 @@ pub use self::{
     config::ConsensusConfig,
     errors::{ProposeError, Unavailable},
     handle::{BarrierHandle, BarrierSchedule},
+    restore::restore_catalog,
     view::{ClusterView, OriginMember},
 };

@@ -120,6 +120,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
     let streams = [
         (UPLOAD_ROUTE, post(transfers::upload_pack)),
         (UPLOAD_STRIPE_ROUTE, post(transfers::upload_stripe)),
+        (SNAPSHOT_ROUTE, post(transfers::download_snapshot)),
         (DOWNLOAD_ROUTE, post(transfers::download_pack)),
     ];
     let routes = (streams.into_iter()).fold(

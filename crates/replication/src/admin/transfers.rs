@@ -89,3 +89,10 @@ pub(super) async fn download_pack(
     }
     Ok(replicator.send_pack(blobs, None))
 }
+
+pub(super) async fn download_snapshot(
+    State(replicator): State<Replicator>,
+) -> Result<Body, rpc::Rejection> {
+    let state = (replicator.0.catalog.read_barrier().await).map_err(RequestError::from)?;
+    Ok(pack::encode_body(&(), move |output| Ok(state.write_snapshot(output)?)).0)
+}

@@ -12,19 +12,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
-    publishing::{DOWNLOAD_ROUTE, GetAttributes, GetTakedowns, Scope},
+    publishing::{GetAttributes, GetTakedowns, Scope},
 };
 use splitkey_catalog::state::{CatalogPath, Content};
-use splitkey_link::rpc;
-use splitkey_publisher::{PublishError, build_path_parser, create_progress_bar};
+use splitkey_publisher::build_path_parser;
 use splitkey_store::BlobRef;
 
 use crate::admin::ConnectionOptions;
-
-const DOWNLOAD_CONCURRENCY: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -93,32 +89,14 @@ pub async fn run(
 
     let file_count: usize = paths_by_blob.values().map(Vec::len).sum();
     let blobs = Vec::from_iter(paths_by_blob.keys().copied());
-    let progress = create_progress_bar("downloading", blobs.iter().map(|blob| blob.size).sum());
     let paths_by_blob = Arc::new(paths_by_blob);
-    let download_pack = async |origin, blobs: &[BlobRef]| {
-        let body = pack::request_body(&session.client, origin, DOWNLOAD_ROUTE, blobs).await?;
-        let paths_by_blob = paths_by_blob.clone();
-        let write_pack = move || {
-            pack::decode_pack(body, |blob, content| {
-                write_files(blob, content, &paths_by_blob[&blob])
-            })
-        };
-        tokio::task::spawn_blocking(write_pack)
-            .await
-            .map_err(PublishError::from_local)?
-            .map_err(|error| match error.raw_os_error() {
-                Some(_) => PublishError::from_local(error),
-                None => rpc::Error::Transport(error.to_string()).into(),
-            })?;
-        progress.inc(blobs.iter().map(|blob| blob.size).sum());
-        Ok(())
-    };
-    let download_pack = &download_pack;
-    futures::stream::iter(pack::split_into_packs(&blobs, |blob| *blob))
-        .map(Ok)
-        .try_for_each_concurrent(DOWNLOAD_CONCURRENCY, |blobs| {
-            session.run_with_failover(move |origin| download_pack(origin, blobs))
+    let write_pack = move |body| {
+        pack::decode_pack(body, |blob, content| {
+            write_files(blob, content, &paths_by_blob[&blob])
         })
+    };
+    session
+        .download_blobs(&blobs, write_pack)
         .await
         .with_context(|| format!("the export in {directory:?} is incomplete"))?;
     if has_second_format {

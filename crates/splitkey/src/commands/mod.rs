@@ -1,5 +1,6 @@
 //! One module per subcommand, each with `Arguments` and `run`.
 
+mod backup;
 mod bootstrap;
 mod completions;
 mod control;
@@ -21,6 +22,7 @@ mod proxy;
 pub mod publish;
 mod recover;
 mod remove;
+mod restore;
 mod revoke;
 mod rollback;
 mod rotate_ca;
@@ -76,6 +78,10 @@ pub enum Command {
     Ls(ls::Arguments),
     /// Write a generation to a plain directory
     Export(export::Arguments),
+    /// Copy the catalog and all retained content to a directory, or update that copy
+    Backup(backup::Arguments),
+    /// Fill one origin's data directory from a backup, after the loss of all origins
+    Restore(restore::Arguments),
     /// Create the cluster, once, from running origins with empty disks
     Bootstrap(bootstrap::Arguments),
     /// List, add and remove origins
@@ -120,6 +126,8 @@ impl Command {
             Self::History(arguments) => history::run(arguments).await,
             Self::Ls(arguments) => ls::run(arguments).await,
             Self::Export(arguments) => export::run(arguments).await,
+            Self::Backup(arguments) => backup::run(arguments).await,
+            Self::Restore(arguments) => restore::run(arguments).await,
             Self::Dns(arguments) => daemon::run::<splitkey_dns::DnsServer>(arguments).await,
             Self::Get(arguments) => get::run(arguments).await,
             Self::Proxy(arguments) => proxy::run(arguments).await,

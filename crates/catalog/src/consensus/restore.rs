@@ -1,0 +1,71 @@
+//! Writes the catalog directory from which a site starts again after the loss of all origins.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+};
+
+use openraft::storage::RaftStateMachine;
+use splitkey_link::Endpoint;
+
+use super::{
+    position::SharedPosition,
+    storage::{Applied, DiskCondition, Progress, Storage},
+    types::{
+        LeaderId, LogId, Member, Membership, StoredMembership, TERMS_PER_EPOCH, generate_node_id,
+    },
+};
+use crate::state::{CatalogState, Command, GroupLayout, ReadGroupCommand};
+
+/// Starts a new log in the empty `directory`, with `state` as its snapshot. All `origins` are
+/// members, but `voter` alone has the blobs, so the others get their votes as they catch up. `time`
+/// is a Unix time after the end of the lost cluster.
+pub async fn restore_catalog(
+    directory: &Path,
+    mut state: CatalogState,
+    origins: &[Endpoint],
+    voter: &str,
+    time: u64,
+) -> anyhow::Result<()> {
+    state.apply(Command::RecordHistoryLoss { time })?;
+    state.apply(ReadGroupCommand::SetLayout(GroupLayout::default()).into())?;
+
+    // These are placeholders, which the recovery at the first start replaces.
+    let endpoints = (1..).zip(origins);
+    let voters = (endpoints.clone()).filter(|(_, endpoint)| endpoint.name == voter);
+    let voters = BTreeSet::from_iter(voters.map(|(node_id, _)| node_id));
+    let members = endpoints.map(|(node_id, endpoint)| {
+        let member = Member {
+            endpoint: endpoint.clone(),
+            admission_index: 0,
+        };
+        (node_id, member)
+    });
+    let membership = Membership::new(vec![voters], BTreeMap::from_iter(members))?;
+    let leader_id = LeaderId {
+        term: TERMS_PER_EPOCH,
+        node_id: generate_node_id(),
+    };
+    let log_id = LogId::new(leader_id, 0);
+    let mut progress = Progress {
+        log_id: Some(log_id),
+        membership: StoredMembership::new(Some(log_id), membership),
+        ..Progress::default()
+    };
+    progress.history.insert(log_id);
+    let catalog = Arc::new(state);
+    let snapshot = Arc::new(Applied { progress, catalog }).into_snapshot();
+
+    let storage = Storage::open(directory, SharedPosition::default())?;
+    storage.load();
+    storage.log.update_metadata(|metadata| {
+        metadata.epoch = 1;
+        metadata.condition = DiskCondition::Intact;
+    });
+    storage.log.flush().await;
+    let mut state_machine = storage.state.acquire_state_machine().await;
+    (state_machine.install_snapshot(&snapshot.meta, snapshot.snapshot)).await?;
+    storage.close();
+    Ok(())
+}

@@ -1,0 +1,176 @@
+//! `splitkey restore`
+
+use std::{collections::BTreeSet, fs, io, path::PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
+use splitkey_admin_api::{pack, publishing::get_unix_time};
+use splitkey_catalog::{
+    CatalogState, Command, Resolution, restore_catalog,
+    state::{CatalogPath, Change, Provenance, PublicationId},
+};
+use splitkey_link::{Role, validate_name};
+use splitkey_origin::config::OriginConfig;
+use splitkey_publisher::{build_path_parser, create_progress_bar, format_unix_time};
+use splitkey_store::{BlobRef, BlobStore, ReadError};
+
+use crate::{
+    backup::{BackupDirectory, CATALOG_FILE, SavedCatalog, list_retained_blobs, warn_about_blobs},
+    config::load_config,
+    renewal::load_credentials,
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The origin.toml of one stopped origin that has no catalog
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// A directory that `splitkey backup` wrote
+    directory: PathBuf,
+    /// Repeat a revocation that is newer than the backup, in every role
+    #[arg(long, value_name = "NAME")]
+    revoke: Vec<String>,
+    /// Repeat a takedown that is newer than the backup
+    #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
+    takedown: Vec<CatalogPath>,
+    /// Proceed without damaged files, which get status 503 until they are published again
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let directory = &arguments.directory;
+    let config: OriginConfig = load_config(&arguments.config)?;
+    let name = load_credentials(&config.credentials)?
+        .identity()
+        .name
+        .to_string();
+    let is_listed = |name: &str| config.origins.iter().any(|origin| origin.name == name);
+    ensure!(
+        is_listed(&name),
+        "key `origins`: no entry has the name {name:?}"
+    );
+    let catalog_directory = config.data_directory.join("catalog");
+    ensure!(
+        !fs::exists(&catalog_directory)?,
+        "{catalog_directory:?} exists; stop all origins and move their catalog directories away"
+    );
+    let describe_absence = || format!("{directory:?} holds no finished backup");
+    ensure!(directory.join(CATALOG_FILE).is_file(), describe_absence());
+    let backup = BackupDirectory::open(directory)?;
+    let SavedCatalog { time, mut state } = backup.read_catalog()?.with_context(describe_absence)?;
+    let generation = state.generation();
+    for name in arguments.revoke {
+        validate_name(&name).context("--revoke")?;
+        ensure!(
+            !is_listed(&name),
+            "--revoke {name}: delete it from `origins` first"
+        );
+        for key in Role::ALL.map(|role| role.format_revocation_key(&name)) {
+            state.apply(Command::Revoke { edge: key })?;
+        }
+    }
+    if !arguments.takedown.is_empty() {
+        take_down_paths(&mut state, &arguments.takedown, &name)?;
+    }
+
+    let store = BlobStore::open(config.data_directory.join("blobs"))?;
+    let blobs = Vec::from_iter(list_retained_blobs(&state));
+    let damaged = copy_blobs(&blobs, &backup.store, &store)?;
+    warn_about_blobs(&state, &damaged, "is damaged or missing in the backup");
+    ensure!(
+        damaged.is_empty() || arguments.accept_data_loss,
+        "the site was not restored: {} files are damaged or missing; use another backup, or pass \
+         --accept-data-loss",
+        damaged.len()
+    );
+    restore_catalog(
+        &catalog_directory,
+        state,
+        &config.origins,
+        &name,
+        get_unix_time(),
+    )
+    .await?;
+    print_outcome!(
+        "Restored generation {generation} to {name}, and verified {} distinct files.\n\
+         The backup cannot know of changes after {}: repeat later publishes, removals, takedowns, \
+         revocations and changes of settings.\n\
+         Now start {name}, and every other origin without a catalog directory.",
+        blobs.len() - damaged.len(),
+        format_unix_time(time)
+    );
+    Ok(())
+}
+
+fn take_down_paths(state: &mut CatalogState, paths: &[CatalogPath], author: &str) -> Result<()> {
+    let changes = paths
+        .iter()
+        .map(|path| match state.resolve(path.as_bytes()) {
+            Resolution::File(file) if file.blob.size > 0 => {
+                Ok(Change::SetTakenDown(file.blob, true))
+            }
+            _ => bail!("--takedown {path}: the backup has no file with content there"),
+        });
+    let changes = changes.collect::<Result<_>>()?;
+    let id = PublicationId {
+        base_generation: state.generation(),
+        nonce: rand::random(),
+    };
+    let time = get_unix_time();
+    let provenance = Provenance {
+        author: author.into(),
+        prefix: None,
+        is_archive: false,
+    };
+    state.apply(Command::BeginScoped {
+        id,
+        time,
+        provenance,
+        quota: None,
+    })?;
+    state.apply(Command::Stage {
+        id,
+        batch_index: 0,
+        changes,
+    })?;
+    state.apply(Command::Commit {
+        id,
+        batch_count: 1,
+        durability_epoch: state.get_durability_epoch(),
+        time,
+        description: "takedown".into(),
+    })?;
+    Ok(())
+}
+
+/// Returns the blobs of which neither store has an intact copy.
+fn copy_blobs(
+    blobs: &[BlobRef],
+    source: &BlobStore,
+    target: &BlobStore,
+) -> io::Result<BTreeSet<BlobRef>> {
+    let progress = create_progress_bar("restoring", blobs.iter().map(|blob| blob.size).sum());
+    let copy_batch = |batch: &[BlobRef]| {
+        let (mut staged, mut damaged) = (Vec::new(), Vec::new());
+        let mut buffer = Vec::new();
+        for &blob in batch {
+            if !target.contains(blob) || target.verify_blob(blob).is_err() {
+                let mut writer = target.create_writer(blob)?;
+                match pack::write_stored_blob(source, blob, &mut buffer, &mut writer) {
+                    Ok(()) => staged.push(writer.finish()?),
+                    Err(ReadError::Io(error)) => return Err(error),
+                    Err(_) => damaged.push(blob),
+                }
+            }
+            progress.inc(blob.size);
+        }
+        target.commit(staged).map(|()| damaged)
+    };
+    let batches = pack::split_into_packs(blobs, |blob| *blob);
+    let damaged = batches
+        .into_par_iter()
+        .map(copy_batch)
+        .collect::<io::Result<Vec<_>>>()?;
+    Ok(damaged.into_iter().flatten().collect())
+}
