@@ -25,10 +25,11 @@ use super::{
     position::{Position, SharedPosition},
     storage::{Applied, StateMachine, Storage},
     transport::Transport,
-    types::{NodeId, RaftMetrics, Types, Vote, generate_node_id},
+    types::{Membership, NodeId, RaftMetrics, Types, Vote, generate_node_id},
     view::ClusterView,
 };
 
+const BLOB_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
 const SINGLE_ORIGIN_TICK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
@@ -42,6 +43,8 @@ pub struct Node {
     pub view: watch::Sender<ClusterView>,
     pub barrier: Arc<Barrier>,
     pub blob_check: OnceLock<BlobCheck>,
+    /// The incarnation that a recovery started, until every retained blob is on a majority of the voters.
+    pub unchecked_incarnation: Mutex<Option<NodeId>>,
     /// The origin that an operator is removing through this leader.
     pub leaving_origin: Mutex<Option<String>>,
     /// Why the last attempt at recovery did not proceed.
@@ -97,6 +100,7 @@ impl Node {
             start_time: std::time::Instant::now(),
             view: watch::Sender::default(),
             blob_check: OnceLock::new(),
+            unchecked_incarnation: Mutex::default(),
             leaving_origin: Mutex::default(),
             recovery_obstacle: Mutex::default(),
             observed_members: Mutex::default(),
@@ -284,8 +288,30 @@ impl Node {
         applied.ok_or_else(|| Unavailable(self.describe_unavailability()))
     }
 
+    /// Fails unless every retained blob is on a majority of `voters`, which are in `membership`.
+    pub async fn check_blobs(
+        &self,
+        membership: &Membership,
+        voters: &BTreeSet<NodeId>,
+    ) -> anyhow::Result<()> {
+        let members = voters.iter().filter_map(|voter| membership.get_node(voter));
+        let endpoints =
+            members.map(|member| self.transport.resolve_endpoint(&member.endpoint).clone());
+        let check_blobs = self.blob_check.get().context("the origin is starting")?;
+        ensure!(
+            timeout(BLOB_CHECK_TIMEOUT, check_blobs(endpoints.collect())).await?,
+            "some blobs are not yet on a majority of the new voters"
+        );
+        Ok(())
+    }
+
     pub async fn check_ready(&self) -> Result<(), Unavailable> {
         let applied = self.wait_for_barrier().await?;
+        if self.unchecked_incarnation.lock().is_some() && !self.is_only_member() {
+            return Err(Unavailable(
+                "the cluster has recovered, but some blobs may not be on a majority of the voters yet".into(),
+            ));
+        }
         // An earlier incarnation stays in the membership until this one has taken over its vote.
         let members = applied.progress.membership.nodes();
         let incarnations = members.filter(|(_, member)| member.endpoint.name == self.endpoint.name);

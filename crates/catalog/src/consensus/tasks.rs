@@ -24,6 +24,7 @@ impl Node {
             self.run_monitor(),
             self.run_supervisor(),
             self.run_recovery(),
+            self.run_blob_check(),
             self.run_admission(),
             self.run_promotion(),
             self.run_format_upgrade(),

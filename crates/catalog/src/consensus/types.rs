@@ -142,6 +142,17 @@ impl LogHistory {
         last_log_id.is_none_or(|log_id| self.0.get(&log_id.leader_id) >= Some(&log_id.index))
     }
 
+    /// Returns whether this log has a recovery with `accept_data_loss` that the log `other` lacks.
+    /// Only such a recovery appends two entries in its epoch's first term, in which nobody leads.
+    pub fn has_accepted_loss_since(&self, other: &Self) -> bool {
+        let mut leaders = self.0.iter().skip(1).zip(self.0.values());
+        leaders.any(|((leader_id, last_index), previous_index)| {
+            leader_id.term.is_multiple_of(TERMS_PER_EPOCH)
+                && *last_index > previous_index + 1
+                && !other.0.contains_key(leader_id)
+        })
+    }
+
     pub fn has_same_bootstrap(&self, other: &Self) -> bool {
         self.0.keys().next() == other.0.keys().next()
     }

@@ -324,11 +324,18 @@ fn issue_credentials(authority: &Authority, role: Role, name: &str) -> Credentia
         .unwrap()
 }
 
+/// A running origin may rename a file of `source` after it was listed. The copy then starts again.
 fn replace_directory(source: &Path, target: &Path) {
-    let _ = fs::remove_dir_all(target);
-    fs::create_dir(target).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    loop {
+        let _ = fs::remove_dir_all(target);
+        fs::create_dir(target).unwrap();
+        let mut entries = fs::read_dir(source).unwrap().map(Result::unwrap);
+        match entries
+            .try_for_each(|entry| fs::copy(entry.path(), target.join(entry.file_name())).map(drop))
+        {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            result => return result.unwrap(),
+        }
     }
 }
 

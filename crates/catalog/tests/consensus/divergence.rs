@@ -111,3 +111,31 @@ async fn backup_with_an_uncommitted_write_rejoins() {
     cluster.assert_key_everywhere("b").await;
     assert!(!cluster.has_key(leader, "a").await);
 }
+
+#[tokio::test]
+async fn disk_that_was_missing_during_a_forced_recovery_keeps_its_writes() {
+    let mut cluster = Cluster::start_bootstrapped(3).await;
+    cluster.stop_origins([2]).await;
+    cluster.write_key(0, "a").await;
+    cluster.stop_origins([0, 1]).await;
+    for index in [0, 1] {
+        cluster.back_up_disk(index);
+        cluster.erase_disk(index);
+    }
+    cluster.start_origins(0..3).await;
+    assert_refused(&cluster, 2, "--accept-data-loss").await;
+    force_recovery(&cluster, &[], true).await.unwrap();
+    cluster.write_key(2, "b").await;
+    cluster.wait_until_ready().await;
+
+    cluster.stop_origins([0]).await;
+    cluster.restore_disk(0);
+    cluster.start_origins([0]).await;
+    assert_diverged(&cluster, 0).await;
+
+    // The operator's choice holds across a restart of all origins.
+    cluster.stop_origins(0..3).await;
+    cluster.start_origins(0..3).await;
+    assert!(cluster.has_key(1, "b").await);
+    assert_diverged(&cluster, 0).await;
+}

@@ -140,3 +140,20 @@ async fn rolling_restart_needs_no_recovery() {
     let term = cluster.get_catalog(0).subscribe_cluster().borrow().term;
     assert_eq!(term / 1_000_000_000, 1, "the epoch changed");
 }
+
+#[tokio::test]
+async fn recovered_cluster_serves_but_is_ready_only_after_the_blob_check() {
+    let mut cluster = Cluster::start_bootstrapped(3).await;
+    for restarted_count in [2, 3] {
+        cluster.has_blobs.store(false, Ordering::SeqCst);
+        cluster.stop_origins(0..restarted_count).await;
+        cluster.start_origins(0..restarted_count).await;
+        cluster.write_key(0, "a").await;
+        for index in 0..3 {
+            assert!(cluster.has_key(index, "a").await);
+            assert!(cluster.get_catalog(index).check_ready().await.is_err());
+        }
+        cluster.has_blobs.store(true, Ordering::SeqCst);
+        cluster.wait_until_ready().await;
+    }
+}

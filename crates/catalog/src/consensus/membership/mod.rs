@@ -25,7 +25,6 @@ use super::{
 /// A learner that is more entries behind the leader than this is not promoted.
 const MAX_PROMOTION_LAG: u64 = 64;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
-const BLOB_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Returns how long ago the leader sent the last request that `node_id` acknowledged.
 fn get_silence(metrics: &RaftMetrics, node_id: NodeId) -> Option<Duration> {
@@ -208,15 +207,7 @@ impl Node {
         // Later publishes need a majority of both voter sets.
         let voters = next.get_joint_config().last().expect("a plan has voters");
         if current.get_joint_config().first() != Some(voters) {
-            let members = voters.iter().filter_map(|voter| next.get_node(voter));
-            let endpoints =
-                members.map(|member| self.transport.resolve_endpoint(&member.endpoint).clone());
-            let check_blobs = self.blob_check.get().context("the origin is starting")?;
-            let has_blobs = timeout(BLOB_CHECK_TIMEOUT, check_blobs(endpoints.collect())).await?;
-            ensure!(
-                has_blobs,
-                "some blobs are not yet on a majority of the new voters"
-            );
+            self.check_blobs(&next, voters).await?;
         }
         let names = Vec::from_iter(voters.iter().map(|voter| get_name(&next, voter))).join(",");
         let is_joint = next.get_joint_config().len() > 1;

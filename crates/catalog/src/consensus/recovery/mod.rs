@@ -297,6 +297,34 @@ impl Node {
             }
         });
         log.flush().await;
+        *self.unchecked_incarnation.lock() = (!is_bootstrap).then(|| self.get_position().node_id);
         Ok(self.build_report())
+    }
+
+    /// Makes the blob check that a recovery cannot make before it chooses the voters: the retained
+    /// blobs are known only once those voters have committed the log.
+    pub async fn run_blob_check(&self) {
+        loop {
+            let unchecked_incarnation = *self.unchecked_incarnation.lock();
+            if let Some(node_id) = unchecked_incarnation {
+                match self.check_blobs_on_current_voters().await {
+                    Ok(()) => drop(
+                        self.unchecked_incarnation
+                            .lock()
+                            .take_if(|id| *id == node_id),
+                    ),
+                    Err(error) => tracing::debug!("not ready after a recovery: {error:#}"),
+                }
+            }
+            self.wait_for_tick().await;
+        }
+    }
+
+    async fn check_blobs_on_current_voters(&self) -> anyhow::Result<()> {
+        let stored = self.wait_for_barrier().await?.progress.membership.clone();
+        for voters in stored.get_joint_config() {
+            self.check_blobs(stored.membership(), voters).await?;
+        }
+        Ok(())
     }
 }

@@ -102,18 +102,24 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
 
     let diverged = list_diverged_origins(reports);
     let was_left_out = |name: &String| newest.has_left_out(name, &reports[name]);
-    if !diverged.iter().all(was_left_out) && !options.accept_data_loss {
+    let lacks_data = |name: &String| {
+        reports
+            .get(name)
+            .is_none_or(|report| report.condition != DiskCondition::Intact)
+    };
+    // A diverged disk lacks what its origin has acknowledged with another disk.
+    let lacks_majority =
+        |voters| is_majority(voters, |name| diverged.contains(name) || lacks_data(name));
+    let needs_operator = !diverged.iter().all(was_left_out)
+        || (voter_sets.iter())
+            .any(|voters| lacks_majority(voters) && !is_majority(voters, lacks_data));
+    if needs_operator && !options.accept_data_loss {
         return Err(Obstacle::Diverged {
             diverged,
             newest: coordinator.clone(),
         });
     }
 
-    let lacks_data = |name: &String| {
-        reports
-            .get(name)
-            .is_none_or(|report| report.condition != DiskCondition::Intact)
-    };
     if let Some(voters) = voter_sets
         .iter()
         .find(|voters| is_majority(voters, lacks_data))

@@ -76,22 +76,25 @@ impl Report {
         else {
             return false;
         };
-        // If the origin took part in the recovery that dropped the command, its disk lacked the
-        // command then. So this disk is a backup, which may end with an uncommitted entry.
+        // A recovery that saw a majority of intact disks drops no committed command. If the origin
+        // took part in it, this disk is a backup that ends with an uncommitted entry.
         let is_backup = own_history.has_same_bootstrap(history)
+            && !history.has_accepted_loss_since(own_history)
             && (get_newest_members(membership).get(name))
                 .is_some_and(|(node_id, _)| !is_placeholder_id(*node_id));
         history.has_dropped(*command, own_history) && (Some(*command) <= self.applied || !is_backup)
     }
 
-    /// Returns whether an operator chose to continue this log without the origin `name`, and that
-    /// origin, which sent `report`, has started no epoch of its own since.
+    /// Returns whether an operator chose to continue this log without the disk of the origin `name`,
+    /// and that origin, which sent `report`, has started no epoch of its own since.
     pub fn has_left_out(&self, name: &str, report: &Report) -> bool {
         let (Some(own), Some(other)) = (&self.details, &report.details) else {
             return false;
         };
         let members = get_newest_members(&self.membership);
-        (members.get(name)).is_some_and(|(node_id, _)| is_placeholder_id(*node_id))
+        let was_absent =
+            (members.get(name)).is_some_and(|(node_id, _)| is_placeholder_id(*node_id));
+        (was_absent || own.history.has_accepted_loss_since(&other.history))
             && (other.last_command)
                 .is_none_or(|command| own.history.has_epoch_of(command, &other.history))
     }

@@ -1,5 +1,7 @@
 //! Restarts, disk faults and membership commands on real origin processes.
 
+mod recovery;
+
 use std::{fs, process::Command};
 
 use anyhow::{Context, Result};
