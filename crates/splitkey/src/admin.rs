@@ -7,13 +7,16 @@ use std::{
 
 use anyhow::Context;
 use serde::Deserialize;
+use splitkey_catalog::admin::create_request_id;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, rpc};
-use splitkey_publisher::Session;
+use splitkey_publisher::{PublishError, Session};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, load_config, validate_origins},
     renewal::{load_credentials, renew_if_due},
 };
+
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,5 +80,25 @@ impl Admin {
             rpc: rpc::Client::new(credentials.clone()),
             credentials,
         })
+    }
+
+    /// Sends `request` to one origin after another, under one ID. An attempt that arrives late thus
+    /// neither takes effect again nor undoes a later command.
+    pub async fn submit_change<R: rpc::Rpc>(
+        &self,
+        request: &R::Request,
+    ) -> anyhow::Result<R::Reply> {
+        let (origins, credentials) = (self.origins.clone(), self.credentials.clone());
+        let (id, session) = tokio::join!(
+            create_request_id(&self.rpc, &self.origins, CHANGE_TIMEOUT),
+            Session::connect(origins, credentials, CHANGE_TIMEOUT)
+        );
+        let id = id.map_err(|error| PublishError::Unavailable {
+            timeout: CHANGE_TIMEOUT,
+            failures: format!("\n  {error:#}"),
+        })?;
+        let attempt =
+            |origin| async move { Ok(self.rpc.invoke_with_id::<R>(origin, id, request).await?) };
+        Ok(session.run_with_failover(attempt).await?)
     }
 }

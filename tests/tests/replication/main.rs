@@ -1,5 +1,6 @@
 //! Restarts, disk faults and membership commands on real origin processes.
 
+mod delayed_requests;
 mod recovery;
 
 use std::{fs, process::Command};

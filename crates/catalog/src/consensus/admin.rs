@@ -11,22 +11,22 @@ use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Endpoint, Role,
-    rpc::{Client, Limits, Route, Routes, Rpc},
+    rpc::{self, Client, Limits, RequestId, Route, Routes, Rpc},
 };
 use tokio::time::Instant;
 
 use super::{
     catalog::Catalog,
     errors::ProposeError,
-    messages::LeaderRequest,
     node::Node,
     recovery::report::{find_cluster_report, list_diverged_origins},
     transport::{retry_until, run_with_timeout},
-    types::get_newest_members,
+    types::{NodeId, get_newest_members},
 };
 pub use super::{
-    messages::RecoveryOverride,
+    messages::{MemberChange, RecoveryOverride},
     recovery::{Recovered, SiteHistory},
+    request_order::format_origin_subject,
     storage::DiskCondition,
 };
 use crate::state::GroupMember;
@@ -66,6 +66,10 @@ declare_rpcs! {
     "remove": RemoveOrigin(String) -> ();
     "read-groups": GetReadGroups(()) -> GroupNames;
     "declare-stopped": DeclareStopped(BTreeSet<String>) -> ();
+    // Release 0.2.0 lacks these.
+    "request-id": CreateRequestId(()) -> RequestId;
+    "node-id": GetNodeId(()) -> NodeId;
+    "recover-incarnation": RecoverIncarnation((NodeId, RecoveryOverride)) -> Recovered;
 }
 
 /// One origin's survey of the cluster. It needs no quorum.
@@ -160,7 +164,12 @@ impl Node {
         )
     }
 
-    async fn change_members(&self, request: LeaderRequest) -> anyhow::Result<()> {
+    async fn change_members(
+        &self,
+        id: Option<RequestId>,
+        change: MemberChange,
+    ) -> anyhow::Result<()> {
+        let request = change.into_request(self.resolve_request_id(id).await?);
         match self.call_leader(request).await {
             Ok(_) => Ok(()),
             Err(ProposeError::NotCommitted(cause)) => Err(anyhow!(cause)),
@@ -172,36 +181,47 @@ impl Node {
 impl Catalog {
     pub fn router(&self) -> Routes {
         [
-            self.create_route(Ping, |_, ()| async { Ok(()) }),
-            self.create_route(CheckLeader, |node, ()| async move {
+            self.create_route(Ping, |_, _, ()| async { Ok(()) }),
+            self.create_route(CheckLeader, |node, _, ()| async move {
                 node.find_leader().map(drop).context("no leader")
             }),
-            self.create_route(CheckReady, |node, ()| async move {
+            self.create_route(CheckReady, |node, _, ()| async move {
                 Ok(node.check_ready().await?)
             }),
-            self.create_route(GetStatus, |node, ()| async move {
+            self.create_route(GetStatus, |node, _, ()| async move {
                 Ok(node.get_cluster_status().await)
             }),
-            self.create_route(Bootstrap, |node, origins| async move {
+            self.create_route(Bootstrap, |node, _, origins| async move {
                 node.bootstrap(&origins, SiteHistory::None).await
             }),
-            self.create_route(BootstrapAgain, |node, origins| async move {
+            self.create_route(BootstrapAgain, |node, _, origins| async move {
                 node.bootstrap(&origins, SiteHistory::Lost).await
             }),
-            self.create_route(Recover, |node, options| async move {
-                node.recover(&options).await
+            self.create_route(Recover, |node, _, options| async move {
+                node.recover(node.get_position().node_id, &options).await
             }),
-            self.create_route(AddOrigin, |node, endpoint| async move {
-                node.change_members(LeaderRequest::AddOrigin(endpoint))
+            self.create_route(GetNodeId, |node, _, ()| async move {
+                Ok(node.get_report()?.node_id)
+            }),
+            self.create_route(
+                RecoverIncarnation,
+                |node, _, (node_id, options)| async move { node.recover(node_id, &options).await },
+            ),
+            self.create_route(CreateRequestId, |node, _, ()| async move {
+                Ok(node.create_request_id().await?)
+            }),
+            self.create_route(AddOrigin, |node, id, endpoint| async move {
+                node.change_members(id, MemberChange::AddOrigin(endpoint))
                     .await
             }),
-            self.create_route(RemoveOrigin, |node, name| async move {
-                node.change_members(LeaderRequest::RemoveOrigin(name)).await
+            self.create_route(RemoveOrigin, |node, id, name| async move {
+                node.change_members(id, MemberChange::RemoveOrigin(name))
+                    .await
             }),
-            self.create_route(GetReadGroups, |node, ()| async move {
+            self.create_route(GetReadGroups, |node, _, ()| async move {
                 Ok(node.list_read_groups())
             }),
-            self.create_route(DeclareStopped, |node, regions| async move {
+            self.create_route(DeclareStopped, |node, id, regions| async move {
                 node.wait_for_barrier().await?;
                 let groups = node.list_read_groups();
                 if let Some(region) = regions.iter().find(|region| !groups.contains_key(*region)) {
@@ -209,7 +229,7 @@ impl Catalog {
                         "the region {region} has no read group; see `splitkey origins list`"
                     );
                 }
-                node.change_members(LeaderRequest::DeclareStopped(regions))
+                node.change_members(id, MemberChange::DeclareStopped(regions))
                     .await
             }),
         ]
@@ -221,7 +241,7 @@ impl Catalog {
     fn create_route<R, Output, Handling>(
         &self,
         rpc: R,
-        handle: fn(Arc<Node>, R::Request) -> Handling,
+        handle: fn(Arc<Node>, Option<RequestId>, R::Request) -> Handling,
     ) -> Routes
     where
         R: Rpc<Reply = Result<Output, String>>,
@@ -229,8 +249,10 @@ impl Catalog {
         Handling: Future<Output = anyhow::Result<Output>> + Send + 'static,
     {
         let catalog = self.clone();
-        Routes::default().add_rpc(rpc, move |_, request| async move {
-            let task = catalog.runtime.spawn(handle(catalog.node.clone(), request));
+        Routes::default().add_rpc_with_id(rpc, move |_, id, request| async move {
+            let task = catalog
+                .runtime
+                .spawn(handle(catalog.node.clone(), id, request));
             let result = task.await.context("the origin is stopping").flatten();
             Ok(result.map_err(|error| format!("{error:#}")))
         })
@@ -243,9 +265,29 @@ async fn call_origin<R: Rpc<Reply = Result<Output, String>>, Output>(
     rpc: R,
     request: &R::Request,
 ) -> anyhow::Result<Output> {
-    let call = async { Ok(client.invoke(rpc, origin, request).await?) };
+    call_origin_with_id(client, origin, rpc, None, request).await
+}
+
+async fn call_origin_with_id<R: Rpc<Reply = Result<Output, String>>, Output>(
+    client: &Client,
+    origin: &Endpoint,
+    _rpc: R,
+    id: Option<RequestId>,
+    request: &R::Request,
+) -> anyhow::Result<Output> {
+    let call = async { Ok(client.invoke_with_id::<R>(origin, id, request).await?) };
     let reply = run_with_timeout(REQUEST_TIMEOUT, call).await?;
     reply.map_err(anyhow::Error::msg)
+}
+
+/// Returns `None` if the origin lacks the route.
+fn allow_unknown_route<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    result
+        .map(Some)
+        .or_else(|error| match error.downcast_ref() {
+            Some(rpc::Error::Status { status, .. }) if status.as_u16() == 404 => Ok(None),
+            _ => Err(error),
+        })
 }
 
 /// Returns the first of `origins` on which `probe` succeeds.
@@ -264,19 +306,47 @@ async fn find_origin<'a>(
     run_with_timeout(CONNECT_TIMEOUT, async { Ok(select_ok(probes).await?.0) }).await
 }
 
-/// Calls the first of `origins` that has a leader or, failing that, the first that answers.
+/// Returns the first of `origins` that has a leader or, failing that, the first that answers.
+async fn choose_origin<'a>(
+    client: &Client,
+    origins: &'a [Endpoint],
+) -> anyhow::Result<&'a Endpoint> {
+    anyhow::ensure!(!origins.is_empty(), "the list of origins is empty");
+    match find_origin(client, origins, CheckLeader).await {
+        Ok(origin) => Ok(origin),
+        Err(_) => (find_origin(client, origins, Ping).await).context("no origin is reachable"),
+    }
+}
+
 async fn call_any_origin<R: Rpc<Reply = Result<Output, String>>, Output>(
     client: &Client,
     origins: &[Endpoint],
     rpc: R,
     request: &R::Request,
 ) -> anyhow::Result<Output> {
+    call_origin(client, choose_origin(client, origins).await?, rpc, request).await
+}
+
+/// Returns the ID for all attempts of one administrative request, from the first of `origins` that
+/// passes a read barrier within `timeout`. It is `None` if that origin runs release 0.2.0.
+pub async fn create_request_id(
+    client: &Client,
+    origins: &[Endpoint],
+    timeout: Duration,
+) -> anyhow::Result<Option<RequestId>> {
     anyhow::ensure!(!origins.is_empty(), "the list of origins is empty");
-    let origin = match find_origin(client, origins, CheckLeader).await {
-        Ok(origin) => origin,
-        Err(_) => (find_origin(client, origins, Ping).await).context("no origin is reachable")?,
-    };
-    call_origin(client, origin, rpc, request).await
+    let deadline = Instant::now() + timeout;
+    let requests = origins.iter().map(|origin| {
+        Box::pin(retry_until(deadline, move || async move {
+            let call = call_origin(client, origin, CreateRequestId, &());
+            allow_unknown_route(run_with_timeout(CONNECT_TIMEOUT, call).await)
+                .with_context(|| origin.name.clone())
+        }))
+    });
+    Ok(select_ok(requests)
+        .await
+        .context("no origin has a quorum")?
+        .0)
 }
 
 /// Creates a cluster of `origins` unless any of them has a catalog. Returns whether it created one.
@@ -327,13 +397,42 @@ pub async fn get_status(client: &Client, origins: &[Endpoint]) -> anyhow::Result
     call_any_origin(client, origins, GetStatus, &()).await
 }
 
-/// Admits the running origin `added` as a learner. The leader promotes it if a vote is free.
+/// Makes `change`, unless a request that began after `id` has changed the same origin or groups.
+pub async fn submit_member_change(
+    client: &Client,
+    origins: &[Endpoint],
+    id: Option<RequestId>,
+    change: &MemberChange,
+) -> anyhow::Result<()> {
+    let origin = choose_origin(client, origins).await?;
+    match change {
+        MemberChange::AddOrigin(added) => {
+            call_origin_with_id(client, origin, AddOrigin, id, added).await
+        }
+        MemberChange::RemoveOrigin(name) => {
+            call_origin_with_id(client, origin, RemoveOrigin, id, name).await
+        }
+        MemberChange::DeclareStopped(regions) => {
+            call_origin_with_id(client, origin, DeclareStopped, id, regions).await
+        }
+    }
+}
+
+async fn change_members(
+    client: &Client,
+    origins: &[Endpoint],
+    change: MemberChange,
+) -> anyhow::Result<()> {
+    let id = create_request_id(client, origins, CONNECT_TIMEOUT).await?;
+    submit_member_change(client, origins, id, &change).await
+}
+
 pub async fn add_origin(
     client: &Client,
     origins: &[Endpoint],
     added: &Endpoint,
 ) -> anyhow::Result<()> {
-    call_any_origin(client, origins, AddOrigin, added).await
+    change_members(client, origins, MemberChange::AddOrigin(added.clone())).await
 }
 
 pub async fn remove_origin(
@@ -341,7 +440,20 @@ pub async fn remove_origin(
     origins: &[Endpoint],
     name: &str,
 ) -> anyhow::Result<()> {
-    call_any_origin(client, origins, RemoveOrigin, &name.to_owned()).await
+    change_members(client, origins, MemberChange::RemoveOrigin(name.into())).await
+}
+
+pub async fn declare_stopped(
+    client: &Client,
+    origins: &[Endpoint],
+    regions: &BTreeSet<String>,
+) -> anyhow::Result<()> {
+    change_members(
+        client,
+        origins,
+        MemberChange::DeclareStopped(regions.clone()),
+    )
+    .await
 }
 
 /// Forces a recovery and waits until the cluster serves.
@@ -350,25 +462,22 @@ pub async fn recover(
     origins: &[Endpoint],
     options: &RecoveryOverride,
 ) -> anyhow::Result<Recovered> {
-    call_any_origin(client, origins, Recover, options).await
-}
-
-/// Needs no quorum, so the groups may be out of date. An origin of release 0.1.0 has none.
-pub async fn list_read_groups(client: &Client, origins: &[Endpoint]) -> anyhow::Result<GroupNames> {
-    let result = call_any_origin(client, origins, GetReadGroups, &()).await;
-    result.or_else(|error| match error.downcast_ref() {
-        Some(splitkey_link::rpc::Error::Status { status, .. }) if status.as_u16() == 404 => {
-            Ok(GroupNames::new())
+    let origin = choose_origin(client, origins).await?;
+    match allow_unknown_route(call_origin(client, origin, GetNodeId, &()).await)? {
+        Some(node_id) => {
+            call_origin(
+                client,
+                origin,
+                RecoverIncarnation,
+                &(node_id, options.clone()),
+            )
+            .await
         }
-        _ => Err(error),
-    })
+        None => call_origin(client, origin, Recover, options).await,
+    }
 }
 
-/// Dissolves the read groups of `regions`, whose origins must all be stopped.
-pub async fn declare_stopped(
-    client: &Client,
-    origins: &[Endpoint],
-    regions: &BTreeSet<String>,
-) -> anyhow::Result<()> {
-    call_any_origin(client, origins, DeclareStopped, regions).await
+/// Needs no quorum, so the groups may be out of date.
+pub async fn list_read_groups(client: &Client, origins: &[Endpoint]) -> anyhow::Result<GroupNames> {
+    call_any_origin(client, origins, GetReadGroups, &()).await
 }

@@ -6,7 +6,7 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, select},
 };
-use splitkey_link::{Credentials, Endpoint, ServerStream};
+use splitkey_link::{Credentials, Endpoint, ServerStream, rpc::RequestId};
 use tokio::sync::watch;
 use tokio_util::{
     sync::{CancellationToken, DropGuard},
@@ -23,7 +23,7 @@ use super::{
     types::Proposal,
     view::ClusterView,
 };
-use crate::state::{CatalogState, Command, FormatVersion, Outcome};
+use crate::state::{CatalogState, Command, FormatVersion, OrderedCommand, Outcome};
 
 /// A catalog state that includes every command confirmed before its read barrier began.
 pub struct FreshState(Arc<Applied>);
@@ -177,6 +177,31 @@ impl Catalog {
     /// first calls [`Self::require_format`] for the command's format.
     pub async fn propose(&self, command: Command) -> Result<Outcome, ProposeError> {
         self.submit_proposal(command, None).await
+    }
+
+    /// Like [`Self::propose`], for the administrative request `id`, which changes `subject`. The
+    /// command takes effect at most once, and is rejected after a later request for that subject.
+    /// Without `id`, the request counts as beginning now.
+    pub async fn propose_in_order(
+        &self,
+        id: Option<RequestId>,
+        subject: &str,
+        command: Command,
+    ) -> Result<Outcome, ProposeError> {
+        let node = self.node.clone();
+        let task = (self.runtime).spawn(async move { node.resolve_request_id(id).await });
+        let result = task.await.map_err(anyhow::Error::from).flatten();
+        let command = match result {
+            Ok(Some(id)) => OrderedCommand {
+                id,
+                subject: subject.into(),
+                command: Some(command.into()),
+            }
+            .into(),
+            Ok(None) => command,
+            Err(error) => return Err(ProposeError::NotCommitted(format!("{error:#}"))),
+        };
+        self.propose(command).await
     }
 
     /// Like [`Self::propose`], but only while [`ClusterView::voters_version`] is `voters_version`.

@@ -4,23 +4,28 @@ use std::time::Duration;
 
 use openraft::errors::{ClientWriteError, RaftError};
 use serde::{Deserialize, Serialize};
-use splitkey_link::Endpoint;
+use splitkey_link::{Endpoint, rpc::RequestId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     errors::ProposeError,
-    messages::{LeaderRequest, Request},
+    membership::Admission,
+    messages::{LeaderRequest, MemberChange, Request},
     node::{Node, Raft},
     storage::Applied,
     transport::RETRY_INTERVAL,
     types::{Proposal, RaftMetrics},
 };
-use crate::state::{Command, Outcome};
+use crate::state::{Command, OrderedCommand, Outcome};
 
 /// How long a request waits for a leader to be elected.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits for a leader that has accepted it.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the leader changed")]
+struct LeaderChanged;
 
 #[derive(Serialize, Deserialize)]
 pub enum LeaderReply {
@@ -130,7 +135,7 @@ impl Node {
         let Some((raft, _)) = self.get_leadership() else {
             return LeaderReply::NotLeader;
         };
-        let result = match request {
+        let (id, change) = match request {
             LeaderRequest::Propose(proposal) => return write_proposal(&raft, proposal).await,
             LeaderRequest::PrepareAndPropose {
                 command,
@@ -140,17 +145,52 @@ impl Node {
                     .prepare_and_propose(&raft, command, voters_version)
                     .await;
             }
-            LeaderRequest::DeclareStopped(regions) => self.declare_stopped(&raft, &regions).await,
-            LeaderRequest::AddOrigin(endpoint) => self.admit_origin(&endpoint).await,
-            LeaderRequest::RemoveOrigin(name) => self.remove_origin(&name).await,
+            LeaderRequest::DeclareStopped(regions) => (None, MemberChange::DeclareStopped(regions)),
+            LeaderRequest::AddOrigin(endpoint) => (None, MemberChange::AddOrigin(endpoint)),
+            LeaderRequest::RemoveOrigin(name) => (None, MemberChange::RemoveOrigin(name)),
+            LeaderRequest::ChangeMembers(id, change) => (Some(id), change),
         };
-        match result {
+        match self.execute_member_change(&raft, id, change).await {
             Ok(()) => LeaderReply::Finished(Ok(None)),
             // These requests are idempotent.
-            Err(_) if !raft.is_leader() => LeaderReply::NotLeader,
+            Err(error) if !raft.is_leader() || error.is::<LeaderChanged>() => {
+                LeaderReply::NotLeader
+            }
             Err(error) => {
                 LeaderReply::Finished(Err(ProposeError::NotCommitted(format!("{error:#}"))))
             }
+        }
+    }
+
+    async fn execute_member_change(
+        &self,
+        raft: &Raft,
+        id: Option<RequestId>,
+        change: MemberChange,
+    ) -> anyhow::Result<()> {
+        if let Some(id) = id {
+            let (subject, command) = (change.format_subject(), None);
+            let proposal = Proposal::new(
+                &OrderedCommand {
+                    id,
+                    subject,
+                    command,
+                }
+                .into(),
+                None,
+            );
+            match write_proposal(raft, proposal).await {
+                LeaderReply::Finished(result) => result?.transpose()?,
+                LeaderReply::NotLeader => anyhow::bail!(LeaderChanged),
+            };
+        }
+        match change {
+            MemberChange::AddOrigin(endpoint) => {
+                self.admit_origin(raft, &endpoint, Admission::Operator(id))
+                    .await
+            }
+            MemberChange::RemoveOrigin(name) => self.remove_origin(&name, id).await,
+            MemberChange::DeclareStopped(regions) => self.declare_stopped(raft, &regions, id).await,
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
-use splitkey_link::Endpoint;
+use splitkey_link::{Endpoint, rpc::RequestId};
 
 use super::types::{LogId, NodeId, Proposal, Types, Vote};
 use crate::state::Command;
@@ -37,6 +37,8 @@ pub enum IncarnationRequest {
     FenceUnchecked(Fence),
     DiscardStorage,
     Fence(Fence),
+    /// Release 0.2.0 closes the connection at this request.
+    Recover(RecoveryOverride),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,8 +52,29 @@ pub enum LeaderRequest {
         command: Command,
         voters_version: Option<u64>,
     },
-    /// Dissolves the read groups of these regions without their acknowledgement.
     DeclareStopped(BTreeSet<String>),
+    /// In catalog format 3, it replaces the variants that [`MemberChange`] has too.
+    ChangeMembers(RequestId, MemberChange),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MemberChange {
+    /// Admits a running origin as a learner. The leader promotes it if a vote is free.
+    AddOrigin(Endpoint),
+    RemoveOrigin(String),
+    /// Dissolves the read groups of these regions, whose origins must all be stopped.
+    DeclareStopped(BTreeSet<String>),
+}
+
+impl MemberChange {
+    pub(super) fn into_request(self, id: Option<RequestId>) -> LeaderRequest {
+        match (id, self) {
+            (Some(id), change) => LeaderRequest::ChangeMembers(id, change),
+            (None, Self::AddOrigin(endpoint)) => LeaderRequest::AddOrigin(endpoint),
+            (None, Self::RemoveOrigin(name)) => LeaderRequest::RemoveOrigin(name),
+            (None, Self::DeclareStopped(regions)) => LeaderRequest::DeclareStopped(regions),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

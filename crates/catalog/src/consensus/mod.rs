@@ -31,6 +31,7 @@ mod leader;
 mod membership;
 mod read_groups;
 mod recovery;
+mod request_order;
 mod upgrade;
 
 // What starts them.

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use futures::future::BoxFuture;
 use openraft::{Instant, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use splitkey_link::{Credentials, Endpoint};
+use splitkey_link::{Credentials, Endpoint, rpc::RequestId};
 use tokio::{
     sync::{Mutex as AsyncMutex, watch},
     time::{sleep, timeout},
@@ -46,7 +46,7 @@ pub struct Node {
     /// The incarnation that a recovery started, until every retained blob is on a majority of the voters.
     pub unchecked_incarnation: Mutex<Option<NodeId>>,
     /// The origin that an operator is removing through this leader.
-    pub leaving_origin: Mutex<Option<String>>,
+    pub leaving_origin: Mutex<Option<(String, Option<RequestId>)>>,
     /// Why the last attempt at recovery did not proceed.
     pub recovery_obstacle: Mutex<Option<String>>,
     /// The origins that have been members together with an incarnation of this process.

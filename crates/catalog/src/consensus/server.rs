@@ -69,7 +69,11 @@ impl Node {
                     send_reply(output, Ok(())).await?
                 }
                 Request::Recover(options) => {
-                    send_reply(output, self.recover(&options).await).await?
+                    send_reply(
+                        output,
+                        self.recover(self.get_position().node_id, &options).await,
+                    )
+                    .await?
                 }
                 Request::ToLeader(request) => {
                     send_reply(output, Ok(self.handle_leader_request(request).await)).await?
@@ -118,6 +122,9 @@ impl Node {
             }
             IncarnationRequest::FenceUnchecked(fence) => {
                 send_reply(output, self.handle_unchecked_fence(node_id, fence).await).await?
+            }
+            IncarnationRequest::Recover(options) => {
+                send_reply(output, self.recover(node_id, &options).await).await?
             }
             IncarnationRequest::DiscardStorage => {
                 send_reply(output, self.discard_storage(node_id).await).await?

@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use splitkey_catalog::{Catalog, Command, ConsensusConfig, admin};
+use splitkey_catalog::{Catalog, Command, ConsensusConfig, admin, state::FormatVersion};
 use splitkey_link::{Authority, Credentials, Endpoint, NodeListener, Role, rpc};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -295,6 +295,36 @@ impl Cluster {
         let catalog = self.get_catalog(index);
         wait_until("the write commits", async || {
             catalog.propose(create_write(key)).await.is_ok()
+        })
+        .await;
+    }
+
+    /// Returns once the catalog has the format that orders requests.
+    pub async fn create_request_id(&self) -> Option<rpc::RequestId> {
+        wait_until("the format is raised", async || {
+            (self
+                .get_catalog(0)
+                .require_format(FormatVersion::THIRD)
+                .await)
+                .is_ok()
+        })
+        .await;
+        admin::create_request_id(&self.client, &self.endpoints, TIMEOUT)
+            .await
+            .unwrap()
+    }
+
+    /// Fails if `change` succeeds before it is refused with `expected_cause`.
+    pub async fn assert_change_refused(
+        &self,
+        id: Option<rpc::RequestId>,
+        change: admin::MemberChange,
+        expected_cause: &str,
+    ) {
+        wait_until(expected_cause, async || {
+            let result =
+                admin::submit_member_change(&self.client, &self.endpoints[..3], id, &change).await;
+            result.unwrap_err().to_string().contains(expected_cause)
         })
         .await;
     }

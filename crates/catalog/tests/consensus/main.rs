@@ -1,5 +1,6 @@
 mod clients;
 mod cluster;
+mod delayed_requests;
 mod divergence;
 mod handles;
 mod membership;

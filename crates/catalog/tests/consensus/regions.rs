@@ -175,12 +175,30 @@ async fn operator_declares_a_group_stopped() {
 
     cluster.stop_origins([5, 6]).await;
     assert_publish_names_group(&cluster, "`splitkey origins declare-stopped west`").await;
+    let delayed_id = cluster.create_request_id().await;
     declare_stopped("west").await.unwrap();
+    let abandoned_id = cluster.create_request_id().await;
     let generation = publish_until_confirmed(cluster.get_catalog(0)).await;
     cluster.start_origins([5, 6]).await;
     wait_for_generation(&cluster, 5, generation).await;
     cluster.wait_until_ready().await;
     wait_for_groups(&cluster, &[&[3, 4], &[5, 6]]).await;
+
+    // Requests from the outage arrive while the group is cut off and serves.
+    isolate_origins(&cluster, &[5, 6]);
+    for (id, expected_cause) in [
+        (delayed_id, "another command has changed the read groups"),
+        (
+            abandoned_id,
+            "origin-5 has started since this command began",
+        ),
+    ] {
+        let change = admin::MemberChange::DeclareStopped(["west".into()].into());
+        cluster
+            .assert_change_refused(id, change, expected_cause)
+            .await;
+    }
+    assert_publish_names_group(&cluster, "read group west").await;
 }
 
 #[tokio::test]

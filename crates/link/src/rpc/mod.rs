@@ -1,5 +1,6 @@
 //! Requests between nodes: HTTP/2 over mutual TLS, with postcard or streamed bodies.
 
+mod request_id;
 mod route;
 mod server;
 
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
+pub use self::request_id::RequestId;
 pub use self::route::{Limits, Rejection, Route, Routes, Rpc};
 pub(crate) use self::server::RpcServer;
 use crate::{Credentials, Endpoint, PeerIdentity, Protocol, Role};

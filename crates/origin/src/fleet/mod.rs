@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use splitkey_admin_api::credentials::AssignPlacement;
 use splitkey_catalog::{
-    Catalog,
+    Catalog, Command,
     state::{CatalogState, ExtensionCommand, FormatVersion},
 };
 use splitkey_link::{
@@ -29,7 +29,7 @@ use tokio::sync::watch;
 use self::registry::Registry;
 use crate::{
     admission::Admission,
-    operations::{propose_extension, reject_as_invalid, reject_as_unavailable},
+    operations::{propose_extension, propose_in_order, reject_as_invalid, reject_as_unavailable},
 };
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -91,10 +91,12 @@ impl Fleet {
                 }
                 Ok(reply)
             })
-            .add_rpc(AssignPlacement, async move |_, (edge, placement)| {
+            .add_rpc_with_id(AssignPlacement, async move |_, id, (edge, placement)| {
                 (validate_name(&edge).and(placement.validate())).map_err(reject_as_invalid)?;
-                let command = ExtensionCommand::AssignPlacement(edge, placement);
-                propose_extension(&placement_fleet.catalog, command).await
+                let subject = format!("the placement of {edge}");
+                let command =
+                    Command::Extension(ExtensionCommand::AssignPlacement(edge, placement));
+                propose_in_order(&placement_fleet.catalog, id, &subject, command).await
             })
             .add_rpc(SendHeartbeat, async move |edge, heartbeat| {
                 handle_heartbeat(&heartbeat_fleet, &admission, &edge, heartbeat).await

@@ -12,7 +12,7 @@ mod traffic;
 use http::StatusCode;
 use splitkey_admin_api::credentials::ProbeQuorum;
 use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
-use splitkey_link::rpc::{Rejection, Routes};
+use splitkey_link::rpc::{Rejection, RequestId, Routes};
 
 pub(crate) use self::{
     page::create_page_router,
@@ -36,6 +36,29 @@ pub(crate) async fn propose_extension(
     let result = catalog.propose(Command::Extension(command)).await;
     let outcome = result.map_err(reject_as_unavailable)?;
     outcome.map(drop).map_err(reject_as_unavailable)
+}
+
+/// Calls [`Catalog::propose_in_order`]. A request that a later one has superseded gets 409, which
+/// ends its sender's attempts.
+pub(crate) async fn propose_in_order(
+    catalog: &Catalog,
+    id: Option<RequestId>,
+    subject: &str,
+    command: Command,
+) -> Result<(), Rejection> {
+    let result = catalog.propose_in_order(id, subject, command).await;
+    let Err(rejection) = result.map_err(reject_as_unavailable)? else {
+        return Ok(());
+    };
+    match id.map(|id| {
+        catalog
+            .subscribe()
+            .borrow()
+            .check_request_order(id, subject)
+    }) {
+        Some(Err(conflict)) => Err((StatusCode::CONFLICT, conflict.to_string())),
+        _ => Err(reject_as_unavailable(rejection)),
+    }
 }
 
 pub(crate) fn reject_as_invalid(error: anyhow::Error) -> Rejection {

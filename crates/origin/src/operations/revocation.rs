@@ -19,11 +19,16 @@ use axum::{
 };
 use http::StatusCode;
 use splitkey_admin_api::credentials::RevokeCredential;
-use splitkey_catalog::{Catalog, CatalogState, Command, state::FormatVersion};
-use splitkey_link::{Credentials, PeerIdentity, Role, rpc::Routes};
+use splitkey_catalog::{
+    Catalog, CatalogState, Command, admin::format_origin_subject, state::FormatVersion,
+};
+use splitkey_link::{
+    Credentials, PeerIdentity, Role,
+    rpc::{RequestId, Routes},
+};
 use tokio::{sync::watch, task::JoinHandle};
 
-use super::{Rejection, reject_as_unavailable};
+use super::{Rejection, propose_in_order, reject_as_unavailable};
 
 const LIST_FILE: &str = "revoked";
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -104,14 +109,15 @@ impl Revocations {
 }
 
 pub fn create_revocation_routes(catalog: Catalog) -> Routes {
-    Routes::default().add_rpc(RevokeCredential, |peer, key| {
-        revoke_credential(catalog, peer, key)
+    Routes::default().add_rpc_with_id(RevokeCredential, |peer, id, key| {
+        revoke_credential(catalog, peer, id, key)
     })
 }
 
 async fn revoke_credential(
     catalog: Catalog,
     caller: PeerIdentity,
+    id: Option<RequestId>,
     key: String,
 ) -> Result<(), Rejection> {
     let refuse = |message: String| (StatusCode::BAD_REQUEST, message);
@@ -138,10 +144,17 @@ async fn revoke_credential(
             )));
         }
     }
-    let outcome = catalog.propose(Command::Revoke { edge: key.clone() }).await;
-    outcome
-        .map_err(reject_as_unavailable)?
-        .map_err(reject_as_unavailable)?;
+    let command = Command::Revoke { edge: key.clone() };
+    if role == Role::Origin {
+        // The origin may be added between the check above and the commit.
+        propose_in_order(&catalog, id, &format_origin_subject(name), command).await?;
+    } else {
+        // No command undoes a revocation, so it needs no order.
+        let outcome = catalog.propose(command).await;
+        outcome
+            .map_err(reject_as_unavailable)?
+            .map_err(reject_as_unavailable)?;
+    }
     tracing::info!(%role, name, caller = %caller.name, "revoked a credential");
     (catalog.wait_for_read_groups().await).map_err(|error| {
         reject_as_unavailable(format!(

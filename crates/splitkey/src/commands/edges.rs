@@ -1,17 +1,12 @@
 //! `splitkey edges`.
 
-use std::time::Duration;
-
 use anyhow::Context;
 use splitkey_admin_api::{credentials::AssignPlacement, status::collect_status};
-use splitkey_publisher::Session;
 
 use crate::{
     admin::{Admin, AdminArguments},
     enrollment::{PlacementArguments, parse_name},
 };
-
-const TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -49,13 +44,8 @@ pub async fn run(
             true => format!("cannot change {name}"),
             false => format!("no running origin has heard from an edge named {name}"),
         })?;
-    let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
-    let (client, request) = (&session.client, &(name, placement));
-    session
-        .run_with_failover(|origin| async move {
-            Ok(client.invoke(AssignPlacement, origin, request).await?)
-        })
-        .await?;
+    let request = &(name, placement);
+    admin.submit_change::<AssignPlacement>(request).await?;
     let (name, placement) = request;
     print_outcome!(
         "{name} is bound to region {}, addresses {:?} and link address {}. Set the same in its edge.toml.",

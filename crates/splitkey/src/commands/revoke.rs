@@ -9,7 +9,6 @@ use splitkey_admin_api::{
     status::collect_status,
 };
 use splitkey_link::{Role, validate_name};
-use splitkey_publisher::Session;
 
 use crate::{
     admin::{Admin, AdminArguments},
@@ -17,7 +16,6 @@ use crate::{
     issuance::list_credentials,
 };
 
-const TIMEOUT: Duration = Duration::from_secs(20);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -55,20 +53,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         ),
         _ => bail!("credentials of several roles have the name {name}; pass --role"),
     }
-    let session = Session::connect(admin.origins.clone(), admin.credentials, TIMEOUT).await;
-    let client = &session.client;
-    // An edge's revocation comes first: it is the only one that works during an upgrade.
-    roles.sort_by_key(|role| *role != Role::Edge);
     for key in roles.iter().map(|role| role.format_revocation_key(name)) {
-        let key = &key;
-        session
-            .run_with_failover(|origin| async move {
-                Ok(client.invoke(RevokeCredential, origin, key).await?)
-            })
-            .await?;
+        admin.submit_change::<RevokeCredential>(&key).await?;
     }
     // After its read barrier, an origin has applied the revocation.
-    let probes = (admin.origins.iter()).map(|origin| client.invoke(ProbeQuorum, origin, &()));
+    let probes = (admin.origins.iter()).map(|origin| admin.rpc.invoke(ProbeQuorum, origin, &()));
     let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, join_all(probes)).await;
     print_outcome!("Revoked {name}.");
     if roles == [Role::Origin] {

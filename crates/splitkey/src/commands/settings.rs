@@ -34,16 +34,12 @@ pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
         .map(|file| read_settings(file).with_context(|| file.display().to_string()))
         .transpose()?;
     let admin = Admin::load(&admin.config).await?;
-    let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
-    let client = &session.client;
     if let Some(text) = &new_text {
-        session
-            .run_with_failover(|origin| async move {
-                Ok(client.invoke(SetSettings, origin, text).await?)
-            })
-            .await?;
+        admin.submit_change::<SetSettings>(text).await?;
         print_outcome!("Replaced the settings. Every later response uses them.");
     } else {
+        let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
+        let client = &session.client;
         let text = session
             .run_with_failover(|origin| async move {
                 Ok(client.invoke(GetSettings, origin, &()).await?)

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use openraft::{EntryPayload, Instant as _, LogIdOptionExt, LogIndexOptionExt, Precondition};
-use splitkey_link::Endpoint;
+use splitkey_link::{Endpoint, rpc::RequestId};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::plan::{Health, plan_admission, plan_voter_change};
@@ -18,6 +18,7 @@ use super::{
     messages::{IncarnationRequest, Request},
     node::{Node, Raft},
     recovery::report::describe_divergence,
+    request_order::check_origin_request,
     transport::{RETRY_INTERVAL, run_with_timeout},
     types::{Member, Membership, NodeId, RaftMetrics, get_name, get_newest_members},
 };
@@ -25,6 +26,14 @@ use super::{
 /// A learner that is more entries behind the leader than this is not promoted.
 const MAX_PROMOTION_LAG: u64 = 64;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Admission {
+    /// Of a member's next incarnation.
+    Rejoin,
+    /// By `splitkey origins add`.
+    Operator(Option<RequestId>),
+}
 
 /// Returns how long ago the leader sent the last request that `node_id` acknowledged.
 fn get_silence(metrics: &RaftMetrics, node_id: NodeId) -> Option<Duration> {
@@ -97,7 +106,10 @@ impl Node {
                 get_silence(&metrics, *node_id).is_none_or(|silence| silence > 2 * interval)
             });
             join_all(silent_members.map(async |(_, member)| {
-                if let Err(error) = self.try_admit(&raft, &member.endpoint, false).await {
+                if let Err(error) = self
+                    .admit_origin(&raft, &member.endpoint, Admission::Rejoin)
+                    .await
+                {
                     tracing::debug!(origin = member.endpoint.name, "not admitted: {error:#}");
                 }
             }))
@@ -105,17 +117,12 @@ impl Node {
         }
     }
 
-    pub async fn admit_origin(&self, endpoint: &Endpoint) -> anyhow::Result<()> {
-        let (raft, _) = self.get_leadership().context("the leader changed")?;
-        self.try_admit(&raft, endpoint, true).await
-    }
-
     /// Makes the incarnation that runs at `endpoint` a learner, unless it is a member.
-    async fn try_admit(
+    pub async fn admit_origin(
         &self,
         raft: &Raft,
         endpoint: &Endpoint,
-        may_be_new: bool,
+        admission: Admission,
     ) -> anyhow::Result<()> {
         let name = endpoint.name.as_str();
         let deadline = Instant::now() + CHANGE_TIMEOUT;
@@ -123,7 +130,7 @@ impl Node {
             let (_, metrics) = self.get_leadership().context("the leader changed")?;
             let current = metrics.membership_config.membership();
             ensure!(
-                may_be_new || get_newest_members(current).contains_key(name),
+                admission != Admission::Rejoin || get_newest_members(current).contains_key(name),
                 "{name} was removed"
             );
             // Requested after `metrics` was read, so an unknown node ID is a newer incarnation.
@@ -133,6 +140,9 @@ impl Node {
             }
             // Raft never compares applied entries. They differ if a forced recovery dropped some.
             let applied = self.wait_for_barrier().await?;
+            if let Admission::Operator(id) = admission {
+                check_origin_request(&applied, id, name)?;
+            }
             self.check_format_support([endpoint], applied.catalog.get_format_version())
                 .await?;
             let history = &applied.progress.history;
@@ -197,7 +207,8 @@ impl Node {
         let leaving_origin = self.leaving_origin.lock().clone();
         let get_health =
             |node_id| self.get_health(metrics, node_id, self.config.voter_replacement_timeout);
-        let Some(next) = plan_voter_change(current, leaving_origin.as_deref(), get_health) else {
+        let leaving_name = leaving_origin.as_ref().map(|(name, _)| name.as_str());
+        let Some(next) = plan_voter_change(current, leaving_name, get_health) else {
             if current.voter_ids().all(|voter| voter != metrics.id) {
                 self.transfer_leadership().await;
             }
@@ -209,6 +220,10 @@ impl Node {
         if current.get_joint_config().first() != Some(voters) {
             self.check_blobs(&next, voters).await?;
         }
+        // The blob check can outlast the request.
+        if let Some((name, id)) = &leaving_origin {
+            check_origin_request(&self.storage.state.get_applied(), *id, name)?;
+        }
         let names = Vec::from_iter(voters.iter().map(|voter| get_name(&next, voter))).join(",");
         let is_joint = next.get_joint_config().len() > 1;
         commit_membership(raft, metrics, next).await?;
@@ -216,7 +231,7 @@ impl Node {
         Ok(true)
     }
 
-    pub async fn remove_origin(&self, name: &str) -> anyhow::Result<()> {
+    pub async fn remove_origin(&self, name: &str, id: Option<RequestId>) -> anyhow::Result<()> {
         let (raft, metrics) = self.get_leadership().context("the leader changed")?;
         let members = get_newest_members(metrics.membership_config.membership());
         if name == self.endpoint.name {
@@ -233,6 +248,7 @@ impl Node {
         }
         let is_member = async || {
             let applied = self.wait_for_barrier().await?;
+            check_origin_request(&applied, id, name)?;
             anyhow::Ok(
                 get_newest_members(applied.progress.membership.membership()).contains_key(name),
             )
@@ -242,7 +258,7 @@ impl Node {
                 ensure!(raft.is_leader(), "the leader changed");
                 self.leaving_origin
                     .lock()
-                    .get_or_insert_with(|| name.to_owned());
+                    .get_or_insert_with(|| (name.to_owned(), id));
                 self.wait_for_tick().await;
             }
             Ok(())
@@ -250,7 +266,7 @@ impl Node {
         let result = timeout(COMMIT_TIMEOUT, removal).await;
         self.leaving_origin
             .lock()
-            .take_if(|leaving| leaving == name);
+            .take_if(|(leaving, leaving_id)| leaving == name && *leaving_id == id);
         result.ok().with_context(|| {
             format!(
                 "{name} is still a member after {COMMIT_TIMEOUT:?}: a majority of the remaining voters \

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use futures::future::{join_all, select_ok};
+use splitkey_link::rpc::RequestId;
 use tokio::time::{Instant, sleep};
 
 use self::plan::{Candidate, plan_layout};
@@ -260,7 +261,12 @@ impl Node {
         Ok(())
     }
 
-    pub async fn declare_stopped(&self, raft: &Raft, regions: &Regions) -> anyhow::Result<()> {
+    pub async fn declare_stopped(
+        &self,
+        raft: &Raft,
+        regions: &Regions,
+        id: Option<RequestId>,
+    ) -> anyhow::Result<()> {
         let applied = self.wait_for_barrier().await?;
         let groups = &applied.catalog.get_read_groups().get_layout().groups;
         let silent = self
@@ -272,9 +278,22 @@ impl Node {
                 "an origin of the read group {region} is running, so the group cannot be declared stopped"
             );
         }
+        // The operator's statement does not cover an origin that has started since.
+        let members = get_newest_members(applied.progress.membership.membership());
+        for GroupMember { endpoint, .. } in silent.iter().flat_map(|region| &groups[region]) {
+            let member = members.get(endpoint.name.as_str());
+            ensure!(
+                member
+                    .zip(id)
+                    .is_none_or(|((_, member), id)| member.admission_index <= id.index),
+                "{} has started since this command began",
+                endpoint.name
+            );
+        }
         let create_layout = || {
             let mut layout = self.copy_layout();
-            layout.groups.retain(|region, _| !silent.contains(region));
+            (layout.groups)
+                .retain(|region, members| !silent.contains(region) || *members != groups[region]);
             layout
         };
         self.change_layout(raft, Exemption::Stopped(&silent), create_layout)

@@ -91,8 +91,20 @@ impl Node {
     }
 
     /// Runs a recovery with an operator's permissions, on whichever origin must coordinate it.
-    pub async fn recover(&self, options: &RecoveryOverride) -> anyhow::Result<Recovered> {
+    ///
+    /// The permissions were given to the incarnation `node_id`. Every recovery ends it, so a delayed
+    /// request cannot force a later one.
+    pub async fn recover(
+        &self,
+        node_id: NodeId,
+        options: &RecoveryOverride,
+    ) -> anyhow::Result<Recovered> {
         let survey = self.survey_origins(&[]).await;
+        ensure!(
+            self.get_position().node_id == node_id,
+            "{} has restarted or recovered since this command began; see `splitkey origins list`",
+            self.endpoint.name
+        );
         for name in &options.lost_origins {
             ensure!(
                 survey.endpoints.contains_key(name),
@@ -114,14 +126,20 @@ impl Node {
         let make_plan = |reports: &_| plan_recovery(reports, options);
         let coordinator = make_plan(&survey.reports)?.coordinator;
         if coordinator != self.endpoint.name {
-            let request = Request::Recover(options.clone());
+            let endpoint = &survey.endpoints[&coordinator];
+            let request = match self
+                .check_format_support([endpoint], FormatVersion::THIRD)
+                .await
+            {
+                Ok(()) => Request::ToIncarnation(
+                    survey.reports[&coordinator].node_id,
+                    IncarnationRequest::Recover(options.clone()),
+                ),
+                Err(_) => Request::Recover(options.clone()),
+            };
             return self
                 .transport
-                .call(
-                    &survey.endpoints[&coordinator],
-                    &request,
-                    2 * FENCE_TIMEOUT + REPLAY_TIMEOUT,
-                )
+                .call(endpoint, &request, 2 * FENCE_TIMEOUT + REPLAY_TIMEOUT)
                 .await;
         }
         let history = match options.accept_data_loss {

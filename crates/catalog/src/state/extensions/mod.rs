@@ -9,16 +9,18 @@
 
 mod placements;
 mod read_groups;
+mod request_order;
 mod site_settings;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use placements::PlacementRecord;
 pub use read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups};
+pub use request_order::OrderedCommand;
 use serde::{Deserialize, Serialize};
 use splitkey_link::Placement;
 
-use super::{CatalogState, FormatVersion, Outcome};
+use super::{CatalogState, Command, FormatVersion, Outcome};
 
 /// The state that format 2 added. Each field must be cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,7 +34,9 @@ pub(super) struct Extensions {
 /// The state that format 3 added. Each field must be cheap to clone, and must keep its default value
 /// until [`CatalogState::has_third_format`], because earlier snapshots omit it.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct ExtensionsV3 {}
+pub(super) struct ExtensionsV3 {
+    last_requests: request_order::LastRequests,
+}
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +49,7 @@ pub enum ExtensionCommand {
         text: Arc<str>,
         roots: BTreeMap<String, String>,
     },
+    Ordered(OrderedCommand),
 }
 
 impl ExtensionCommand {
@@ -54,6 +59,9 @@ impl ExtensionCommand {
             Self::ReadGroups(ReadGroupCommand::Commit(_, prepared)) => {
                 prepared.get_format_version().max(FormatVersion::SECOND)
             }
+            Self::Ordered(ordered) => (ordered.command.iter())
+                .map(|command| command.get_format_version())
+                .fold(FormatVersion::THIRD, Ord::max),
             Self::AssignPlacement(..)
             | Self::PinPlacement(..)
             | Self::ReadGroups(_)
@@ -66,6 +74,9 @@ impl ExtensionCommand {
     fn changes_responses(&self) -> bool {
         match self {
             Self::AssignPlacement(..) | Self::PinPlacement(..) => false,
+            Self::Ordered(ordered) => {
+                (ordered.command.as_deref()).is_some_and(Command::needs_prepare)
+            }
             Self::ReadGroups(command) => matches!(command, ReadGroupCommand::SetLayout(_)),
             Self::SetSiteSettings { .. } => true,
         }
@@ -81,6 +92,7 @@ impl CatalogState {
             ExtensionCommand::PinPlacement(edge, placement) => {
                 self.record_placement(edge, PlacementRecord::Pinned(placement))
             }
+            ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::SetSiteSettings { text, roots } => {
                 self.set_site_settings(text, roots)

@@ -1,0 +1,56 @@
+//! Keeps a delayed or repeated administrative request from undoing a later one.
+//!
+//! A request that begins after another was applied has a higher [`RequestId`]. So for each subject,
+//! the state applies requests only in increasing order of their IDs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use splitkey_link::rpc::RequestId;
+
+use super::ExtensionCommand;
+use crate::state::{CatalogState, Command, Outcome, Rejection};
+
+/// The last applied request of each subject.
+pub(super) type LastRequests = Arc<BTreeMap<String, RequestId>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OrderedCommand {
+    pub id: RequestId,
+    /// What the request changes, as a noun phrase. Requests with different subjects must commute.
+    pub subject: String,
+    /// `None` for a change that the leader makes with further entries.
+    pub command: Option<Box<Command>>,
+}
+
+impl From<OrderedCommand> for Command {
+    fn from(command: OrderedCommand) -> Self {
+        Self::Extension(ExtensionCommand::Ordered(command))
+    }
+}
+
+impl CatalogState {
+    /// Fails if another request, which began no earlier than `id`, has changed `subject`.
+    pub fn check_request_order(&self, id: RequestId, subject: &str) -> Result<(), Rejection> {
+        match self.extensions_v3.last_requests.get(subject) {
+            Some(last) if *last != id && !id.is_after(last) => Err(Rejection::Refused(format!(
+                "another command has changed {subject} since this one began; check the result before you run it again"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn apply_ordered_command(&mut self, ordered: OrderedCommand) -> Outcome {
+        let OrderedCommand {
+            id,
+            subject,
+            command,
+        } = ordered;
+        self.check_request_order(id, &subject)?;
+        if self.extensions_v3.last_requests.get(&subject) != Some(&id) {
+            command.map(|command| self.apply(*command)).transpose()?;
+            Arc::make_mut(&mut self.extensions_v3.last_requests).insert(subject, id);
+        }
+        Ok(self.generation)
+    }
+}

@@ -1,0 +1,101 @@
+//! Administrative requests that arrive again, or after a later one.
+
+use splitkey_catalog::admin::{self, MemberChange};
+
+use crate::{
+    cluster::{Cluster, create_write, wait_until},
+    membership::{add_origin, wait_for_voters},
+};
+
+#[tokio::test]
+async fn command_applies_once_and_never_after_a_later_one_for_its_subject() {
+    let mut cluster = Cluster::start_bootstrapped(3).await;
+    let is_accepted = async |cluster: &Cluster, id, subject: &str, key: &str| {
+        let mut outcome = None;
+        wait_until("the command commits", async || {
+            let proposal = cluster
+                .get_catalog(1)
+                .propose_in_order(id, subject, create_write(key));
+            outcome = proposal.await.ok();
+            outcome.is_some()
+        })
+        .await;
+        outcome.unwrap().is_ok()
+    };
+    let (abandoned, first) = (
+        cluster.create_request_id().await,
+        cluster.create_request_id().await,
+    );
+    assert!(is_accepted(&cluster, first, "x", "first").await);
+    assert!(is_accepted(&cluster, first, "x", "late").await);
+    assert!(!is_accepted(&cluster, abandoned, "x", "late").await);
+    assert!(is_accepted(&cluster, abandoned, "y", "other").await);
+    assert!(is_accepted(&cluster, cluster.create_request_id().await, "x", "second").await);
+
+    crate::restarts::compact_logs(&cluster).await;
+    cluster.stop_origins(0..3).await;
+    cluster.start_origins(0..3).await;
+    assert!(!is_accepted(&cluster, first, "x", "late").await);
+    for key in ["first", "other", "second", "late"] {
+        assert_eq!(cluster.has_key(0, key).await, key != "late", "{key}");
+    }
+}
+
+#[tokio::test]
+async fn delayed_removal_or_addition_does_not_undo_a_later_one() {
+    let cluster = Cluster::start_bootstrapped(4).await;
+    let remove_origin = async || {
+        wait_until("the origin is removed", async || {
+            admin::remove_origin(&cluster.client, &cluster.endpoints[..3], "origin-3")
+                .await
+                .is_ok()
+        })
+        .await
+    };
+    let expected_cause = "another command has changed the origin origin-3";
+
+    let removal_id = cluster.create_request_id().await;
+    remove_origin().await;
+    let addition_id = cluster.create_request_id().await;
+    add_origin(&cluster, 3).await;
+    let removal = MemberChange::RemoveOrigin("origin-3".into());
+    cluster
+        .assert_change_refused(removal_id, removal, expected_cause)
+        .await;
+    wait_for_voters(&cluster, &[0, 1, 2, 3]).await;
+
+    remove_origin().await;
+    let addition = MemberChange::AddOrigin(cluster.endpoints[3].clone());
+    cluster
+        .assert_change_refused(addition_id, addition, expected_cause)
+        .await;
+    wait_for_voters(&cluster, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn delayed_request_does_not_force_a_later_recovery() {
+    let mut cluster = Cluster::start_bootstrapped(3).await;
+    let node_id = cluster.get_catalog(0).subscribe_cluster().borrow().members[0].node_id;
+    cluster.stop_origins([1, 2]).await;
+    cluster.start_origins([1, 2]).await;
+    cluster.wait_until_ready().await;
+
+    cluster.block_links([(0, 1), (0, 2)]);
+    let options = admin::RecoveryOverride {
+        lost_origins: ["origin-1".into(), "origin-2".into()].into(),
+        accept_data_loss: true,
+    };
+    let (path, request) = ("/admin/consensus/recover-incarnation", (node_id, options));
+    let call = (cluster.client).call(
+        &cluster.endpoints[0],
+        splitkey_link::Role::Origin,
+        path,
+        &request,
+    );
+    let reply: Result<admin::Recovered, String> = call.await.unwrap();
+    let error = reply.unwrap_err();
+    assert!(
+        error.contains("recovered since this command began"),
+        "{error}"
+    );
+}
