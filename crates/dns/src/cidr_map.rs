@@ -21,6 +21,10 @@ impl CidrMap {
         self.regions.is_empty()
     }
 
+    pub fn list_regions(&self) -> BTreeSet<String> {
+        self.regions.values().cloned().collect()
+    }
+
     /// Returns the region of the longest prefix that contains `address`.
     pub fn find_region(&self, address: IpAddr) -> Option<&str> {
         let mut networks = self

@@ -1,6 +1,10 @@
 //! Locates clients and measures their distance to regions.
 
-use std::{collections::BTreeMap, net::IpAddr, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use maxminddb::{Reader, path};
@@ -18,6 +22,14 @@ pub(crate) struct Location<'a> {
     region: Option<&'a str>,
     /// Latitude and longitude in degrees.
     coordinates: Option<(f64, f64)>,
+}
+
+impl LocationConfig {
+    /// Returns the regions that `cidr_map` names.
+    pub fn list_mapped_regions(&self) -> anyhow::Result<BTreeSet<String>> {
+        let map = self.cidr_map.as_deref().map(read_cidr_map).transpose()?;
+        Ok(map.unwrap_or_default().list_regions())
+    }
 }
 
 impl Locator {

@@ -78,12 +78,13 @@ impl Monitor {
 
     /// Asks one origin until it fails, then the next.
     async fn poll_origins(&self, client: &rpc::Client) {
-        let mut origin_index = rand::random::<u16>() as usize;
+        let mut origin_index = rand::random_range(0..self.state.settings.load().origins.len());
         // Addresses are only added, so that a failed name lookup cannot expose an origin.
         let mut origin_addresses = HashSet::new();
         loop {
             let settings = self.state.settings.load_full();
-            let origin = &settings.origins[origin_index % settings.origins.len()];
+            let origins = self.exchange.list_origins();
+            let origin = &origins[origin_index % origins.len()];
             let call = client.invoke(GetFleetStatus, origin, &());
             match async { anyhow::Ok(timeout(POLL_TIMEOUT, call).await??) }.await {
                 Ok(fleet) => {

@@ -20,6 +20,7 @@ use openssl::{
     ssl::{self, SslConnector, SslMethod, SslOptions, SslVersion},
     x509::{X509, store::X509StoreBuilder},
 };
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use splitkey_admin_api::evidence::{PROBE_FIELD, ProbeToken};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_openssl::SslStream;
@@ -37,6 +38,14 @@ const MAX_BODY_LENGTH: u64 = 256 << 10;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SPLIT_CIPHERS: &str = "ECDHE-ECDSA-AES128-SHA256:ECDHE-RSA-AES128-SHA256";
+/// A sample's path is as a client sent it. An HTTP client would cut it at `#`, or refuse other characters
+/// that an origin accepts, and so test another file or none. Escaped, it decodes to the same path.
+const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'%')
+    .remove(b'/')
+    .remove(b'-')
+    .remove(b'.')
+    .remove(b'_');
 
 pub(crate) static PROBE_TOKEN: LazyLock<ProbeToken> = LazyLock::new(rand::random);
 
@@ -119,8 +128,8 @@ impl Prober {
 
     pub async fn run_test_download(&self, address: SocketAddr, test: &Test) -> TestResult {
         let host = Some(&test.file.host).filter(|host| !host.is_empty());
-        let mut download =
-            Download::new(host.unwrap_or(&self.hostname), &test.file.path, test.length);
+        let path = utf8_percent_encode(&test.file.path, PATH_ESCAPES).to_string();
+        let mut download = Download::new(host.unwrap_or(&self.hostname), &path, test.length);
         let result = timeout(TEST_TIMEOUT, self.download(address, &mut download)).await;
         let Download {
             status,

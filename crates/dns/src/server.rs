@@ -77,6 +77,11 @@ impl Settings {
 }
 
 impl DnsServer {
+    /// Loads what [`Self::start`] would.
+    pub fn check_config(config: &DnsConfig) -> anyhow::Result<()> {
+        Settings::load(config).map(drop)
+    }
+
     /// Starts to probe and to answer on the current tokio runtime.
     pub fn start(config: &DnsConfig, credentials: Credentials) -> anyhow::Result<Self> {
         let handler = Self(Arc::new(SteeringState {

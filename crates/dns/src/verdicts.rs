@@ -22,6 +22,9 @@ const ROUTINE_TEST_RATE: f64 = (1 << 20) as f64;
 const URGENT_TEST_RATE: f64 = (8 << 20) as f64;
 /// Findings alone exclude one edge in this many. More suggest a cause at the origins or the clients.
 const EDGES_PER_UNTESTED_EXCLUSION: usize = 10;
+/// Failed tests exclude one edge in this many. More suggest a common cause, such as a faulty fill peer,
+/// which must not be left with all the clients.
+const EDGES_PER_TESTED_EXCLUSION: usize = 4;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Test {
@@ -54,7 +57,8 @@ pub(crate) enum TestResult {
 pub(crate) enum Verdict {
     #[default]
     Accepted,
-    /// There is a finding, and the last test was inconclusive.
+    /// There is a finding, and the last test was inconclusive; or a test failed, but too many edges
+    /// are excluded already.
     Unverified,
     /// With the reason.
     Excluded(String),
@@ -69,6 +73,8 @@ struct EdgeState {
     is_inconclusive: bool,
     /// The test that failed, which is repeated, with its error and time.
     failure: Option<(Test, String, Instant)>,
+    /// Whether `failure` counts against the limit of exclusions.
+    is_excluded: bool,
     /// When a finding was last widespread. A passed test does not refute it.
     widespread_at: Option<Instant>,
 }
@@ -93,7 +99,10 @@ impl EdgeState {
 }
 
 #[derive(Default)]
-pub(crate) struct Verdicts(HashMap<String, EdgeState>);
+pub(crate) struct Verdicts {
+    edges: HashMap<String, EdgeState>,
+    fleet_size: usize,
+}
 
 impl Verdicts {
     /// `evidence` is the sum over all origins, and `edge_count` the size of the fleet.
@@ -104,10 +113,10 @@ impl Verdicts {
         now: Instant,
     ) {
         for name in evidence.keys() {
-            self.0.entry(name.clone()).or_default();
+            self.edges.entry(name.clone()).or_default();
         }
         let is_expired = |time: Instant| now - time >= EXCLUSION_DURATION;
-        self.0.retain(|name, edge| {
+        self.edges.retain(|name, edge| {
             let evidence = evidence.remove(name).unwrap_or_default();
             let finding = evidence.find_cuts();
             if finding.is_some() && edge.finding.is_none() {
@@ -122,10 +131,12 @@ impl Verdicts {
                 || edge.tested_at.is_some_and(|time| !is_expired(time))
                 || edge.failure.is_some()
         });
+        self.fleet_size = edge_count;
+        self.update_exclusions();
         let limit = (edge_count / EDGES_PER_UNTESTED_EXCLUSION).max(1);
-        let edges = self.0.values();
+        let edges = self.edges.values();
         let mut count = edges.filter(|edge| edge.widespread_at.is_some()).count();
-        for edge in self.0.values_mut() {
+        for edge in self.edges.values_mut() {
             if edge.finding.is_some_and(|finding| finding.is_widespread())
                 && (edge.widespread_at.is_some() || count < limit)
             {
@@ -136,7 +147,7 @@ impl Verdicts {
 
     /// Returns the next test, whose result must be given to [`Self::finish_test`].
     pub fn start_test(&mut self, now: Instant) -> Option<Test> {
-        let due_edges = self.0.iter_mut().filter(|(_, edge)| {
+        let due_edges = self.edges.iter_mut().filter(|(_, edge)| {
             !edge.is_testing
                 && (edge.sample_file.is_some() || edge.failure.is_some())
                 && edge
@@ -154,7 +165,7 @@ impl Verdicts {
     }
 
     pub fn finish_test(&mut self, test: Test, result: TestResult, now: Instant) {
-        let edge = self.0.entry(test.edge.clone()).or_default();
+        let edge = self.edges.entry(test.edge.clone()).or_default();
         edge.is_testing = false;
         edge.is_inconclusive = matches!(result, TestResult::Inconclusive);
         match result {
@@ -162,12 +173,24 @@ impl Verdicts {
             TestResult::Failed(error) => edge.failure = Some((test, error, now)),
             TestResult::Inconclusive => {}
         }
+        self.update_exclusions();
+    }
+
+    /// Edges that are excluded keep that state, so that answers do not flap.
+    fn update_exclusions(&mut self) {
+        let limit = (self.fleet_size / EDGES_PER_TESTED_EXCLUSION).max(1);
+        let mut edges = Vec::from_iter(self.edges.values_mut());
+        edges.sort_by_key(|edge| (edge.failure.is_none(), !edge.is_excluded));
+        for (index, edge) in edges.into_iter().enumerate() {
+            edge.is_excluded = edge.failure.is_some() && index < limit;
+        }
     }
 
     pub fn get_verdict(&self, edge_name: &str) -> Verdict {
-        match self.0.get(edge_name) {
+        match self.edges.get(edge_name) {
             Some(EdgeState {
                 failure: Some((test, error, _)),
+                is_excluded: true,
                 ..
             }) => Verdict::Excluded(format!(
                 "a test download of {} failed: {error}",
@@ -177,6 +200,7 @@ impl Verdicts {
                 Verdict::Excluded("the downloads of most client networks were cut".into())
             }
             Some(edge) if edge.finding.is_some() && edge.is_inconclusive => Verdict::Unverified,
+            Some(edge) if edge.failure.is_some() => Verdict::Unverified,
             _ => Verdict::Accepted,
         }
     }
@@ -232,6 +256,26 @@ mod tests {
     }
 
     #[test]
+    fn failed_tests_exclude_at_most_a_quarter_of_the_edges() {
+        let (mut verdicts, now) = (Verdicts::default(), Instant::now());
+        let list_exclusions = |verdicts: &Verdicts, tests: &[Test]| {
+            let verdicts = tests.iter().map(|test| verdicts.get_verdict(&test.edge));
+            Vec::from_iter(verdicts.map(|verdict| matches!(verdict, Verdict::Excluded(_))))
+        };
+        verdicts.update_evidence(create_evidence(&[0; 3]), 4, now);
+        let tests = Vec::from_iter(std::iter::from_fn(|| verdicts.start_test(now)));
+        for test in &tests {
+            verdicts.finish_test(test.clone(), TestResult::Failed("stalled".into()), now);
+        }
+        assert_eq!(list_exclusions(&verdicts, &tests), [true, false, false]);
+        assert_eq!(verdicts.get_verdict(&tests[2].edge), Verdict::Unverified);
+        for test in &tests[..2] {
+            verdicts.finish_test(test.clone(), TestResult::Passed, now);
+        }
+        assert_eq!(list_exclusions(&verdicts, &tests), [false, false, true]);
+    }
+
+    #[test]
     fn edge_without_a_finding_gets_short_tests_at_intervals() {
         let (mut verdicts, now) = (Verdicts::default(), Instant::now());
         verdicts.update_evidence(create_evidence(&[0]), 1, now);
@@ -259,6 +303,6 @@ mod tests {
         verdicts.update_evidence(HashMap::new(), 30, now + EXCLUSION_DURATION / 2);
         assert_eq!(count_exclusions(&verdicts), 3);
         verdicts.update_evidence(HashMap::new(), 30, now + EXCLUSION_DURATION);
-        assert_eq!((count_exclusions(&verdicts), verdicts.0.len()), (0, 0));
+        assert_eq!((count_exclusions(&verdicts), verdicts.edges.len()), (0, 0));
     }
 }

@@ -178,6 +178,21 @@ fn dns_drops_a_cutting_edge_against_which_the_origins_have_no_evidence() -> Resu
 }
 
 #[test]
+fn unusual_request_target_does_not_disable_the_test_download() -> Result<()> {
+    let deployment = Deployment::start(1)?;
+    let cluster = &deployment.cluster;
+    cluster.publish_seeded_file("/package", 1, 700_000)?;
+    deployment.proxies[3].cut_new_connections_after(Some(CUT_LENGTH));
+    download(
+        cluster,
+        cluster.addresses[3],
+        "/probe#/../`é/../p%61ckage",
+        700_000,
+    )?;
+    deployment.wait_for_answer("0", &[0, 1, 2])
+}
+
+#[test]
 fn logs_have_each_client_response_and_its_end_but_no_probe() -> Result<()> {
     let options = ClusterOptions::new(1, 4)
         .with_origin_setting("access_log.path=starts.txt")

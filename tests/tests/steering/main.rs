@@ -23,6 +23,7 @@ struct Deployment {
     cluster: Cluster,
     proxies: Vec<Proxy>,
     dns_port: u16,
+    dns_config: std::path::PathBuf,
 }
 
 impl Deployment {
@@ -89,13 +90,14 @@ impl Deployment {
         cluster.group.spawn(
             Command::new(&cluster.binary)
                 .args(["dns", "--config"])
-                .arg(config_file),
+                .arg(&config_file),
             "dns",
         )?;
         let deployment = Self {
             cluster,
             proxies,
             dns_port,
+            dns_config: config_file,
         };
         deployment.wait_for_answer("0", &[0, 1, 2, 3])?;
         Ok(deployment)
@@ -257,5 +259,47 @@ fn authentic_503_counts_as_healthy() -> Result<()> {
     })?;
     wait_until("every edge is healthy", || {
         deployment.count_healthy_edges() == 4
+    })
+}
+
+#[test]
+fn doctor_finds_a_misspelt_region_and_an_invalid_line_in_the_cidr_map() -> Result<()> {
+    let deployment = Deployment::start(1)?;
+    for (map, expected_code, expected_text) in [
+        ("192.0.2.0/24 region-1", 0, "No check failed"),
+        (
+            "192.0.2.0/24 regoin-1",
+            1,
+            "region \"regoin-1\" has no edge",
+        ),
+        ("192.0.2.0/33 region-1", 1, "line 1"),
+    ] {
+        fs::write(deployment.dns_config.with_file_name("map.txt"), map)?;
+        let output = Command::new(&deployment.cluster.binary)
+            .args(["doctor", "--config"])
+            .arg(&deployment.dns_config)
+            .run_unchecked()?;
+        assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+        assert!(output.stdout.contains(expected_text), "{output:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn revoked_edge_leaves_dns_although_a_removed_origin_still_lists_it() -> Result<()> {
+    let deployment = Deployment::start(3)?;
+    let cluster = &deployment.cluster;
+    let mut config: toml::Table = fs::read_to_string(&deployment.dns_config)?.parse()?;
+    config["origins"] = vec![config["origins"][2].clone()].into();
+    fs::write(&deployment.dns_config, config.to_string())?;
+    Command::new(&cluster.binary)
+        .args(["reload", "--config"])
+        .arg(&deployment.dns_config)
+        .run_checked()?;
+    for arguments in ["origins remove origin-2", "revoke edge-0"] {
+        cluster.create_admin_command(arguments).run_checked()?;
+    }
+    wait_until("the DNS server has dropped edge-0", || {
+        (deployment.fetch_edge_list()).is_ok_and(|list| list["edges"][0]["name"] == "edge-1")
     })
 }
