@@ -38,3 +38,16 @@ the origin down, so the configuration, the credential and the certificates are c
 24 edges under 2,200 downloads restarted at once, each in 0.3 to 1.1 s, and an origin in 3.3 s, of which 2 s are its wait for requests in flight. No connection was refused and no
 download lost. The old process closes its idle connections, so 342 requests on kept-alive ones met a close, as they do when nginx reloads. `tests/deployment/run-systemd` runs the
 unit under systemd 252 as process 1 of new namespaces.
+
+## What operators hit at 8e5b3ee
+
+| Fault | Change | Rejected |
+|---|---|---|
+| With one of three origins dead, a restart ended the quorum until `recover` | The successor asks every origin for its report before it asks for the sockets | A check in the old process: it would not protect the upgrade from 8e5b3ee, nor test the new `origins` and credential |
+| A bad region, timeout or port passed `doctor` and left no origin running | `doctor` and the successor share their checks. The running process lists its addresses, and every other one is bound on trial | A rehearsal of the whole start, which would join the cluster as an empty disk |
+| Each process waited for its predecessor: 51 origins after 50 restarts with one slow download | A replaced process passes its connections to earlier processes on, and exits | Just exiting: at the next SIGTERM the oldest would take that for a crash and cut its downloads |
+| `restart` and `reload` hung behind a successor that was blocked on its disk | The old process answers meanwhile and gives up on it, and commands have `--timeout` | |
+| Any user could bind the abstract socket of a stopped node | A socket file beside the configuration, reached through `/proc/self/fd` to stay under 108 bytes | A random abstract name found in `/proc/net/unix`: a command could still only guess the node's user |
+
+Choosing an abstract socket was a wrong guess: it checked who connects, but not who listens. Commands still try that name, to upgrade a
+running 8e5b3ee, but only if the listener is root, the caller, or controls the configuration.

@@ -32,7 +32,6 @@ const STEERING_LIMITS: Limits = Limits {
     ..Limits::CONTROL
 };
 
-/// Release 0.1.0 has none of this module's routes.
 pub struct GetEvidence;
 
 impl Rpc for GetEvidence {
@@ -216,7 +215,7 @@ pub fn add_elements<T: AddAssign + Copy, const LENGTH: usize>(
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EdgeEvidence {
-    /// As the edge claims it. Release 0.1.0 announces none.
+    /// As the edge claims it.
     pub version: Option<String>,
     /// The worst state that a DNS server has recently reported.
     pub dns_state: Option<DnsState>,

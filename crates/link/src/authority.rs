@@ -129,7 +129,7 @@ impl Authority {
         validate_name(name)?;
         // The common name holds a space, so that no client can take it for a host name.
         let mut parameters = create_parameters(
-            &format!("splitkey {role}"),
+            &format!("splitkey {}", role.as_str()),
             vec![role.format_certificate_name(name)],
             lifetime,
         )?;

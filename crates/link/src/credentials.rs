@@ -15,7 +15,7 @@ use rustls::{
     CipherSuite, ClientConfig, ServerConfig,
     client::Resumption,
     crypto::CryptoProvider,
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::WebPkiClientVerifier,
     sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
@@ -105,6 +105,7 @@ pub struct Credentials {
 
 struct TlsConfigs {
     identity: PeerIdentity,
+    certificate: CertificateDer<'static>,
     trust: TrustStore,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
@@ -142,7 +143,7 @@ impl Credentials {
             .context("private_key holds no PEM private key")?;
         let identity = PeerIdentity::from_certificate(&certificate)?;
         let provider = create_crypto_provider();
-        let key = CertifiedKey::from_der(vec![certificate], private_key, &provider)
+        let key = CertifiedKey::from_der(vec![certificate.clone()], private_key, &provider)
             .context("private_key does not match certificate")?;
         let resolver = Arc::new(SingleCertAndKey::from(key));
 
@@ -166,6 +167,7 @@ impl Credentials {
         client.resumption = Resumption::disabled();
         let configs = TlsConfigs {
             identity,
+            certificate,
             trust,
             client: Arc::new(client),
             server,
@@ -179,6 +181,15 @@ impl Credentials {
 
     pub fn identity(&self) -> PeerIdentity {
         self.configs.borrow().identity.clone()
+    }
+
+    /// Fails if a peer with the same `ca_certificate` would refuse this node.
+    pub fn verify_own_certificate(&self) -> anyhow::Result<()> {
+        let configs = self.configs.borrow().clone();
+        (configs.trust.verifier)
+            .verify_client_cert(&configs.certificate, &[], UnixTime::now())
+            .map(drop)
+            .context("ca_certificate does not validate certificate")
     }
 
     /// Returns false once a reload has dropped the CA of a peer that [`Self::accept`] returned.

@@ -23,7 +23,6 @@ impl Rpc for SendHeartbeat {
 }
 
 /// An edge states its release to each new origin process, and then every [`VERSION_INTERVAL`].
-/// Origins of release 0.1.0 answer 404.
 pub struct AnnounceVersion;
 
 impl Rpc for AnnounceVersion {

@@ -38,6 +38,7 @@ impl Role {
         Self::Steering,
     ];
 
+    /// Returns the label in certificates, revocation keys and metrics. Messages use [`fmt::Display`].
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Origin => "origin",
@@ -54,7 +55,7 @@ impl Role {
         match self {
             Self::Edge => name.into(),
             Self::Publisher => Self::Admin.format_revocation_key(name),
-            _ => format!("{self}/{name}"),
+            _ => format!("{}/{name}", self.as_str()),
         }
     }
 
@@ -70,13 +71,18 @@ impl Role {
 
     /// Returns the DNS name in the certificate of the node with this role and `name`.
     pub(crate) fn format_certificate_name(self, name: &str) -> String {
-        format!("{name}.{self}{NAME_SUFFIX}")
+        format!("{name}.{}{NAME_SUFFIX}", self.as_str())
     }
 }
 
+/// The name that `enroll --role` takes.
 impl fmt::Display for Role {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.as_str())
+        formatter.write_str(match self {
+            Self::Admin => "admin",
+            Self::Publisher => "publisher",
+            _ => self.as_str(),
+        })
     }
 }
 

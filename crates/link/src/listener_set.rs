@@ -104,6 +104,14 @@ impl Listeners {
             .send_modify(|phase| *phase = Phase::Active.max(*phase));
     }
 
+    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+        let open = self.open.lock();
+        (open
+            .iter()
+            .filter_map(|socket| socket.upgrade()?.local_addr().ok()?.as_socket()))
+        .collect()
+    }
+
     /// Returns descriptors for a successor's [`Self::inherit`].
     pub fn duplicate_sockets(&self) -> io::Result<Vec<OwnedFd>> {
         let open = self.open.lock();

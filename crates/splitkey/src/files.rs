@@ -17,7 +17,7 @@ pub fn write_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> anyhow::
     replace_file(path, content.as_ref(), mode, |_| Ok(()))
 }
 
-/// Like [`write_file`], but a power loss also leaves either the old or the new content.
+/// Like [`write_file`], but the new content also survives a power loss once this returns.
 pub fn write_file_durably(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> anyhow::Result<()> {
     replace_file(path, content.as_ref(), mode, File::sync_all)
 }
@@ -26,9 +26,10 @@ fn replace_file(
     path: &Path,
     content: &[u8],
     mode: u32,
-    flush: fn(&File) -> io::Result<()>,
+    mut flush: impl FnMut(&File) -> io::Result<()>,
 ) -> anyhow::Result<()> {
-    let write = || {
+    let mut write = || {
+        let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(Path::new("/"));
         std::fs::create_dir_all(directory)?;
         let mut file = tempfile::Builder::new()
@@ -36,9 +37,25 @@ fn replace_file(
             .tempfile_in(directory)?;
         file.write_all(content)?;
         flush(file.as_file())?;
-        anyhow::Ok(file.persist(path)?)
+        file.persist(&path)?;
+        anyhow::Ok(flush(&File::open(directory)?)?)
     };
-    write()
-        .map(drop)
-        .with_context(|| format!("cannot write {}", path.display()))
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn content_is_synced_before_the_rename_and_the_directory_after_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut syncs) = (directory.path().join("file"), Vec::new());
+        replace_file(&path, b"content", SECRET_MODE, |file| {
+            syncs.push((file.metadata()?.is_dir(), path.exists()));
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(syncs, [(false, false), (true, true)]);
+    }
 }

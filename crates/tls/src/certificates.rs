@@ -59,9 +59,31 @@ impl SiteCertificates {
         Ok(Self(Arc::new(ArcSwap::from_pointee(acceptor))))
     }
 
-    /// Replaces all certificates, or none if any of them fails to load.
+    /// Replaces all certificates, or none if any of them fails to load or is outside its validity period.
     pub fn reload(&self, config: &TlsConfig) -> anyhow::Result<()> {
+        Self::check_validity(config)?;
         self.0.store(Arc::new(Acceptor::load(config)?));
+        Ok(())
+    }
+
+    /// Fails if clients would reject the dates of a certificate, so that it replaces no working one.
+    pub fn check_validity(config: &TlsConfig) -> anyhow::Result<()> {
+        let now = Asn1Time::days_from_now(0)?;
+        for files in &config.certificates {
+            let (leaf, path) = (
+                &Certificate::load(files)?.chain[0],
+                &files.certificate_chain,
+            );
+            let (start, end) = (leaf.not_before(), leaf.not_after());
+            ensure!(
+                end > now,
+                "certificate_chain {path:?} expired at {end}; renew or remove it"
+            );
+            ensure!(
+                start <= now,
+                "certificate_chain {path:?} is not valid until {start}"
+            );
+        }
         Ok(())
     }
 

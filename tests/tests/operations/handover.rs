@@ -1,5 +1,8 @@
 //! `splitkey restart`, `--take-over` and `splitkey reload`.
 
+mod guards;
+mod lifecycle;
+
 use std::{
     fs,
     os::unix::fs::{PermissionsExt, symlink},
@@ -223,7 +226,6 @@ fn failed_reload_or_restart_is_reported_and_changes_nothing() -> Result<()> {
             Ok(())
         })?;
     }
-    // This fails only after the successor has the listeners.
     edge.set_config("link_address", origin.metrics_address.to_string())?;
     assert_contains(
         &send_command(&cluster, "reload", edge)?.stdout,

@@ -59,7 +59,7 @@ impl ConsensusConfig {
         2 * self.election_timeout
     }
 
-    pub(super) fn validate(&self) -> anyhow::Result<()> {
+    pub fn validate(&self) -> anyhow::Result<()> {
         if let Some(region) = &self.region {
             splitkey_link::validate_name(region).context("key `region`")?;
         }

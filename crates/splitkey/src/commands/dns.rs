@@ -43,6 +43,10 @@ impl Daemon for DnsServer {
         }
     }
 
+    fn check_files(config: &DnsConfig, _: &Credentials) -> anyhow::Result<()> {
+        Self::check_config(config)
+    }
+
     fn start(config: &DnsConfig, credentials: &Credentials, _: &Listeners) -> anyhow::Result<Self> {
         Self::start(config, credentials.clone())
     }

@@ -1,6 +1,6 @@
 //! `splitkey edge`.
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Context;
 use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
@@ -8,7 +8,7 @@ use splitkey_link::{Credentials, Listeners, Role, validate_name};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, validate_address, validate_origins},
-    daemon::{CommonKeys, Daemon, HandoverOrder},
+    daemon::{CommonKeys, Daemon, HandoverOrder, preflight},
 };
 
 impl ConfigFile for EdgeConfig {
@@ -37,6 +37,20 @@ impl Daemon for EdgeNode {
             metrics_address: config.metrics_address,
             drain_timeout: config.drain_timeout,
         }
+    }
+
+    fn check_files(config: &EdgeConfig, _: &Credentials) -> anyhow::Result<()> {
+        preflight::check_data_directory(&config.data_directory)
+    }
+
+    fn list_listen_addresses(config: &EdgeConfig) -> Vec<(&'static str, SocketAddr)> {
+        let mut addresses = vec![
+            ("link_address", config.link_address),
+            ("metrics_address", config.metrics_address),
+            ("https_address", config.https_address),
+        ];
+        addresses.extend(config.http_address.map(|address| ("http_address", address)));
+        addresses
     }
 
     fn start(

@@ -124,5 +124,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "Enrolled {name}{description}. Copy the files in {} to its machine.",
         directory.display()
     );
+    if role == Role::Origin {
+        print_outcome!(
+            "If it is new, list it under `origins` in every configuration file, then run `splitkey origins add`."
+        );
+    }
     Ok(())
 }

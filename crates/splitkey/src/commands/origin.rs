@@ -1,13 +1,16 @@
 //! `splitkey origin`.
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
-use splitkey_link::{Credentials, Listeners, Role};
+use anyhow::Context;
+use splitkey_catalog::ConsensusConfig;
+use splitkey_link::{Authority, Credentials, Listeners, Role, read_pem};
 use splitkey_origin::{config::OriginConfig, node::OriginNode};
+use splitkey_tls::SiteCertificates;
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, validate_origins},
-    daemon::{CommonKeys, Daemon, HandoverOrder},
+    daemon::{CommonKeys, Daemon, HandoverOrder, preflight, quorum},
 };
 
 impl ConfigFile for OriginConfig {
@@ -24,6 +27,11 @@ impl ConfigFile for OriginConfig {
     }
 
     fn validate(&self) -> anyhow::Result<()> {
+        ConsensusConfig {
+            region: self.region.clone(),
+            ..self.consensus.clone()
+        }
+        .validate()?;
         validate_origins(&self.origins)
     }
 }
@@ -32,6 +40,7 @@ impl Daemon for OriginNode {
     type Config = OriginConfig;
     const ROLE: Role = Role::Origin;
     const HANDOVER_ORDER: HandoverOrder = HandoverOrder::BeforeStart;
+    const FIXED_KEYS: &[&str] = &["data_directory"];
     const RELOADABLE_KEYS: &[&str] = &["tls"];
 
     fn get_common_keys(config: &OriginConfig) -> CommonKeys<'_> {
@@ -44,7 +53,39 @@ impl Daemon for OriginNode {
     }
 
     fn check_files(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<()> {
-        Self::check_files(config, credentials)
+        let name = credentials.identity().name;
+        anyhow::ensure!(
+            config.origins.iter().any(|origin| origin.name == *name),
+            "key `origins`: no entry has the name in this origin's certificate, {name:?}"
+        );
+        if let Some(path) = &config.ca_private_key {
+            let certificates = read_pem(&config.credentials.ca_certificate)?;
+            (read_pem(path).and_then(|key| Authority::from_pem(&certificates, &key)))
+                .context("key `ca_private_key`")?;
+        }
+        let logs = &config.access_log;
+        for (key, path) in [("path", &logs.path), ("outcome_path", &logs.outcome_path)] {
+            (path.as_deref().map(preflight::check_log_file).transpose())
+                .with_context(|| format!("key `access_log.{key}`"))?;
+        }
+        preflight::check_data_directory(&config.data_directory)
+    }
+
+    fn list_listen_addresses(config: &OriginConfig) -> Vec<(&'static str, SocketAddr)> {
+        vec![
+            ("link_address", config.link_address),
+            ("metrics_address", config.metrics_address),
+        ]
+    }
+
+    async fn check_takeover(
+        config: &OriginConfig,
+        credentials: &Credentials,
+    ) -> anyhow::Result<()> {
+        // Unlike the check for `doctor`, this one creates the logs.
+        Self::check_files(config, credentials)?;
+        SiteCertificates::check_validity(&config.tls).context("key `tls.certificates`")?;
+        quorum::check_quorum_without_self(&config.origins, credentials).await
     }
 
     fn start(

@@ -29,6 +29,8 @@ enum Action {
         json: bool,
     },
     /// Add a running origin to the cluster and wait until it serves
+    ///
+    /// List it under `origins` in every configuration file first: a restart of the whole cluster relies on those lists.
     Add {
         #[command(flatten)]
         admin: AdminArguments,
@@ -92,10 +94,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 .await;
             admin::add_origin(&rpc, &origins, &added).await?;
             admin::wait_until_ready(&rpc, &added, timeout).await?;
-            print_outcome!(
-                "Added {}. List it under `origins` in each configuration file.",
-                added.name
-            );
+            print_outcome!("Added {}.", added.name);
         }
         Action::Remove { name, .. } => {
             let status = admin::get_status(&rpc, &origins).await?;

@@ -1,15 +1,11 @@
 //! A node's control socket, through which `splitkey reload`, `splitkey restart` and a successor reach it.
 //!
-//! The socket is abstract and named after the configuration file. Only root and the node's own user
-//! may use it. Each message is one JSON value, with descriptors attached.
+//! Only root and the node's own user may use it. Each message is one JSON value, with descriptors attached.
 
 use std::{
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
-    os::{
-        fd::{AsFd, OwnedFd},
-        unix::{ffi::OsStrExt, fs::MetadataExt},
-    },
+    os::fd::{AsFd, OwnedFd},
     path::Path,
     time::Duration,
 };
@@ -30,8 +26,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use super::socket_address::ControlAddress;
+
 const MAX_MESSAGE_LENGTH: usize = 64 << 10;
-const MAX_DESCRIPTOR_COUNT: usize = 64;
+/// The kernel's `SCM_MAX_FD`.
+const MAX_DESCRIPTOR_COUNT: usize = 253;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the log lines that other local users can cause.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
@@ -46,10 +45,13 @@ pub enum Request {
     /// Asks the node to start its own successor.
     Restart,
     /// From a successor, with the name in its credential. It gets a [`Reply`] with the control
-    /// socket and the listeners, and sends one once it serves or has failed.
+    /// socket, the listeners and the connections to earlier processes, and sends one once it serves or
+    /// has failed.
     TakeOver {
         name: String,
     },
+    /// The reply has the addresses of the listeners, separated by spaces.
+    ListAddresses,
     /// From a successor that failed before it could take over.
     ReportFailure {
         error: String,
@@ -61,23 +63,6 @@ pub type Reply = Result<String, String>;
 
 pub fn create_reply(result: anyhow::Result<String>) -> Reply {
     result.map_err(|error| format!("{error:#}"))
-}
-
-/// The directory's inode tells apart containers that use one path in one network namespace.
-fn compute_address(config_file: &Path) -> anyhow::Result<SocketAddrUnix> {
-    let file = std::path::absolute(config_file)?;
-    let (directory, name) = (file.parent().zip(file.file_name()))
-        .with_context(|| format!("{} is not a file", file.display()))?;
-    let metadata =
-        (directory.metadata()).with_context(|| format!("cannot read {}", file.display()))?;
-    let name_hash = blake3::hash(name.as_bytes()).to_hex();
-    let name = format!(
-        "splitkey/{}/{}/{}",
-        metadata.dev(),
-        metadata.ino(),
-        &name_hash[..16]
-    );
-    Ok(SocketAddrUnix::new_abstract_name(name.as_bytes())?)
 }
 
 fn create_socket() -> io::Result<OwnedFd> {
@@ -98,16 +83,36 @@ pub struct ControlListener(UnixStream);
 
 impl ControlListener {
     pub fn bind(config_file: &Path) -> anyhow::Result<Self> {
-        let socket = create_socket()?;
-        net::bind(&socket, &compute_address(config_file)?).context(
-            "cannot create the control socket; if a node is running with this file, \
-             `splitkey restart` replaces it",
-        )?;
-        net::listen(&socket, BACKLOG)?;
-        Ok(Self::from_descriptor(socket)?)
+        let address = ControlAddress::new(config_file)?;
+        ensure!(
+            ControlStream::connect_to(&address, address.get_socket_address()).is_err(),
+            "a node is already running with this file; `splitkey restart` replaces it"
+        );
+        Self::replace_socket_file(config_file)
     }
 
-    pub fn from_descriptor(socket: OwnedFd) -> io::Result<Self> {
+    /// Takes a predecessor's socket, unless it is abstract.
+    pub fn inherit(socket: OwnedFd, config_file: &Path) -> anyhow::Result<Self> {
+        match SocketAddrUnix::try_from(net::getsockname(&socket)?)?.abstract_name() {
+            Some(_) => Self::replace_socket_file(config_file),
+            None => Ok(Self(register_socket(socket)?)),
+        }
+    }
+
+    fn replace_socket_file(config_file: &Path) -> anyhow::Result<Self> {
+        let (socket, address) = (create_socket()?, ControlAddress::new(config_file)?);
+        // If a file remains, the bind fails.
+        let _ = address.remove_socket_file();
+        if let Err(error) = net::bind(&socket, &address.get_socket_address()?) {
+            // A read-only directory must not keep a node from serving.
+            tracing::warn!(
+                "cannot create a control socket beside {}, so `splitkey reload` and `splitkey restart` \
+                 will not find this node: {error}",
+                config_file.display()
+            );
+            net::bind(&socket, &SocketAddrUnix::new_unnamed())?;
+        }
+        net::listen(&socket, BACKLOG)?;
         Ok(Self(register_socket(socket)?))
     }
 
@@ -150,22 +155,54 @@ pub struct ControlStream {
 }
 
 impl ControlStream {
-    fn new(socket: OwnedFd) -> io::Result<Self> {
+    pub fn new(socket: OwnedFd) -> io::Result<Self> {
         Ok(Self {
             peer: net::sockopt::socket_peercred(&socket)?,
             socket: register_socket(socket)?,
         })
     }
 
-    pub fn connect(config_file: &Path) -> anyhow::Result<Self> {
+    fn connect_to(
+        address: &ControlAddress,
+        socket_address: io::Result<SocketAddrUnix>,
+    ) -> anyhow::Result<Self> {
         let socket = create_socket()?;
-        net::connect(&socket, &compute_address(config_file)?).with_context(|| {
-            format!(
-                "no node that accepts commands is running with {}",
-                config_file.display()
-            )
-        })?;
-        Ok(Self::new(socket)?)
+        net::connect(&socket, &socket_address?)?;
+        let stream = Self::new(socket)?;
+        ensure!(
+            address.trusts_listener(&stream.peer),
+            "the control socket belongs to user {}, who does not own the configuration",
+            stream.peer.uid.as_raw()
+        );
+        Ok(stream)
+    }
+
+    pub fn connect(config_file: &Path) -> anyhow::Result<Self> {
+        let address = ControlAddress::new(config_file)?;
+        Self::connect_to(&address, address.get_socket_address())
+            .or_else(|error| {
+                Self::connect_to(&address, address.get_abstract_address()).or(Err(error))
+            })
+            .with_context(|| {
+                format!(
+                    "no node that accepts commands is running with {}",
+                    config_file.display()
+                )
+            })
+    }
+
+    pub fn duplicate_socket(&self) -> io::Result<OwnedFd> {
+        self.socket.as_fd().try_clone_to_owned()
+    }
+
+    /// Whether the other process has closed the connection and left no message.
+    pub fn is_closed(&self) -> bool {
+        let result = net::recv(
+            &self.socket,
+            &mut [0],
+            RecvFlags::PEEK | RecvFlags::DONTWAIT,
+        );
+        !matches!(result, Ok((1.., _)) | Err(rustix::io::Errno::AGAIN))
     }
 
     pub async fn send(

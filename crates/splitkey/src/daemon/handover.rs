@@ -1,12 +1,23 @@
 //! Restart in place: a new process takes over the listeners while the old one finishes its responses.
 //!
 //! The successor asks for the sockets through the control socket, and reports when it serves. The two
-//! keep that connection open, so that each notices the other's exit.
+//! keep that connection open, so that each notices the other's exit. A process that is replaced in
+//! turn passes such connections on, so only the newest process waits for earlier ones.
 
-use std::{ffi::OsString, os::fd::OwnedFd, path::Path, process::Stdio, time::Duration};
+use std::{
+    ffi::OsString,
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+    process::Stdio,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, bail, ensure};
-use rustix::process::geteuid;
+use rustix::{
+    net::{AddressFamily, sockopt::socket_domain},
+    process::geteuid,
+};
 use splitkey_link::Listeners;
 use tokio::time::timeout;
 
@@ -46,7 +57,10 @@ pub fn run_intermediate() -> anyhow::Result<()> {
 }
 
 /// Starts a successor, and returns its connection and its name once it asks to take over.
-pub async fn start_successor(control: &ControlListener) -> anyhow::Result<(ControlStream, String)> {
+pub async fn start_successor(
+    control: &ControlListener,
+    listeners: &Listeners,
+) -> anyhow::Result<(ControlStream, String)> {
     ensure!(
         !crate::commands::dev::is_supervised_by_dev(),
         "`splitkey dev` could not stop a successor; start one yourself with {TAKE_OVER_FLAG}"
@@ -71,11 +85,10 @@ pub async fn start_successor(control: &ControlListener) -> anyhow::Result<(Contr
             match control.receive_request().await {
                 (stream, Request::TakeOver { name }) => return Ok((stream, name)),
                 (_, Request::ReportFailure { error }) => bail!(error),
-                (stream, Request::Reload | Request::Restart) => {
-                    stream
-                        .send_reply(Err("a restart is in progress".into()))
-                        .await;
+                (stream, Request::ListAddresses) => {
+                    stream.send_reply(format_addresses(listeners)).await
                 }
+                (stream, Request::Reload | Request::Restart) => refuse_request(stream).await,
             }
         }
     };
@@ -83,25 +96,56 @@ pub async fn start_successor(control: &ControlListener) -> anyhow::Result<(Contr
         .with_context(|| format!("{program:?} did not ask to take over within {START_TIMEOUT:?}"))?
 }
 
-/// The control socket, then the listeners.
+pub async fn refuse_request(stream: ControlStream) {
+    stream
+        .send_reply(Err("a restart is in progress".into()))
+        .await;
+}
+
+/// Returns the reply to [`Request::ListAddresses`].
+pub fn format_addresses(listeners: &Listeners) -> Reply {
+    Ok(Vec::from_iter(listeners.list_addresses().iter().map(ToString::to_string)).join(" "))
+}
+
+/// The sockets that pass from a process to its successor.
+pub struct Inheritance {
+    pub control: ControlListener,
+    pub listeners: Listeners,
+    /// Connections to the earlier processes that are still finishing responses.
+    pub predecessors: Vec<Arc<ControlStream>>,
+}
+
+/// Returns the descriptors of an [`Inheritance`], with the control socket first.
 pub fn duplicate_sockets(
     control: &ControlListener,
     listeners: &Listeners,
+    predecessors: &[Arc<ControlStream>],
 ) -> anyhow::Result<Vec<OwnedFd>> {
     let mut sockets = listeners.duplicate_sockets()?;
     sockets.insert(0, control.duplicate_socket()?);
+    for predecessor in predecessors.iter().filter(|stream| !stream.is_closed()) {
+        sockets.push(predecessor.duplicate_socket()?);
+    }
     Ok(sockets)
 }
 
-/// A successor's connection to the process that it replaces.
+/// The process that a successor replaces.
 pub struct Predecessor {
-    stream: ControlStream,
-    has_requested: bool,
+    config_file: PathBuf,
+    /// Present once the sockets have been requested.
+    stream: Option<Arc<ControlStream>>,
 }
 
 impl Predecessor {
-    pub fn connect(config_file: &Path) -> anyhow::Result<Self> {
-        let stream = ControlStream::connect(config_file)?;
+    pub fn new(config_file: &Path) -> Self {
+        Self {
+            config_file: config_file.into(),
+            stream: None,
+        }
+    }
+
+    pub async fn take_sockets(&mut self, name: &str) -> anyhow::Result<Inheritance> {
+        let stream = Arc::new(ControlStream::connect(&self.config_file)?);
         let (user, own_user) = (stream.peer.uid, geteuid());
         ensure!(
             user == own_user,
@@ -109,39 +153,33 @@ impl Predecessor {
             user.as_raw(),
             own_user.as_raw()
         );
-        Ok(Self {
-            stream,
-            has_requested: false,
+        self.stream = Some(stream.clone());
+        stream
+            .send(&Request::TakeOver { name: name.into() }, &[])
+            .await?;
+        let (_, mut sockets) = stream.receive_reply().await?;
+        ensure!(!sockets.is_empty(), "the running node sent no socket");
+        let control = ControlListener::inherit(sockets.remove(0), &self.config_file)?;
+        let mut predecessors = vec![stream];
+        for socket in sockets.extract_if(.., |socket| {
+            socket_domain(socket) == Ok(AddressFamily::UNIX)
+        }) {
+            predecessors.push(Arc::new(ControlStream::new(socket)?));
+        }
+        Ok(Inheritance {
+            control,
+            listeners: Listeners::inherit(sockets),
+            predecessors,
         })
     }
 
-    pub async fn take_sockets(
-        &mut self,
-        name: &str,
-    ) -> anyhow::Result<(ControlListener, Listeners)> {
-        self.has_requested = true;
-        self.stream
-            .send(&Request::TakeOver { name: name.into() }, &[])
-            .await?;
-        let (_, mut sockets) = self.stream.receive_reply().await?;
-        ensure!(!sockets.is_empty(), "the running node sent no socket");
-        let control = ControlListener::from_descriptor(sockets.remove(0))?;
-        Ok((control, Listeners::inherit(sockets)))
-    }
-
-    pub async fn report_outcome(&self, outcome: Reply) {
-        match outcome {
-            Err(error) if !self.has_requested => {
-                let _ = self
-                    .stream
-                    .send(&Request::ReportFailure { error }, &[])
-                    .await;
-            }
-            outcome => self.stream.send_reply(outcome).await,
+    pub async fn report_outcome(self, outcome: Reply) {
+        if let Some(stream) = self.stream {
+            stream.send_reply(outcome).await;
+        } else if let (Err(error), Ok(stream)) =
+            (outcome, ControlStream::connect(&self.config_file))
+        {
+            let _ = stream.send(&Request::ReportFailure { error }, &[]).await;
         }
-    }
-
-    pub async fn wait_for_exit(&self) {
-        self.stream.wait_for_close().await;
     }
 }

@@ -3,11 +3,13 @@
 mod control;
 mod handover;
 mod monitoring;
+pub mod preflight;
 mod process;
+pub mod quorum;
+mod socket_address;
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use futures::future::OptionFuture;
 use sd_notify::NotifyState;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Listeners, Role};
 use tokio::signal::unix::{SignalKind, signal};
@@ -55,11 +57,29 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     const ROLE: Role;
     /// The top-level keys that [`Self::reload`] applies.
     const RELOADABLE_KEYS: &[&str] = &[];
+    /// The top-level keys that a restart in place must not change.
+    const FIXED_KEYS: &[&str] = &[];
     const HANDOVER_ORDER: HandoverOrder = HandoverOrder::Unsupported;
 
     fn get_common_keys(config: &Self::Config) -> CommonKeys<'_>;
 
-    /// Finds what would fail [`Self::start`], while a predecessor can still carry on.
+    /// Returns each address that the node binds through its [`Listeners`], with the key.
+    fn list_listen_addresses(config: &Self::Config) -> Vec<(&'static str, SocketAddr)> {
+        vec![(
+            "metrics_address",
+            Self::get_common_keys(config).metrics_address,
+        )]
+    }
+
+    /// Fails if replacing the running process now would harm the site.
+    fn check_takeover(
+        _config: &Self::Config,
+        _credentials: &Credentials,
+    ) -> impl Future<Output = anyhow::Result<()>> {
+        async { Ok(()) }
+    }
+
+    /// Finds what would fail [`Self::start`], apart from its addresses. It writes nothing.
     fn check_files(_config: &Self::Config, _credentials: &Credentials) -> anyhow::Result<()> {
         Ok(())
     }
@@ -112,25 +132,24 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
     abort_on_data_path_panic();
 
     let file = &arguments.config;
-    let mut predecessor = (arguments.take_over)
-        .then(|| Predecessor::connect(file))
-        .transpose()?;
+    let mut predecessor = arguments.take_over.then(|| Predecessor::new(file));
     let mut started = Process::<D>::start(file, predecessor.as_mut()).await;
-    if let Some(predecessor) = &predecessor {
-        if let Ok((process, _)) = &started
-            && D::HANDOVER_ORDER == HandoverOrder::AfterReady
-        {
-            started = process.wait_until_ready(STANDBY_TIMEOUT).await.and(started);
-        }
-        if let Err(error) = &started {
-            predecessor.report_outcome(Err(format!("{error:#}"))).await;
-        }
+    if let Ok((process, _)) = &started
+        && predecessor.is_some()
+        && D::HANDOVER_ORDER == HandoverOrder::AfterReady
+    {
+        started = process.wait_until_ready(STANDBY_TIMEOUT).await.and(started);
+    }
+    if let Err(error) = &started
+        && let Some(predecessor) = predecessor.take()
+    {
+        predecessor.report_outcome(Err(format!("{error:#}"))).await;
     }
     let (process, control) = started?;
     process.listeners.activate();
 
     let report_start = async {
-        match &predecessor {
+        match predecessor {
             Some(predecessor) => {
                 let result = process.wait_until_ready(REJOIN_TIMEOUT).await;
                 let (id, version) = (std::process::id(), env!("CARGO_PKG_VERSION"));
@@ -161,9 +180,6 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
         let drain_timeout = D::get_common_keys(&process.config).drain_timeout;
         tracing::info!(?drain_timeout, "draining; SIGINT exits at once");
         process.drain_signal.cancel();
-        // The predecessor would take this process's exit for a crash.
-        let predecessor_exit =
-            OptionFuture::from(predecessor.as_ref().map(Predecessor::wait_for_exit));
         let drain_node = async {
             if tokio::time::timeout(drain_timeout, process.node.drain())
                 .await
@@ -175,7 +191,7 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
         };
         tokio::join!(
             drain_node,
-            tokio::time::timeout(drain_timeout, predecessor_exit)
+            tokio::time::timeout(drain_timeout, process.wait_for_predecessors())
         )
         .0
     };

@@ -8,23 +8,26 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use sd_notify::NotifyState;
 use splitkey_link::{CredentialFiles, Credentials, Listeners, Role};
 use tokio::{
     signal::unix::Signal,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Daemon,
+    Daemon, REJOIN_TIMEOUT, STANDBY_TIMEOUT,
     control::{ControlListener, ControlStream, Reply, Request, create_reply},
-    handover::{self, HandoverOrder, Predecessor},
-    monitoring,
+    handover::{self, HandoverOrder, Inheritance, Predecessor},
+    monitoring, preflight,
 };
 use crate::{config::load_config, renewal};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Added to a successor's own timeout, which it cannot enforce while it is blocked.
+const REPORT_MARGIN: Duration = Duration::from_secs(15);
 
 pub struct Process<D: Daemon> {
     pub node: Arc<D>,
@@ -32,13 +35,15 @@ pub struct Process<D: Daemon> {
     /// Makes `/ready` fail.
     pub drain_signal: CancellationToken,
     pub listeners: Listeners,
+    /// Connections to the earlier processes, until a successor has them.
+    predecessors: Mutex<Vec<Arc<ControlStream>>>,
     file: PathBuf,
     initial_table: toml::Table,
     credentials: Credentials,
 }
 
 impl<D: Daemon> Process<D> {
-    /// The configuration and the credential are checked before `predecessor` is asked for anything.
+    /// Everything that can be checked is checked before `predecessor` gives anything up.
     pub async fn start(
         file: &Path,
         predecessor: Option<&mut Predecessor>,
@@ -48,14 +53,25 @@ impl<D: Daemon> Process<D> {
         let start = async {
             let keys = D::get_common_keys(&config);
             let credentials = load_credentials(keys.credentials, D::ROLE)?;
-            D::check_files(&config, &credentials)?;
-            let (control, listeners) = match predecessor {
+            let Inheritance {
+                control,
+                listeners,
+                predecessors,
+            } = match predecessor {
                 Some(predecessor) => {
+                    D::check_files(&config, &credentials)?;
+                    preflight::check_listen_addresses(file, &D::list_listen_addresses(&config))
+                        .await?;
+                    D::check_takeover(&config, &credentials).await?;
                     predecessor
                         .take_sockets(&credentials.identity().name)
                         .await?
                 }
-                None => (ControlListener::bind(file)?, Listeners::default()),
+                None => Inheritance {
+                    control: ControlListener::bind(file)?,
+                    listeners: Listeners::default(),
+                    predecessors: Vec::new(),
+                },
             };
             let listener = listeners
                 .bind(keys.metrics_address)
@@ -79,6 +95,7 @@ impl<D: Daemon> Process<D> {
                 config: config.clone(),
                 drain_signal,
                 listeners,
+                predecessors: Mutex::new(predecessors),
                 file: file.into(),
                 initial_table,
                 credentials,
@@ -98,6 +115,14 @@ impl<D: Daemon> Process<D> {
             sleep(READINESS_POLL_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// An earlier process would take this one's exit for a crash, unless a successor has its connection.
+    pub async fn wait_for_predecessors(&self) {
+        let predecessors = self.predecessors.lock().clone();
+        for predecessor in predecessors {
+            predecessor.wait_for_close().await;
+        }
     }
 
     /// Renews the credential and handles SIGHUP and the control socket, until a successor has taken
@@ -123,6 +148,18 @@ impl<D: Daemon> Process<D> {
                     }
                     continue;
                 }
+                Request::ListAddresses => {
+                    if let Some(stream) = stream {
+                        stream
+                            .send_reply(handover::format_addresses(&self.listeners))
+                            .await;
+                    }
+                    continue;
+                }
+                // The command has timed out, and the operator has been told so.
+                Request::Restart if stream.as_ref().is_some_and(ControlStream::is_closed) => {
+                    continue;
+                }
                 Request::ReportFailure { error } => (None, Err(anyhow::Error::msg(error))),
                 Request::TakeOver { name } => (
                     None,
@@ -131,7 +168,10 @@ impl<D: Daemon> Process<D> {
                 Request::Restart if D::HANDOVER_ORDER == HandoverOrder::Unsupported => {
                     (stream, Err(create_unsupported_error::<D>()))
                 }
-                Request::Restart => (stream, handover::start_successor(&control).await),
+                Request::Restart => (
+                    stream,
+                    handover::start_successor(&control, &self.listeners).await,
+                ),
             };
             let (reply, successor) = match successor {
                 Ok((successor, name)) => {
@@ -160,10 +200,9 @@ impl<D: Daemon> Process<D> {
         successor: &ControlStream,
         successor_name: &str,
     ) -> (anyhow::Result<String>, bool) {
-        let sockets = match self
-            .check_successor(successor_name)
-            .and_then(|()| handover::duplicate_sockets(control, &self.listeners))
-        {
+        let sockets = match self.check_successor(successor_name).and_then(|()| {
+            handover::duplicate_sockets(control, &self.listeners, &self.predecessors.lock())
+        }) {
             Ok(sockets) => sockets,
             Err(error) => {
                 successor.send_reply(Err(format!("{error:#}"))).await;
@@ -179,7 +218,31 @@ impl<D: Daemon> Process<D> {
             drop(sockets);
             Ok(successor.receive_reply().await?.0)
         };
-        let result = exchange.await;
+        let report_timeout = REPORT_MARGIN
+            + if releases_first {
+                REJOIN_TIMEOUT
+            } else {
+                STANDBY_TIMEOUT
+            };
+        let refuse_requests = async {
+            loop {
+                handover::refuse_request(control.receive_request().await.0).await;
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = timeout(report_timeout, exchange) => result,
+            never = refuse_requests => never,
+        };
+        let result = result.unwrap_or_else(|_| {
+            // It would otherwise start to serve beside this process once it is unblocked.
+            if !releases_first {
+                rustix::process::kill_process(successor.peer.pid, rustix::process::Signal::KILL)?;
+            }
+            anyhow::bail!(
+                "the new process did not start within {report_timeout:?}; check its disks"
+            )
+        });
         if result.is_ok() && !releases_first {
             self.release_to(successor).await;
         }
@@ -197,6 +260,13 @@ impl<D: Daemon> Process<D> {
             *name == *successor_name,
             "node {successor_name} cannot take over from node {name}"
         );
+        let table: toml::Table = load_config(&self.file)?;
+        for key in D::FIXED_KEYS {
+            ensure!(
+                table.get(*key) == self.initial_table.get(*key),
+                "key `{key}` cannot change in a restart in place; stop the node and start it"
+            );
+        }
         Ok(())
     }
 
@@ -204,6 +274,7 @@ impl<D: Daemon> Process<D> {
         notify_service_manager(NotifyState::MainPid(
             successor.peer.pid.as_raw_nonzero().get() as u32,
         ));
+        self.predecessors.lock().clear();
         self.listeners.release();
         self.node.hand_over().await;
     }
@@ -223,9 +294,13 @@ impl<D: Daemon> Process<D> {
     fn reload_config(&self, current_config: &mut D::Config) -> anyhow::Result<String> {
         let config: D::Config = load_config(&self.file)?;
         let files = D::get_common_keys(&config).credentials;
+        let credentials = load_credentials(files, D::ROLE)?;
+        credentials
+            .verify_own_certificate()
+            .context("key `credentials`")?;
         let (name, new_name) = (
             self.credentials.identity().name,
-            load_credentials(files, D::ROLE)?.identity().name,
+            credentials.identity().name,
         );
         ensure!(
             name == new_name,

@@ -198,7 +198,7 @@ fn a_publisher_cannot_administer() -> Result<()> {
     ] {
         assert_failure(
             &mut create_publisher_command(arguments)?,
-            &["may only request"],
+            &["role publisher may only request"],
         )?;
     }
     Ok(())

@@ -2,9 +2,11 @@
 
 mod caa;
 mod findings;
+mod regions;
 
 use std::{
     collections::BTreeSet,
+    io,
     net::SocketAddr,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -20,9 +22,9 @@ use splitkey_admin_api::{
     problems::{ProblemKind, find_edge_problem},
     status::{CertificateStatus, EdgeStatus, collect_status},
 };
-use splitkey_edge::config::EdgeConfig;
+use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role, rpc};
-use splitkey_origin::config::OriginConfig;
+use splitkey_origin::{config::OriginConfig, node::OriginNode};
 use splitkey_tls::{KeyType, SiteCertificates};
 use tokio::{net::TcpStream, time::timeout};
 
@@ -30,6 +32,7 @@ use self::findings::{Findings, Severity};
 use crate::{
     admin::AdminConfig,
     config::{ConfigFile, get_credential_paths_mut, load_config},
+    daemon::{Daemon, preflight},
     renewal::load_credentials,
 };
 
@@ -78,8 +81,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let identity = credentials.identity();
     let mut findings = Findings::default();
     let mut certificates = Vec::new();
-    match identity.role {
-        Role::Origin => certificates = check_origin(&mut findings, &load_config(file)?),
+    let client = rpc::Client::new(credentials.clone());
+    let start_result = match identity.role {
+        Role::Origin => {
+            certificates = check_origin(&mut findings, &load_config(file)?);
+            check_start::<OriginNode>(file, &credentials).await
+        }
         Role::Edge => {
             let max_connections = load_config::<EdgeConfig>(file)?.relay.max_connections as u64;
             check_descriptor_limit(
@@ -87,15 +94,26 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 max_connections
                     .saturating_add(splitkey_edge::relay::RESERVED_DESCRIPTOR_COUNT as u64),
             );
+            check_start::<EdgeNode>(file, &credentials).await
         }
-        Role::Admin | Role::Publisher => drop(load_config::<AdminConfig>(file)?),
-        Role::Steering => drop(load_config::<splitkey_dns::DnsConfig>(file)?),
+        Role::Admin | Role::Publisher => load_config::<AdminConfig>(file).map(drop),
+        Role::Steering => {
+            regions::check_regions(&mut findings, &client, &load_config(file)?).await;
+            check_start::<splitkey_dns::DnsServer>(file, &credentials).await
+        }
+    };
+    match start_result.and(
+        credentials
+            .verify_own_certificate()
+            .context("key `credentials`"),
+    ) {
+        Ok(()) => findings.report(
+            Severity::Ok,
+            "configuration",
+            format!("valid for {} {}", identity.role, identity.name),
+        ),
+        Err(error) => findings.report(Severity::Failure, "configuration", error),
     }
-    findings.report(
-        Severity::Ok,
-        "configuration",
-        format!("valid for {} {}", identity.role, identity.name),
-    );
     check_expiry(
         &mut findings,
         "credential",
@@ -104,7 +122,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     check_key_permissions(&mut findings, &config.credentials.private_key);
 
-    let client = rpc::Client::new(credentials.clone());
     check_quorum(&mut findings, &client, &config.origins).await;
     if matches!(identity.role, Role::Origin | Role::Admin | Role::Publisher) {
         let status = collect_status(&client, &config.origins).await;
@@ -145,6 +162,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     findings.conclude()
+}
+
+/// Makes the checks that precede a restart in place.
+async fn check_start<D: Daemon>(file: &Path, credentials: &Credentials) -> anyhow::Result<()> {
+    let config: D::Config = load_config(file)?;
+    D::check_files(&config, credentials)?;
+    match preflight::check_listen_addresses(file, &D::list_listen_addresses(&config)).await {
+        // The service has a capability for low ports that this shell may lack.
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind)
+                == Some(io::ErrorKind::PermissionDenied) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 /// Returns the certificates that the origin would load now.

@@ -1,0 +1,78 @@
+//! Finds what would fail a node's start, without disturbing a process that is running.
+
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use rustix::fs::{Access, access};
+use tokio::time::timeout;
+
+use super::control::{ControlStream, Request};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Checks that each address is free, or belongs to the node that runs with `config_file`. Each comes
+/// with its key.
+pub async fn check_listen_addresses(
+    config_file: &Path,
+    addresses: &[(&str, SocketAddr)],
+) -> anyhow::Result<()> {
+    let own_addresses = list_own_addresses(config_file).await?;
+    // Kept open, so that two keys with overlapping addresses conflict.
+    let mut listeners = Vec::new();
+    for (index, (key, address)) in addresses.iter().enumerate() {
+        ensure!(
+            address.port() == 0 || addresses[..index].iter().all(|(_, other)| other != address),
+            "key `{key}`: another key also has the address {address}"
+        );
+        let is_own = own_addresses
+            .as_ref()
+            .is_none_or(|own| own.contains(address));
+        match TcpListener::bind(address) {
+            Ok(listener) => listeners.push(listener),
+            Err(error) if is_own && error.kind() != io::ErrorKind::AddrNotAvailable => {}
+            Err(error) => {
+                return Err(error).context(format!("key `{key}`: cannot listen on {address}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns `None` for a process of release 0.2.0, which closes the connection.
+async fn list_own_addresses(config_file: &Path) -> anyhow::Result<Option<Vec<SocketAddr>>> {
+    let Ok(stream) = ControlStream::connect(config_file) else {
+        return Ok(Some(Vec::new()));
+    };
+    stream.send(&Request::ListAddresses, &[]).await?;
+    let reply = (timeout(REPLY_TIMEOUT, stream.receive_reply()).await)
+        .with_context(|| format!("the running node did not answer within {REPLY_TIMEOUT:?}"))?;
+    Ok(reply
+        .ok()
+        .map(|(text, _)| text.split(' ').flat_map(str::parse).collect()))
+}
+
+/// Checks that this user can write into `directory`, or create it.
+pub fn check_data_directory(directory: &Path) -> anyhow::Result<()> {
+    let existing = directory.ancestors().find(|path| path.exists());
+    check_writable_directory(existing.unwrap_or(directory)).context("key `data_directory`")
+}
+
+/// Checks that this user can append to `file`, or create it. A file that `doctor` created as root would
+/// lock the node out.
+pub fn check_log_file(file: &Path) -> anyhow::Result<()> {
+    if !file.exists() {
+        return check_writable_directory(file.parent().unwrap_or(file));
+    }
+    ensure!(!file.is_dir(), "{} is a directory", file.display());
+    access(file, Access::WRITE_OK).with_context(|| format!("cannot write {}", file.display()))
+}
+
+fn check_writable_directory(directory: &Path) -> anyhow::Result<()> {
+    access(directory.join("."), Access::WRITE_OK | Access::EXEC_OK)
+        .with_context(|| format!("cannot write into {}", directory.display()))
+}

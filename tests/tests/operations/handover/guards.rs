@@ -1,0 +1,156 @@
+//! What `restart`, `reload` and `doctor` refuse, and who can use the control socket.
+
+use std::{
+    fs,
+    net::TcpListener,
+    os::unix::{fs::MetadataExt, process::CommandExt},
+    process::Command,
+};
+
+use anyhow::Result;
+use splitkey_harness::{Cluster, Node, wait_until};
+use splitkey_store::BlobRef;
+
+use super::{assert_failure, restart_in_place, send_command};
+use crate::assert_contains;
+
+#[test]
+fn restart_that_would_lose_the_quorum_is_refused() -> Result<()> {
+    let cluster = Cluster::start(3, 1)?;
+    let (origin, dead_origin) = (&cluster.origins[0], &cluster.origins[2]);
+    origin.restart()?;
+    dead_origin.kill()?;
+    cluster.publish_files(&[("/file", "content")])?;
+    assert_failure(
+        send_command(&cluster, "restart", origin)?,
+        "first repair or remove origin-2",
+    );
+    assert_eq!(cluster.get(0, "/file")?.get_text(), "content");
+    dead_origin.restart()?;
+    restart_in_place(&cluster, origin).map(drop)
+}
+
+#[test]
+fn two_origins_restart_in_turn() -> Result<()> {
+    let cluster = Cluster::start(2, 1)?;
+    cluster.origins.iter().try_for_each(Node::restart)?;
+    for origin in &cluster.origins {
+        restart_in_place(&cluster, origin)?;
+    }
+    cluster.wait_until_serving(0)
+}
+
+#[test]
+fn doctor_and_restart_find_what_would_fail_the_new_origin() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let origin = &cluster.origins[0];
+    origin.restart()?;
+    let original = fs::read(&origin.config)?;
+    let occupant = TcpListener::bind("127.0.0.1:0")?;
+    let link_address = origin.read_config()?["link_address"].clone();
+    for (key, value) in [
+        ("metrics_address", &*occupant.local_addr()?.to_string()),
+        (
+            "metrics_address",
+            &format!("0.0.0.0:{}", origin.metrics_address.port()),
+        ),
+        ("metrics_address", link_address.as_str().unwrap()),
+        ("link_address", &occupant.local_addr()?.to_string()),
+        ("region", "EU-West"),
+        ("consensus.election_timeout", "10ms"),
+        ("ca_private_key", "origin.key"),
+        ("data_directory", "origin.key/data"),
+        ("access_log.path", "absent/access.log"),
+    ] {
+        origin.set_config(key, value)?;
+        for command in ["doctor", "restart"] {
+            let output = send_command(&cluster, command, origin)?;
+            assert_eq!(output.status.code(), Some(1), "{key}: {output:?}");
+            assert_contains(&(output.stdout + &output.stderr), &[key]);
+        }
+        fs::write(&origin.config, &original)?;
+    }
+    origin.set_config("data_directory", "empty")?;
+    assert_failure(send_command(&cluster, "restart", origin)?, "data_directory");
+    assert!(origin.get_process().is_running() && origin.is_ready());
+    Ok(())
+}
+
+#[test]
+fn certificate_that_peers_would_reject_replaces_no_valid_one() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let (origin, site) = (&cluster.origins[0], cluster.state_directory.join("site"));
+    origin.restart()?;
+    let key = rcgen::KeyPair::from_pem(&fs::read_to_string(site.join("ecdsa.key"))?)?;
+    for (first_year, expected_text) in [(2019, "expired at"), (2999, "is not valid until")] {
+        let mut parameters = rcgen::CertificateParams::new([cluster.hostname.clone()])?;
+        parameters.not_before = rcgen::date_time_ymd(first_year, 1, 1);
+        parameters.not_after = rcgen::date_time_ymd(first_year + 1, 1, 1);
+        fs::write(site.join("ecdsa.pem"), parameters.self_signed(&key)?.pem())?;
+        for command in ["reload", "restart"] {
+            assert_failure(send_command(&cluster, command, origin)?, expected_text);
+        }
+    }
+    let edge = &cluster.edges[0];
+    let other_authority = splitkey_link::Authority::generate()?;
+    fs::write(
+        edge.config.with_file_name("cluster-ca.pem"),
+        other_authority.certificate_pem(),
+    )?;
+    assert_failure(
+        send_command(&cluster, "reload", edge)?,
+        "ca_certificate does not validate",
+    );
+    cluster.wait_until_serving(0)
+}
+
+/// Listens on the abstract name in its argument, and confirms every command.
+const IMPOSTOR_SCRIPT: &str = r#"
+import socket, sys
+listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+listener.bind("\0" + sys.argv[1])
+listener.listen()
+print("the impostor listens", flush=True)
+while True:
+    stream, _ = listener.accept()
+    if stream.recv(1000):
+        stream.send(b'{"Ok":"reloaded"}')
+"#;
+
+#[test]
+fn another_user_can_neither_pose_as_a_stopped_node_nor_block_its_start() -> Result<()> {
+    const NOBODY: u32 = 65534;
+    let cluster = Cluster::start(1, 1)?;
+    let origin = &cluster.origins[0];
+    origin.kill()?;
+    let directory = origin.config.parent().unwrap().metadata()?;
+    let name_hash = BlobRef::from_content(b"origin.toml").hash.to_string();
+    let name = format!(
+        "splitkey/{}/{}/{}",
+        directory.dev(),
+        directory.ino(),
+        &name_hash[..16]
+    );
+    let mut impostor = Command::new("/usr/bin/python3");
+    impostor.args(["-c", IMPOSTOR_SCRIPT, &name]);
+    let is_root = rustix::process::geteuid().is_root();
+    if is_root {
+        impostor.uid(NOBODY).gid(NOBODY);
+    }
+    cluster.group.spawn(&mut impostor, "impostor")?;
+    wait_until("the impostor listens", || {
+        cluster.group.read_logs(10).contains("the impostor listens")
+    })?;
+    // A listener of the node's own user counts as a process of release 0.2.0.
+    assert_eq!(
+        send_command(&cluster, "reload", origin)?.status.success(),
+        !is_root
+    );
+    origin.restart()?;
+    origin.set_config("http.listings", false)?;
+    assert_contains(
+        &send_command(&cluster, "reload", origin)?.stdout,
+        &["need a restart"],
+    );
+    Ok(())
+}
