@@ -49,7 +49,8 @@ pub const SNAPSHOT_ROUTE: Route = Route {
 };
 /// Paths or blobs in one request, reply or log entry.
 pub const BATCH_LENGTH: usize = 4096;
-const MAX_BATCH_SIZE: usize = 1 << 20;
+/// Bytes of paths and symlink targets in one log entry.
+pub const MAX_BATCH_SIZE: usize = 1 << 20;
 
 /// Linux's default send buffer limits one connection to about 30 MB/s at a round trip of 100 ms.
 pub const CONNECTIONS_PER_PEER: usize = 4;
@@ -110,7 +111,7 @@ impl<R: Request> Rpc for Call<R> {
 
 #[derive(Serialize, Deserialize)]
 pub struct Capabilities {
-    /// Why the catalog still has format 1, if it has.
+    /// Why the catalog still has format 1, in which nothing can be published.
     pub upgrade_obstacle: Option<String>,
     /// The origin's Unix time in seconds.
     pub time: u64,
@@ -140,8 +141,6 @@ define_requests! {
     /// [`BATCH_LENGTH`] is the last. An entry is `None` only for [`Scope::ChangedSince`].
     "list": List { generation: u64, prefix: CatalogPath, scope: Scope, after: CatalogPath }
         -> Vec<(CatalogPath, Option<Entry>)>;
-    /// Opens or renews a publication. `time` is the publisher's Unix time.
-    "begin": Begin { id: PublicationId, time: u64 } -> u64;
     "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
     /// Returns the blobs that this origin lacks.
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
@@ -151,24 +150,30 @@ define_requests! {
     "replicate": Replicate { id: PublicationId, timeout: Duration } -> ();
     /// Has the edges fetch the blobs of an open publication.
     "prefetch": Prefetch { id: PublicationId, timeout: Duration } -> PrefetchReport;
-    /// Returns the new generation, once its blobs and its log entry are durable on a majority.
+    /// Returns the new generation, once its blobs and its log entry are durable on a majority. If
+    /// nothing differs, it returns the current one.
     "commit": Commit { id: PublicationId, batch_count: usize, description: String } -> u64;
     /// Settles a publication: returns its generation if it had been committed.
     "abort": Abort { id: PublicationId } -> Option<u64>;
-
-    // Origins of release 0.1.0 answer the following requests with status 404.
-
     "capabilities": GetCapabilities {} -> Capabilities;
     /// Omits the generations that were made in catalog format 1.
     "provenances": GetProvenances { first_generation: u64 } -> BTreeMap<u64, Provenance>;
     "takedowns": GetTakedowns {} -> BTreeSet<BlobRef>;
     "attributes": GetAttributes { generation: u64, paths: Vec<CatalogPath> } -> Vec<FileAttributes>;
-    /// Like [`Begin`], with the fields of a [`Provenance`].
+    /// Opens or renews a publication with this [`Provenance`]. `time` is the publisher's Unix time.
     "begin-scoped": BeginScoped { id: PublicationId, time: u64, prefix: Option<CatalogPath>, is_archive: bool } -> u64;
     /// Fails, and has the origin free what it can, unless it has room for `size` more bytes.
     "space": CheckSpace { size: u64 } -> ();
     /// Ends a publication, but keeps its uploads for a retry.
     "abandon": Abandon { id: PublicationId } -> ();
+
+    // Origins of release 0.2.0 answer the following requests with status 404.
+
+    /// Returns the generations that are retained only for one archive, each with its prefix.
+    "retained-prefixes": GetRetainedPrefixes {} -> BTreeMap<u64, CatalogPath>;
+    "holds": GetHolds {} -> BTreeSet<CatalogPath>;
+    /// Returns the paths of `blobs` after path `after`, in pages like those of [`List`].
+    "paths": FindPaths { generation: u64, blobs: Vec<BlobRef>, after: CatalogPath } -> Vec<CatalogPath>;
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

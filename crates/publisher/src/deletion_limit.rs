@@ -5,13 +5,13 @@ use std::collections::HashMap;
 use bytesize::ByteSize;
 use splitkey_catalog::state::{CatalogPath, Content, Entry};
 
-use super::source::SourceDirectory;
+use super::{skipped::SkipReason, source::SourceDirectory};
 
 /// Below these amounts, a deletion is plausible whatever share of the tree it is.
 const MIN_FILE_COUNT: u64 = 10;
 const MIN_FILE_COUNT_IF_ONE_REMAINS: u64 = 3;
-const MIN_FILE_COUNT_PER_DIRECTORY: u64 = 100;
 const MIN_SIZE: ByteSize = ByteSize::gib(1);
+const MIN_SIZE_IF_NONE_REMAINS: ByteSize = ByteSize::mib(100);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -59,10 +59,8 @@ pub(super) fn check_deletion(
     }
     let reason = match max_file_count {
         Some(limit) => (removed.count > limit).then(|| format!("more than --max-delete {limit}")),
-        None => describe_shrinkage(removed, added, remaining).or_else(|| {
-            let path = find_emptied_directory(directories, withdrawn)?;
-            Some(format!("and {path} is now an empty directory"))
-        }),
+        None => describe_shrinkage(removed, added, remaining)
+            .or_else(|| describe_emptied_directory(directories, withdrawn)),
     };
     reason.map_or(Ok(()), |reason| {
         Err(ExcessiveDeletion {
@@ -88,25 +86,59 @@ fn describe_shrinkage(
     is_implausible.then(|| format!("and leave only {count} ({size})"))
 }
 
-/// An unmounted file system leaves its mount point empty.
-fn find_emptied_directory(
+/// An unmounted file system leaves its mount point empty, but for directories and perhaps a marker
+/// file. `directories` lists parents first.
+fn describe_emptied_directory(
     directories: &[SourceDirectory],
     withdrawn: &[&(CatalogPath, Entry)],
-) -> Option<CatalogPath> {
-    let empty_directories = (directories.iter()).filter(|directory| directory.children.is_empty());
-    let mut file_counts: HashMap<_, u64> = empty_directories
-        .map(|directory| (directory.catalog_path.clone(), 0))
+) -> Option<String> {
+    let private_directories = (directories
+        .iter()
+        .flat_map(|directory| &directory.skipped_children))
+    .filter_map(|(path, reason)| {
+        (*reason == SkipReason::PrivateAndEmpty).then_some((path, &[][..]))
+    });
+    let listings = directories
+        .iter()
+        .map(|directory| (&directory.catalog_path, &directory.children[..]));
+    let listings = Vec::from_iter(listings.chain(private_directories));
+    // The removed and the remaining files at any depth.
+    let mut totals: HashMap<_, [FileTotals; 2]> = (listings.iter())
+        .map(|(path, _)| (CatalogPath::clone(path), Default::default()))
         .collect();
-    let files = (withdrawn.iter()).filter(|(_, entry)| matches!(entry.content, Content::File(_)));
-    for ancestor in files.flat_map(|(path, _)| path.iter_ancestors()) {
-        if let Some(file_count) = file_counts.get_mut(&ancestor) {
-            *file_count += 1;
-            if *file_count >= MIN_FILE_COUNT_PER_DIRECTORY {
-                return Some(ancestor);
+    for (path, entry) in withdrawn {
+        for ancestor in path.iter_ancestors() {
+            if let Some([removed, _]) = totals.get_mut(&ancestor) {
+                removed.add_content(&entry.content);
             }
         }
     }
-    None
+    let mut description = None;
+    for (path, children) in listings.into_iter().rev() {
+        let [removed, mut remaining] = totals[path];
+        for child in children {
+            remaining.add_content(&child.content);
+        }
+        if remaining.count == 0
+            && (removed.count >= MIN_FILE_COUNT_IF_ONE_REMAINS
+                || removed.size >= MIN_SIZE_IF_NONE_REMAINS.as_u64())
+        {
+            description = Some(format!("and {path} is now an empty directory"));
+        } else if remaining.count == 1
+            && (removed.count >= MIN_FILE_COUNT
+                || (removed.size >= MIN_SIZE.as_u64() && removed.size / 9 > remaining.size))
+        {
+            description = Some(format!("and leave only one file in {path}"));
+        }
+        if let Some([_, in_parent]) = path
+            .split_last()
+            .and_then(|(parent, _)| totals.get_mut(&parent))
+        {
+            in_parent.count += remaining.count;
+            in_parent.size = in_parent.size.saturating_add(remaining.size);
+        }
+    }
+    description
 }
 
 #[cfg(test)]

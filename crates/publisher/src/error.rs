@@ -32,7 +32,7 @@ pub enum PublishError {
          --exclude, or replace it with --replace-immutable {0}"
     )]
     Immutable(CatalogPath),
-    #[error(transparent)]
+    #[error("{0}{hint}", hint = get_hint(.0))]
     Rejected(Rejection),
     #[error(transparent)]
     ExcessiveDeletion(#[from] ExcessiveDeletion),
@@ -42,7 +42,7 @@ pub enum PublishError {
     #[error(transparent)]
     InvalidPath(#[from] InvalidPath),
     #[error("this command needs upgraded origins: {0}")]
-    NotUpgraded(String),
+    NotUpgraded(&'static str),
     /// One request to one origin failed.
     #[error(transparent)]
     Rpc(#[from] rpc::Error),
@@ -52,6 +52,15 @@ pub enum PublishError {
     /// Reading or writing a file of this machine failed.
     #[error("{0:#}")]
     Local(anyhow::Error),
+}
+
+fn get_hint(rejection: &Rejection) -> &'static str {
+    match rejection {
+        Rejection::GenerationNotRetained(_) => {
+            ", or only for the archive that `splitkey history` gives, which --prefix must then name"
+        }
+        _ => "",
+    }
 }
 
 impl From<Rejection> for PublishError {
@@ -79,7 +88,6 @@ impl PublishError {
         }
     }
 
-    /// An origin of release 0.1.0 answers later requests in this way.
     pub(super) fn is_unknown_route(&self) -> bool {
         matches!(self, Self::Rpc(rpc::Error::Status { status, .. }) if *status == StatusCode::NOT_FOUND)
     }

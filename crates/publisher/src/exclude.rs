@@ -1,4 +1,4 @@
-//! `--exclude` patterns, with rsync's meaning.
+//! The patterns of `--exclude` and `--include-secret`, with rsync's meaning.
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
@@ -6,12 +6,12 @@ use anyhow::Result;
 use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
 #[derive(Default)]
-pub struct Exclusions {
+pub struct PatternSet {
     files: GlobSet,
     directories: GlobSet,
 }
 
-impl Exclusions {
+impl PatternSet {
     /// A leading slash anchors a pattern at the source directory, and a trailing one restricts it
     /// to directories. Only `**` matches slashes.
     pub fn parse(patterns: &[String]) -> Result<Self> {
@@ -37,7 +37,7 @@ impl Exclusions {
     }
 
     /// `path` is relative to the source directory. Its parents are not tested.
-    pub fn is_excluded(&self, path: &[u8], is_directory: bool) -> bool {
+    pub fn is_match(&self, path: &[u8], is_directory: bool) -> bool {
         let patterns = if is_directory {
             &self.directories
         } else {
@@ -64,9 +64,9 @@ mod tests {
             ("debug/***", "a/debug", true, true),
             ("bug", "a/debug", false, false),
         ] {
-            let exclusions = Exclusions::parse(&[pattern.into()]).unwrap();
+            let exclusions = PatternSet::parse(&[pattern.into()]).unwrap();
             assert_eq!(
-                exclusions.is_excluded(path.as_bytes(), is_directory),
+                exclusions.is_match(path.as_bytes(), is_directory),
                 expected,
                 "{pattern} on {path}"
             );

@@ -8,11 +8,13 @@ mod download;
 mod error;
 mod exclude;
 mod hashing;
+mod hold;
 mod plan;
 mod planner;
 mod publication;
 mod rollback;
 mod session;
+mod skipped;
 mod source;
 mod summary;
 mod symlinks;
@@ -26,7 +28,7 @@ use std::{
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 pub use error::{PublishError, Result};
-pub use exclude::Exclusions;
+pub use exclude::PatternSet;
 pub use hashing::Hasher;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub use plan::{Deletion, Plan};
@@ -36,6 +38,7 @@ pub use session::Session;
 pub use source::Scanner;
 use splitkey_catalog::state::CatalogPath;
 pub use symlinks::{PublishedDirectory, SymlinkMapper};
+pub use takedown::TakedownConfirmation;
 
 /// The bar is drawn only when standard error is a terminal.
 pub fn create_progress_bar(activity: &'static str, byte_count: u64) -> ProgressBar {

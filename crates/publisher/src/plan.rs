@@ -3,18 +3,22 @@
 use std::{
     collections::{HashMap, HashSet},
     num::NonZeroU32,
+    time::Duration,
 };
 
 use rayon::prelude::*;
-use splitkey_admin_api::publishing::{GetDirectoryHashes, GetLostBlobs, Scope, hash_directory};
+use splitkey_admin_api::publishing::{
+    GetDirectoryHashes, GetLostBlobs, GetTakedowns, Scope, hash_directory,
+};
 use splitkey_catalog::state::{CatalogPath, Change, Content, Entry};
 use splitkey_store::BlobRef;
 
 use super::{
-    Exclusions, Planner, PublishError, Result,
+    Planner, PublishError, Result, Scanner,
     deletion_limit::{FileTotals, check_deletion},
     hashing::collect_attributes,
     planner::PathEntry,
+    skipped::{SkipReason, report_paths},
     source::{SourceDirectory, SourceFile},
 };
 
@@ -46,13 +50,53 @@ impl FromIterator<Change> for Plan {
     }
 }
 
+impl Plan {
+    /// Removes `removed` before the other changes, and applies `deletion` to `omitted`. Both list
+    /// parents first, and all of their descendants.
+    pub(super) fn add_deletions(
+        &mut self,
+        mut removed: Vec<PathEntry>,
+        omitted: Vec<PathEntry>,
+        deletion: Deletion,
+    ) {
+        for (path, entry) in omitted {
+            match deletion {
+                Deletion::Scheduled(time) if !is_lock_file(&path) => {
+                    if entry.expires_at.is_none() {
+                        let expires_at = Some(time);
+                        self.changes.push(Change::Put(
+                            path,
+                            Entry {
+                                expires_at,
+                                ..entry
+                            },
+                        ));
+                    }
+                }
+                _ => removed.push((path, entry)),
+            }
+        }
+        removed.sort_by(|left, right| left.0.cmp(&right.0));
+        self.changes.splice(0..0, convert_to_removals(removed));
+    }
+}
+
 impl Planner<'_> {
+    pub fn schedule_deletion(self, delay: Duration) -> Deletion {
+        if delay.is_zero() {
+            return Deletion::Immediate;
+        }
+        let time = (self.get_latest_time() + 1).saturating_add(delay.as_secs());
+        let time = u32::try_from(time).ok().and_then(NonZeroU32::new);
+        Deletion::Scheduled(time.unwrap_or(NonZeroU32::MAX))
+    }
+
     /// Compares whole directories by hash first, so the traffic follows the number of
     /// directories and the size of the changed ones.
     pub async fn plan_publish(
         self,
         directories: &[SourceDirectory],
-        exclusions: &Exclusions,
+        scanner: &Scanner<'_>,
         deletion: Deletion,
         max_deleted_count: Option<u64>,
     ) -> Result<Plan> {
@@ -105,7 +149,7 @@ impl Planner<'_> {
             plan.changes
                 .push(Change::Put(prefix.clone(), Content::Directory.into()));
         }
-        let (takedowns, mut written_files) = (self.get_takedowns().await?, Vec::new());
+        let (takedowns, mut written_files) = (session.call(GetTakedowns {}).await?, Vec::new());
         let mut added = FileTotals::default();
         for (directory, _) in changed {
             for child in &directory.children {
@@ -141,17 +185,15 @@ impl Planner<'_> {
             }
         }
 
-        if self.has_second_format() {
-            let files = Vec::from_iter(
-                written_files
-                    .iter()
-                    .map(|&(_, directory, child)| (directory, child)),
-            );
-            let attributes = collect_attributes(&files).map_err(PublishError::Local)?;
-            for (&(index, ..), attributes) in written_files.iter().zip(attributes) {
-                if let Change::Put(path, entry) = &plan.changes[index] {
-                    plan.changes[index] = Change::PutFile(path.clone(), entry.clone(), attributes);
-                }
+        let files = Vec::from_iter(
+            written_files
+                .iter()
+                .map(|&(_, directory, child)| (directory, child)),
+        );
+        let attributes = collect_attributes(&files).map_err(PublishError::Local)?;
+        for (&(index, ..), attributes) in written_files.iter().zip(attributes) {
+            if let Change::Put(path, entry) = &plan.changes[index] {
+                plan.changes[index] = Change::PutFile(path.clone(), entry.clone(), attributes);
             }
         }
 
@@ -173,48 +215,37 @@ impl Planner<'_> {
             }
         }
 
-        let mut omitted = self
+        let omitted = self
             .add_descendants(published.into_iter().collect())
             .await?;
-        drop_excluded(&mut omitted, prefix, exclusions);
+        let OmittedPaths {
+            absent,
+            confidential,
+            exempt,
+        } = classify_omitted(omitted, directories, scanner, deletion);
+        let root = &directories[0];
+        if root.children.is_empty()
+            && (root.skipped_children.iter()).any(|(_, reason)| reason.is_confidential())
+            && confidential.is_empty()
+            && exempt.is_empty()
+        {
+            let message = "there is nothing to publish: every path was skipped";
+            return Err(PublishError::InvalidRequest(message.into()));
+        }
         let mut removed = self.add_descendants(replaced_directories).await?;
+        removed.extend(confidential);
         // Paths that have an expiry time were withdrawn by an earlier publish.
-        let withdrawn =
-            (omitted.iter().chain(&removed)).filter(|(_, entry)| entry.expires_at.is_none());
+        let withdrawn = (absent.iter().chain(&removed))
+            .chain(exempt.iter().filter(|_| max_deleted_count.is_some()))
+            .filter(|(_, entry)| entry.expires_at.is_none());
         check_deletion(
             directories,
             &Vec::from_iter(withdrawn),
             added,
             max_deleted_count,
         )?;
-        if let Deletion::Scheduled(time) = deletion {
-            let private_paths: HashSet<_> = (directories.iter())
-                .flat_map(|directory| &directory.private_children)
-                .collect();
-            removed.extend(omitted.extract_if(.., |(path, _)| {
-                is_lock_file(path)
-                    || private_paths.contains(path)
-                    || (!private_paths.is_empty()
-                        && path
-                            .iter_ancestors()
-                            .any(|ancestor| private_paths.contains(&ancestor)))
-            }));
-            for (path, entry) in omitted
-                .into_iter()
-                .filter(|(_, entry)| entry.expires_at.is_none())
-            {
-                plan.changes.push(Change::Put(
-                    path,
-                    Entry {
-                        expires_at: Some(time),
-                        ..entry
-                    },
-                ));
-            }
-        } else {
-            removed.extend(omitted);
-        }
-        plan.changes.splice(0..0, convert_to_removals(removed));
+        removed.extend(exempt);
+        plan.add_deletions(removed, absent, deletion);
         Ok(plan)
     }
 
@@ -227,7 +258,7 @@ impl Planner<'_> {
         Ok(convert_to_removals(self.add_descendants(removed).await?).collect())
     }
 
-    /// Reads the published children of `directories`: all of them, or those that the source has.
+    /// Reads the published children of `directories`: all of them, or those that the source has or skips.
     async fn read_children(
         self,
         directories: &[&SourceDirectory],
@@ -249,6 +280,12 @@ impl Planner<'_> {
             for child in &directory.children {
                 paths.push(directory.catalog_path.join(&child.name)?);
             }
+            paths.extend(
+                directory
+                    .skipped_children
+                    .iter()
+                    .map(|(path, _)| path.clone()),
+            );
         }
         let entries = self.session.get_entries(self.generation, &paths).await?;
         Ok(paths
@@ -270,25 +307,80 @@ fn is_lock_file(path: &CatalogPath) -> bool {
 
 /// Removes path by path, children first: a large directory removed by one change would make
 /// responses wait while that log entry is applied.
-pub(super) fn convert_to_removals(entries: Vec<PathEntry>) -> impl Iterator<Item = Change> {
+fn convert_to_removals(entries: Vec<PathEntry>) -> impl Iterator<Item = Change> {
     entries
         .into_iter()
         .rev()
         .map(|(path, _)| Change::Remove(path))
 }
 
-/// Protects excluded paths from deletion, as rsync does, with their descendants and parents.
-fn drop_excluded(omitted: &mut Vec<PathEntry>, prefix: &CatalogPath, exclusions: &Exclusions) {
-    let get_parent = |path: &CatalogPath| path.split_last().map(|(parent, _)| parent);
-    let (mut excluded, mut parents) = (HashSet::new(), HashSet::new());
-    for (path, entry) in omitted.iter() {
-        let relative_path = prefix.strip_from(path.as_bytes()).unwrap_or_default();
-        if get_parent(path).is_some_and(|parent| excluded.contains(&parent)) {
-            excluded.insert(path.clone());
-        } else if exclusions.is_excluded(relative_path, entry.content == Content::Directory) {
-            excluded.insert(path.clone());
-            parents.extend(path.iter_ancestors());
+/// The published paths that a publish withdraws, parents first.
+#[derive(Default)]
+struct OmittedPaths {
+    /// The source lacks them, and `Deletion` applies.
+    absent: Vec<PathEntry>,
+    /// Withdrawn at once, if the deletion is plausible.
+    confidential: Vec<PathEntry>,
+    /// Withdrawn at once, however many they are: no failed mount or transfer explains them.
+    exempt: Vec<PathEntry>,
+}
+
+/// `omitted` lists parents first. Excluded paths are protected from deletion, as in rsync, with
+/// their descendants and parents.
+fn classify_omitted(
+    omitted: Vec<PathEntry>,
+    directories: &[SourceDirectory],
+    scanner: &Scanner,
+    deletion: Deletion,
+) -> OmittedPaths {
+    let mut classified = OmittedPaths::default();
+    if omitted.is_empty() {
+        return classified;
+    }
+    let mut reasons: HashMap<_, _> = (directories.iter())
+        .flat_map(|directory| directory.skipped_children.iter().cloned())
+        .collect();
+    let (mut kept_paths, mut withdrawn_paths) = (Vec::new(), Vec::new());
+    for (path, entry) in omitted {
+        let is_directory = entry.content == Content::Directory;
+        let parent_reason =
+            (path.split_last()).and_then(|(parent, _)| reasons.get(&parent).copied());
+        let reason = parent_reason
+            .or_else(|| reasons.get(&path).copied())
+            .filter(|reason| *reason != SkipReason::Unsupported || deletion == Deletion::Never)
+            .or_else(|| scanner.classify_name(&path, is_directory));
+        let Some(reason) = reason else {
+            classified.absent.push((path, entry));
+            continue;
+        };
+        if is_directory {
+            reasons.insert(path.clone(), reason);
+        }
+        match (parent_reason == Some(reason), reason.is_confidential()) {
+            (true, _) => {}
+            (false, true) => withdrawn_paths.push(path.clone()),
+            (false, false) => kept_paths.push(path.clone()),
+        }
+        match reason {
+            SkipReason::PrivateAndEmpty => classified.confidential.push((path, entry)),
+            SkipReason::Private | SkipReason::Secret { .. } => {
+                classified.exempt.push((path, entry))
+            }
+            SkipReason::Excluded | SkipReason::Unsupported => {}
         }
     }
-    omitted.retain(|(path, _)| !excluded.contains(path) && !parents.contains(path));
+    report_paths(withdrawn_paths.iter(), |path| {
+        format!("{path} has been public, and this publish withdraws it")
+    });
+    report_paths(kept_paths.iter(), |path| {
+        format!("{path} is skipped or excluded, but stays public; `splitkey remove` withdraws it")
+    });
+    let parents: HashSet<_> = kept_paths
+        .iter()
+        .flat_map(CatalogPath::iter_ancestors)
+        .collect();
+    classified
+        .absent
+        .retain(|(path, _)| !parents.contains(path));
+    classified
 }

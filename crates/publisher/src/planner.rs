@@ -1,13 +1,8 @@
 //! The queries with which a plan reads one generation.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use futures::{StreamExt, TryStreamExt};
-use splitkey_admin_api::publishing::{
-    Capabilities, GetProvenances, GetTakedowns, Scope, get_unix_time,
-};
-use splitkey_catalog::state::{CatalogPath, Content, Entry, Provenance};
-use splitkey_store::BlobRef;
+use splitkey_admin_api::publishing::{GetProvenances, Scope, get_unix_time};
+use splitkey_catalog::state::{CatalogPath, Content, Entry};
 
 use super::{
     PublishError, Result, Session,
@@ -21,39 +16,14 @@ pub struct Planner<'a> {
     pub(super) session: &'a Session,
     /// The generation that the plan will be applied to.
     pub(super) generation: u64,
-    pub(super) capabilities: &'a Capabilities,
+    /// An origin's Unix time in seconds.
+    pub(super) origin_time: u64,
 }
 
 impl Planner<'_> {
     /// Returns the later of this machine's Unix time and an origin's.
-    pub fn get_latest_time(self) -> u64 {
-        get_unix_time().max(self.capabilities.time)
-    }
-
-    pub(super) fn has_second_format(self) -> bool {
-        self.capabilities.upgrade_obstacle.is_none()
-    }
-
-    pub(super) fn require_second_format(self) -> Result<()> {
-        let obstacle = self.capabilities.upgrade_obstacle.clone();
-        obstacle.map_or(Ok(()), |obstacle| Err(PublishError::NotUpgraded(obstacle)))
-    }
-
-    pub(super) async fn get_takedowns(self) -> Result<BTreeSet<BlobRef>> {
-        match self.has_second_format() {
-            true => self.session.call(GetTakedowns {}).await,
-            false => Ok(BTreeSet::new()),
-        }
-    }
-
-    pub(super) async fn get_provenances(
-        self,
-        first_generation: u64,
-    ) -> Result<BTreeMap<u64, Provenance>> {
-        match self.has_second_format() {
-            true => self.session.call(GetProvenances { first_generation }).await,
-            false => Ok(BTreeMap::new()),
-        }
+    pub(super) fn get_latest_time(self) -> u64 {
+        get_unix_time().max(self.origin_time)
     }
 
     /// Fails unless every generation after `expected` is known not to overlap `prefix`. Without a
@@ -67,7 +37,12 @@ impl Planner<'_> {
         if expected == current {
             return Ok(());
         }
-        let provenances = self.get_provenances(expected).await?;
+        let provenances = self
+            .session
+            .call(GetProvenances {
+                first_generation: expected,
+            })
+            .await?;
         let is_disjoint = |generation| {
             provenances
                 .get(&generation)

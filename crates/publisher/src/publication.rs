@@ -12,8 +12,8 @@ use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
     publishing::{
-        Abandon, Abort, Begin, BeginScoped, CheckSpace, Commit, FindMissing, GetGeneration,
-        Prefetch, Replicate, Stage, get_unix_time, split_changes,
+        Abandon, Abort, BeginScoped, CheckSpace, Commit, FindMissing, GetCapabilities,
+        GetGeneration, Prefetch, Replicate, Stage, get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{CatalogPath, Change, PublicationId, Rejection};
@@ -42,7 +42,7 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct CommitOptions {
     /// Print the changes without making them
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
     /// Exit with code 3 if a later generation overlaps this command's paths; makes a retry safe
     #[arg(long, value_name = "GENERATION")]
     if_generation: Option<u64>,
@@ -109,9 +109,8 @@ struct Publication<'a> {
     session: &'a Session,
     options: &'a CommitOptions,
     request: PublishRequest,
-    /// Attempts that lost a conflict stay open, so that their uploads remain reserved. Each is
-    /// paired with whether it is scoped.
-    opened_ids: Vec<(PublicationId, bool)>,
+    /// Attempts that lost a conflict stay open, so that their uploads remain reserved.
+    opened_ids: Vec<PublicationId>,
     uploaded_count: usize,
     uploaded_size: u64,
 }
@@ -122,12 +121,14 @@ impl Publication<'_> {
         build_plan: &mut impl AsyncFnMut(Planner) -> Result<Plan>,
     ) -> Result<()> {
         let session = self.session;
-        let (generation, capabilities) =
-            tokio::try_join!(session.call(GetGeneration {}), session.get_capabilities())?;
+        let (generation, capabilities) = tokio::try_join!(
+            session.call(GetGeneration {}),
+            session.call(GetCapabilities {})
+        )?;
         let planner = Planner {
             session,
             generation,
-            capabilities: &capabilities,
+            origin_time: capabilities.time,
         };
         if let Some(expected) = self.options.if_generation {
             planner
@@ -136,15 +137,8 @@ impl Publication<'_> {
         }
         let attempt = async {
             let mut plan = build_plan(planner).await?;
-            let replaceable_prefixes = &self.request.replacement.replace_immutable;
-            if !replaceable_prefixes.is_empty() {
-                planner.require_second_format()?;
-                let changes = replaceable_prefixes
-                    .iter()
-                    .cloned()
-                    .map(Change::AllowReplacement);
-                plan.changes.splice(0..0, changes);
-            }
+            let replaceable_prefixes = self.request.replacement.replace_immutable.iter().cloned();
+            (plan.changes).splice(0..0, replaceable_prefixes.map(Change::AllowReplacement));
             if self.options.dry_run {
                 return print_changes(&plan.changes).map_err(PublishError::from_local);
             }
@@ -180,17 +174,17 @@ impl Publication<'_> {
             result,
             Ok(()) | Err(PublishError::Immutable(_) | PublishError::Rejected(_))
         );
-        for &(id, is_scoped) in &self.opened_ids {
+        for &id in &self.opened_ids {
             if is_final {
                 let _ = self.session.call(Abort { id }).await;
-            } else if is_scoped {
+            } else {
                 let _ = self.session.call(Abandon { id }).await;
             }
         }
     }
 
     async fn commit_plan(&mut self, planner: Planner<'_>, plan: &Plan) -> Result<u64> {
-        let (session, is_scoped) = (self.session, planner.has_second_format());
+        let session = self.session;
         let id = PublicationId {
             base_generation: planner.generation,
             nonce: rand::random(),
@@ -198,22 +192,17 @@ impl Publication<'_> {
         let (prefix, is_archive) = (self.request.prefix.clone(), self.request.is_archive);
         let begin = async || {
             let (time, prefix) = (get_unix_time(), prefix.clone());
-            match is_scoped {
-                true => {
-                    session
-                        .call(BeginScoped {
-                            id,
-                            time,
-                            prefix,
-                            is_archive,
-                        })
-                        .await
-                }
-                false => session.call(Begin { id, time }).await,
-            }
+            session
+                .call(BeginScoped {
+                    id,
+                    time,
+                    prefix,
+                    is_archive,
+                })
+                .await
         };
         begin().await?;
-        self.opened_ids.push((id, is_scoped));
+        self.opened_ids.push(id);
         let renewals = async {
             loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
@@ -233,7 +222,7 @@ impl Publication<'_> {
             }
             if !plan.sources.is_empty() {
                 let upload_start = Instant::now();
-                self.upload_missing(&plan.sources, is_scoped).await?;
+                self.upload_missing(&plan.sources).await?;
                 // An origin refuses the requests for a blob that it is still fetching.
                 session
                     .call(Replicate {
@@ -258,11 +247,7 @@ impl Publication<'_> {
         }
     }
 
-    async fn upload_missing(
-        &mut self,
-        sources: &[(BlobRef, SourceFile)],
-        checks_space: bool,
-    ) -> Result<()> {
+    async fn upload_missing(&mut self, sources: &[(BlobRef, SourceFile)]) -> Result<()> {
         let session = self.session;
         let blobs = Vec::from_iter(sources.iter().map(|(blob, _)| *blob));
         let missing: HashSet<_> = session
@@ -272,7 +257,7 @@ impl Publication<'_> {
             .collect();
         let sources = Vec::from_iter(sources.iter().filter(|(blob, _)| missing.contains(blob)));
         let size = missing.iter().map(|blob| blob.size).sum();
-        if checks_space && size > pack::CHUNK_SIZE as u64 {
+        if size > pack::CHUNK_SIZE as u64 {
             session.call(CheckSpace { size }).await?;
         }
         let progress = &create_progress_bar("uploading", size);

@@ -1,9 +1,9 @@
 //! Computes the changes that restore an earlier generation.
 
-use splitkey_admin_api::publishing::{GetAttributes, Scope};
+use splitkey_admin_api::publishing::{GetAttributes, GetProvenances, Scope};
 use splitkey_catalog::state::{CatalogPath, Change, Content};
 
-use super::{Plan, Planner, PublishError, Result, plan::convert_to_removals};
+use super::{Deletion, Plan, Planner, PublishError, Result};
 
 impl Planner<'_> {
     /// Without `prefix`, it restores the whole site, unless that would revert another archive.
@@ -11,6 +11,7 @@ impl Planner<'_> {
         self,
         target_generation: u64,
         prefix: Option<&CatalogPath>,
+        deletion: Deletion,
     ) -> Result<Plan> {
         let Self {
             session,
@@ -52,37 +53,44 @@ impl Planner<'_> {
         }
         let paths = Vec::from_iter(differences.iter().map(|(path, _)| path.clone()));
         let current_entries = session.get_entries(generation, &paths).await?;
-        let mut attributes = Vec::new().into_iter();
-        if self.has_second_format() {
-            let request = |paths| GetAttributes {
-                generation: target_generation,
-                paths,
+        let request = |paths| GetAttributes {
+            generation: target_generation,
+            paths,
+        };
+        let attributes = session.call_in_batches(&paths, request).await?;
+        let (mut plan, mut replaced, mut omitted) = (Plan::default(), Vec::new(), Vec::new());
+        for (((path, target), current), attributes) in
+            differences.into_iter().zip(current_entries).zip(attributes)
+        {
+            let Some(target) = target else {
+                omitted.extend(current.map(|current| (path, current)));
+                continue;
             };
-            attributes = session.call_in_batches(&paths, request).await?.into_iter();
-        }
-        let (mut removed, mut restored) = (Vec::new(), Vec::new());
-        for ((path, target), current) in differences.into_iter().zip(current_entries) {
             if let Some(current) = current
-                && target.as_ref().is_none_or(|target| {
-                    current.content == Content::Directory && target.content != Content::Directory
-                })
+                && current.content == Content::Directory
+                && target.content != Content::Directory
             {
-                removed.push((path.clone(), current));
+                replaced.push((path.clone(), current));
             }
-            let attributes = attributes.next();
-            restored.extend(target.map(|entry| match attributes {
-                Some(attributes) => Change::PutFile(path, entry, attributes),
-                None => Change::Put(path, entry),
-            }));
+            plan.changes.push(Change::PutFile(path, target, attributes));
         }
-        let removals = convert_to_removals(self.add_descendants(removed).await?);
-        Ok(removals.chain(restored).collect())
+        plan.add_deletions(
+            self.add_descendants(replaced).await?,
+            self.add_descendants(omitted).await?,
+            deletion,
+        );
+        Ok(plan)
     }
 
     /// Fails if `target_generation` or a later one has published an archive, and a later one has
     /// changed something outside that archive.
     async fn check_single_archive(self, target_generation: u64) -> Result<()> {
-        let provenances = self.get_provenances(target_generation).await?;
+        let provenances = self
+            .session
+            .call(GetProvenances {
+                first_generation: target_generation,
+            })
+            .await?;
         let archives = provenances
             .values()
             .filter(|provenance| provenance.is_archive);

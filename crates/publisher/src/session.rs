@@ -8,8 +8,7 @@ use std::{
 use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use splitkey_admin_api::publishing::{
-    BATCH_LENGTH, CONNECTIONS_PER_PEER, Call, Capabilities, GetCapabilities, GetEntries,
-    GetGeneration, List, Request, Scope, get_unix_time,
+    BATCH_LENGTH, CONNECTIONS_PER_PEER, Call, GetEntries, GetGeneration, List, Request, Scope,
 };
 use splitkey_catalog::state::{CatalogPath, Entry};
 use splitkey_link::{Credentials, Endpoint, rpc};
@@ -183,16 +182,11 @@ impl Session {
         .await
     }
 
-    pub async fn get_capabilities(&self) -> Result<Capabilities> {
-        match self.call(GetCapabilities {}).await {
-            Err(error) if error.is_unknown_route() => Ok(Capabilities {
-                upgrade_obstacle: Some(format!(
-                    "{} runs release 0.1.0",
-                    self.origins[self.origin_index.load(Ordering::Relaxed)].name
-                )),
-                time: get_unix_time(),
-            }),
-            result => result,
+    /// Returns `None` if the origin runs release 0.2.0 and lacks the request's route.
+    pub async fn call_if_supported<R: Request>(&self, request: R) -> Result<Option<R::Reply>> {
+        match self.call(request).await {
+            Err(error) if error.is_unknown_route() => Ok(None),
+            result => result.map(Some),
         }
     }
 

@@ -18,12 +18,13 @@ use splitkey_admin_api::pack::CHUNK_SIZE;
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_store::{BlobHash, BlobRef};
 
-use super::{Exclusions, SymlinkMapper};
+use super::{
+    PatternSet, SymlinkMapper,
+    skipped::{SkipReason, is_secret_name, report_confidential_paths},
+};
 
 /// Where `rsync --delay-updates` keeps files until its transfer ends.
 const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
-
-const MAX_REPORTED_PRIVATE_COUNT: usize = 100;
 
 /// Tells whether a web server that runs as another user could read the file or list the directory.
 fn is_public(metadata: &Metadata) -> bool {
@@ -116,8 +117,8 @@ pub struct SourceDirectory {
     pub(super) disk_path: PathBuf,
     /// In name order.
     pub(super) children: Vec<SourceEntry>,
-    /// Left out of `children` because of their modes.
-    pub(super) private_children: Vec<CatalogPath>,
+    /// Left out of `children`.
+    pub(super) skipped_children: Vec<(CatalogPath, SkipReason)>,
 }
 
 impl SourceDirectory {
@@ -138,14 +139,16 @@ impl SourceDirectory {
 /// What the scan makes of one directory entry.
 enum ScannedEntry {
     Published(SourceEntry),
-    Private(CatalogPath),
+    Skipped(CatalogPath, SkipReason),
 }
 
 pub struct Scanner<'a> {
     /// Must be canonical. Its own mode does not matter.
     pub root: &'a Path,
     pub prefix: &'a CatalogPath,
-    pub exclusions: &'a Exclusions,
+    pub exclusions: &'a PatternSet,
+    /// The well-known secrets that are published nevertheless.
+    pub included_secrets: &'a PatternSet,
     pub symlink_mapper: SymlinkMapper,
     /// Also publish what other users may not read.
     pub includes_private: bool,
@@ -155,21 +158,23 @@ impl Scanner<'_> {
     /// Lists the directories below the root, parents first, without following symlinks.
     pub fn scan_source(&self) -> Result<Vec<SourceDirectory>> {
         let directories = self.scan_directory(self.root.into(), self.prefix.clone())?;
-        let private_paths = (directories.iter()).flat_map(|directory| &directory.private_children);
-        for path in private_paths.clone().take(MAX_REPORTED_PRIVATE_COUNT) {
-            eprintln!("warning: skipped {path}: other users may not read it");
-        }
-        let private_count = private_paths.count();
-        if private_count > 0 {
-            let summary = format!(
-                "{private_count} paths were skipped because of their modes; --include-private \
-                 publishes them, and --exclude hides this warning"
-            );
-            let has_entries = !directories[0].children.is_empty();
-            ensure!(has_entries, "there is nothing to publish: {summary}");
-            eprintln!("warning: {summary}");
-        }
+        report_confidential_paths(&directories);
         Ok(directories)
+    }
+
+    /// The parents of `path` are not tested.
+    pub(super) fn classify_name(
+        &self,
+        path: &CatalogPath,
+        is_directory: bool,
+    ) -> Option<SkipReason> {
+        let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
+        let is_excluded = self.exclusions.is_match(relative_path, is_directory);
+        let name = relative_path.rsplit(|byte| *byte == b'/').next()?;
+        if is_secret_name(name) && !self.included_secrets.is_match(relative_path, is_directory) {
+            return Some(SkipReason::Secret { is_excluded });
+        }
+        is_excluded.then_some(SkipReason::Excluded)
     }
 
     fn scan_directory(
@@ -189,14 +194,14 @@ impl Scanner<'_> {
                     .transpose()
             })
             .collect::<Result<_>>()?;
-        let (mut children, mut private_children) = (Vec::with_capacity(scanned.len()), Vec::new());
+        let (mut children, mut skipped_children) = (Vec::with_capacity(scanned.len()), Vec::new());
         for entry in scanned {
             match entry {
                 ScannedEntry::Published(child) => children.push(child),
-                ScannedEntry::Private(path) => private_children.push(path),
+                ScannedEntry::Skipped(path, reason) => skipped_children.push((path, reason)),
             }
         }
-        private_children.sort_unstable();
+        skipped_children.sort_unstable();
         children.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         let subdirectories = Vec::from_iter(
             children
@@ -216,7 +221,7 @@ impl Scanner<'_> {
             catalog_path,
             disk_path,
             children,
-            private_children,
+            skipped_children,
         };
         Ok(std::iter::once(directory)
             .chain(descendants.into_iter().flatten())
@@ -226,17 +231,16 @@ impl Scanner<'_> {
     fn scan_entry(&self, entry: &DirEntry, parent: &CatalogPath) -> Result<Option<ScannedEntry>> {
         let name = entry.file_name().into_vec().into_boxed_slice();
         let path = parent.join(&name)?;
-        let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
-        if *name == *RSYNC_STAGING_DIRECTORY
-            || self
-                .exclusions
-                .is_excluded(relative_path, entry.file_type()?.is_dir())
-        {
+        if *name == *RSYNC_STAGING_DIRECTORY {
             return Ok(None);
+        }
+        if let Some(reason) = self.classify_name(&path, entry.file_type()?.is_dir()) {
+            return Ok(Some(ScannedEntry::Skipped(path, reason)));
         }
         let metadata = entry.metadata()?;
         if !self.includes_private && !metadata.is_symlink() && !is_public(&metadata) {
-            return Ok(Some(ScannedEntry::Private(path)));
+            let reason = SkipReason::classify_private(&entry.path(), metadata.is_dir());
+            return Ok(Some(ScannedEntry::Skipped(path, reason)));
         }
         let content = if metadata.is_file() {
             Content::File(BlobRef {
@@ -250,7 +254,7 @@ impl Scanner<'_> {
                 "warning: skipped {:?}: not a regular file, directory or symlink",
                 entry.path()
             );
-            return Ok(None);
+            return Ok(Some(ScannedEntry::Skipped(path, SkipReason::Unsupported)));
         } else if let Some(target) = self.symlink_mapper.read_target(&entry.path(), parent)? {
             Content::Symlink(target.into_os_string().into_vec().into())
         } else {
@@ -258,7 +262,7 @@ impl Scanner<'_> {
                 "warning: skipped {:?}: the symlink leaves the published directory; see --symlink-to",
                 entry.path()
             );
-            return Ok(None);
+            return Ok(Some(ScannedEntry::Skipped(path, SkipReason::Unsupported)));
         };
         Ok(Some(ScannedEntry::Published(SourceEntry {
             name,

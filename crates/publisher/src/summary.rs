@@ -13,6 +13,8 @@ fn get_action_name(change: &Change) -> &'static str {
         Change::Remove(_) => "remove",
         Change::SetImmutable(_, true) => "immutable",
         Change::SetImmutable(_, false) => "mutable",
+        Change::SetHeld(_, true) => "hold",
+        Change::SetHeld(_, false) => "release",
         Change::AllowReplacement(_) => "replace",
         Change::SetTakenDown(_, true) => "takedown",
         Change::SetTakenDown(_, false) => "lift",
@@ -27,8 +29,15 @@ pub(super) fn summarize_changes(changes: &[Change]) -> String {
                 .filter(|change| get_action_name(change) == name))
             .count()
         });
+    let holds = String::from_iter(changes.iter().filter_map(|change| match change {
+        Change::SetHeld(prefix, true) => Some(format!(", {prefix} held")),
+        Change::SetHeld(prefix, false) => Some(format!(", {prefix} released")),
+        _ => None,
+    }));
     match (taken_down, lifted) {
-        (0, 0) => format!("{written} paths written, {removed} removed, {expiring} set to expire"),
+        (0, 0) => {
+            format!("{written} paths written, {removed} removed, {expiring} set to expire{holds}")
+        }
         _ => format!("{taken_down} files taken down, {lifted} takedowns lifted"),
     }
 }

@@ -1,10 +1,74 @@
 //! Computes the changes that withdraw content at every path.
 
+use std::{
+    collections::BTreeSet,
+    io::{self, IsTerminal, Write},
+};
+
+use splitkey_admin_api::publishing::{BATCH_LENGTH, FindPaths, GetTakedowns};
 use splitkey_catalog::state::{CatalogPath, Change};
+use splitkey_store::BlobRef;
 
 use super::{Plan, Planner, PublishError, Result};
 
+/// The paths that the user has agreed to withdraw. It outlives the attempts of one command.
+pub struct TakedownConfirmation {
+    pub confirmed_paths: BTreeSet<CatalogPath>,
+    pub confirms_all: bool,
+}
+
+impl TakedownConfirmation {
+    /// Prints `paths`, and asks on the terminal if any is not confirmed yet.
+    fn confirm_paths(&mut self, paths: Vec<CatalogPath>) -> Result<()> {
+        let mut unnamed_count = 0;
+        for path in &paths {
+            let is_named = self.confirmed_paths.contains(path);
+            unnamed_count += usize::from(!is_named);
+            let remark = if is_named { "" } else { "  (not named)" };
+            // A closed standard output must not prevent the takedown.
+            let _ = writeln!(io::stdout(), "withdraw  {path}{remark}");
+        }
+        if unnamed_count == 0 || self.confirms_all {
+            return Ok(());
+        }
+        let finding = format!("the same content is at {unnamed_count} paths that were not named");
+        let mut answer = String::new();
+        if io::stdin().is_terminal() {
+            eprint!("{finding}; take it down at every path? [y/N] ");
+            (io::stdin().read_line(&mut answer)).map_err(PublishError::from_local)?;
+        }
+        if !matches!(&*answer.trim().to_lowercase(), "y" | "yes") {
+            return Err(PublishError::InvalidRequest(format!(
+                "{finding}; nothing was changed. Pass --yes to take it down at every path, or \
+                 withdraw single paths with `splitkey remove`"
+            )));
+        }
+        self.confirmed_paths.extend(paths);
+        Ok(())
+    }
+}
+
 impl Planner<'_> {
+    /// Returns `None` if the origin cannot search for the paths of `blobs`.
+    async fn find_paths(self, blobs: &[BlobRef]) -> Result<Option<Vec<CatalogPath>>> {
+        let mut paths = Vec::new();
+        loop {
+            let request = FindPaths {
+                generation: self.generation,
+                blobs: blobs.into(),
+                after: paths.last().cloned().unwrap_or_default(),
+            };
+            let Some(page) = self.session.call_if_supported(request).await? else {
+                return Ok(None);
+            };
+            let is_last = page.len() < BATCH_LENGTH;
+            paths.extend(page);
+            if is_last {
+                return Ok(Some(paths));
+            }
+        }
+    }
+
     /// Takes down the content that `paths` have in `generation`, by default the current one, and
     /// lifts the takedowns that have `lifted_hashes`.
     pub async fn plan_takedowns(
@@ -12,9 +76,9 @@ impl Planner<'_> {
         paths: &[CatalogPath],
         generation: Option<u64>,
         lifted_hashes: &[String],
+        confirmation: &mut TakedownConfirmation,
     ) -> Result<Plan> {
-        self.require_second_format()?;
-        let mut changes = Vec::new();
+        let mut blobs = Vec::new();
         for (path, entry) in self
             .find_entries(generation.unwrap_or(self.generation), paths)
             .await?
@@ -23,9 +87,30 @@ impl Planner<'_> {
             let blob = entry.content.as_blob().filter(|blob| blob.size > 0).ok_or_else(|| {
                 PublishError::InvalidRequest(format!("{path} is a directory, a symlink or an empty file; name a file with content"))
             })?;
-            changes.push(Change::SetTakenDown(*blob, true));
+            blobs.push(*blob);
         }
-        let takedowns = self.get_takedowns().await?;
+        if !blobs.is_empty() {
+            match self.find_paths(&blobs).await? {
+                Some(paths) => confirmation.confirm_paths(paths)?,
+                None if confirmation.confirms_all => {
+                    eprintln!("warning: this origin cannot list the content's other paths");
+                }
+                None => {
+                    return Err(PublishError::NotUpgraded(
+                        "release 0.2.0 cannot list the content's other paths; --yes proceeds without them",
+                    ));
+                }
+            }
+        }
+        let mut changes = Vec::from_iter(
+            blobs
+                .into_iter()
+                .map(|blob| Change::SetTakenDown(blob, true)),
+        );
+        if lifted_hashes.is_empty() {
+            return Ok(changes.into_iter().collect());
+        }
+        let takedowns = self.session.call(GetTakedowns {}).await?;
         for hash in lifted_hashes {
             let blob = (takedowns
                 .iter()

@@ -11,7 +11,12 @@ use splitkey_catalog::{
     state::{CatalogPath, Change, Provenance, PublicationId},
 };
 
-use super::{PublishingConfig, Replicator, admin, clock::read_time_bounds};
+use super::{
+    PublishingConfig, Replicator,
+    admin::{self, RequestError},
+    clock::read_time_bounds,
+    retention::{Archives, create_expiry_command},
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A publisher renews its publication every 10 s.
@@ -30,6 +35,16 @@ struct Expirer {
     renewals: BTreeMap<(PublicationId, u64), Instant>,
     /// A generation and the Unix time at which its next path expires.
     next_path_expiry: (u64, u64),
+    /// The only publication that this origin has open for due paths.
+    removal: Option<Removal>,
+}
+
+/// Its commit fails for as long as a region is unreachable, and is repeated without staging again.
+#[derive(Clone, Copy)]
+struct Removal {
+    id: PublicationId,
+    /// `None` until every batch is staged.
+    batch_count: Option<usize>,
 }
 
 pub(super) async fn expire_periodically(replicator: Replicator) {
@@ -40,21 +55,6 @@ pub(super) async fn expire_periodically(replicator: Replicator) {
             tracing::info!("expiry is postponed: {error:#}");
         }
     }
-}
-
-fn find_oldest_retained(state: &CatalogState, config: &PublishingConfig, now: u64) -> u64 {
-    let summaries = Vec::from_iter(state.iter_generations());
-    let mut changed_count = 0;
-    let oldest = summaries.into_iter().rev().find(|summary| {
-        changed_count += usize::from(summary.change_count > 0);
-        // The previous generation was superseded when this one was published.
-        changed_count >= config.retained_generations
-            && now.saturating_sub(summary.published_at) >= config.minimum_retention.as_secs()
-    });
-    let oldest_allowed = (state.generation() + 1).saturating_sub(config.max_generations);
-    oldest
-        .map_or(0, |summary| summary.generation)
-        .max(oldest_allowed)
 }
 
 /// Returns the Unix time at which paths may next be removed, or `None` if removals are not paced.
@@ -74,13 +74,11 @@ fn find_paced_removal_time(
 
 /// Keeps only the paths in the first path's archive, so that their removal conflicts with no other.
 fn retain_first_archive(state: &CatalogState, paths: &mut Vec<CatalogPath>) {
-    let provenances =
-        (state.iter_generations()).filter_map(|summary| state.get_provenance(summary.generation));
-    let archive = (provenances.filter(|provenance| provenance.is_archive))
-        .filter_map(|provenance| provenance.prefix.as_ref())
-        .filter(|prefix| paths.first().is_some_and(|path| prefix.contains(path)))
-        .max_by_key(|prefix| prefix.as_bytes().len());
-    if let Some(archive) = archive {
+    let archives = Archives::new(state);
+    if let Some(archive) = paths
+        .first()
+        .and_then(|path| archives.find_containing(path))
+    {
         paths.retain(|path| archive.contains(path));
     }
 }
@@ -107,28 +105,66 @@ impl Expirer {
             } else if first_seen.elapsed() > ABANDONMENT_TIMEOUT
                 && state.get_publication_provenance(id).is_some()
                 && !state.is_abandoned(id)
+                && self.removal.is_none_or(|removal| removal.id != id)
             {
                 catalog.propose(Command::Abandon { id }).await??;
             }
         }
         // Without the clocks of a majority, only `max_generations` takes effect.
         let now = (read_time_bounds(replicator).await).map_or(0, |bounds| bounds.earliest);
-        let oldest_retained = find_oldest_retained(&state, config, now);
-        if state
-            .iter_generations()
-            .next()
-            .is_some_and(|oldest| oldest.generation < oldest_retained)
-        {
-            catalog
-                .propose(Command::ExpireGenerations { oldest_retained })
-                .await??;
+        if let Some(command) = create_expiry_command(&state, config, now) {
+            catalog.propose(command).await??;
         }
+        if self.removal.is_none() {
+            self.stage_removal(replicator, &state, now).await?;
+        }
+        self.finish_removal(replicator).await
+    }
 
+    async fn finish_removal(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
+        let Some(Removal { id, batch_count }) = self.removal else {
+            return Ok(());
+        };
+        if let Some(batch_count) = batch_count {
+            let description = REMOVAL_DESCRIPTION.into();
+            let commit = Commit {
+                id,
+                batch_count,
+                description,
+            };
+            match admin::commit_publication(replicator, commit, &[]).await {
+                Ok(_) => {
+                    self.removal = None;
+                    return Ok(());
+                }
+                Err(RequestError::Rejected(cause)) => {
+                    tracing::info!("expiry is postponed: {cause}")
+                }
+                Err(transient) => return Err(transient.into()),
+            }
+        }
+        replicator
+            .0
+            .catalog
+            .propose(Command::Abort { id })
+            .await??;
+        self.removal = None;
+        Ok(())
+    }
+
+    /// Opens `self.removal` if paths are due at Unix time `now`.
+    async fn stage_removal(
+        &mut self,
+        replicator: &Replicator,
+        state: &CatalogState,
+        now: u64,
+    ) -> anyhow::Result<()> {
+        let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
         let base_generation = state.generation();
         if self.next_path_expiry.0 == base_generation && now < self.next_path_expiry.1 {
             return Ok(());
         }
-        let paced_time = find_paced_removal_time(&state, config, now);
+        let paced_time = find_paced_removal_time(state, config, now);
         if paced_time.is_some_and(|time| now < time) {
             return Ok(());
         }
@@ -141,7 +177,7 @@ impl Expirer {
             return Ok(());
         }
         if paced_time.is_none() {
-            retain_first_archive(&state, &mut expired.paths);
+            retain_first_archive(state, &mut expired.paths);
         }
         let provenance = Provenance {
             author: replicator.0.name.clone(),
@@ -154,9 +190,17 @@ impl Expirer {
             base_generation,
             nonce: rand::random(),
         };
-        catalog
-            .propose(replicator.create_begin_command(id, now, provenance, None))
-            .await??;
+        let removal = self.removal.insert(Removal {
+            id,
+            batch_count: None,
+        });
+        let begin = Command::BeginScoped {
+            id,
+            time: now,
+            provenance,
+            quota: None,
+        };
+        catalog.propose(begin).await??;
         for (batch_index, &batch) in batches.iter().enumerate() {
             catalog
                 .propose(Command::Stage {
@@ -166,55 +210,15 @@ impl Expirer {
                 })
                 .await??;
         }
-        let description = REMOVAL_DESCRIPTION.into();
-        admin::commit_publication(
-            replicator,
-            Commit {
-                id,
-                batch_count: batches.len(),
-                description,
-            },
-        )
-        .await?;
+        removal.batch_count = Some(batches.len());
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use splitkey_catalog::state::Content;
-
     use super::*;
-
-    /// Generation N is published at time N; only the odd ones have a change.
-    fn build_state(generation_count: u64, description: &str) -> CatalogState {
-        let mut state = CatalogState::default();
-        for time in 1..=generation_count {
-            let id = PublicationId {
-                base_generation: time - 1,
-                nonce: 0,
-            };
-            let change = Change::Put(CatalogPath::parse("a").unwrap(), Content::Directory.into());
-            for command in [
-                Command::Begin { id, time },
-                Command::Stage {
-                    id,
-                    batch_index: 0,
-                    changes: vec![change; time as usize % 2].into(),
-                },
-                Command::Commit {
-                    id,
-                    batch_count: 1,
-                    durability_epoch: 0,
-                    time,
-                    description: description.into(),
-                },
-            ] {
-                state.apply(command).unwrap();
-            }
-        }
-        state
-    }
+    use crate::retention::tests::publish_generation;
 
     #[test]
     fn removals_are_paced_while_they_fill_a_fifth_of_the_history() {
@@ -225,24 +229,9 @@ mod tests {
             (200, REMOVAL_DESCRIPTION, 1 + 48 * 3600, None),
             (200, "publish", 300, None),
         ] {
-            let state = build_state(count, description);
+            let mut state = CatalogState::default();
+            (0..count).for_each(|_| publish_generation(&mut state, "a", description));
             assert_eq!(find_paced_removal_time(&state, &config, now), expected);
-        }
-    }
-
-    #[test]
-    fn generations_are_retained_by_count_and_age_up_to_a_limit() {
-        let state = build_state(10, "");
-        for (retained_generations, seconds, max_generations, expected) in
-            [(2, 0, 99, 7), (2, 6, 99, 4), (9, 0, 99, 0), (9, 99, 3, 8)]
-        {
-            let config = PublishingConfig {
-                retained_generations,
-                minimum_retention: Duration::from_secs(seconds),
-                max_generations,
-                ..PublishingConfig::default()
-            };
-            assert_eq!(find_oldest_retained(&state, &config, 10), expected);
         }
     }
 }

@@ -28,10 +28,6 @@ fn abbreviate_blob(blob: BlobRef) -> u128 {
     u128::from_le_bytes(std::array::from_fn(|index| blob.hash.0[index])) ^ u128::from(blob.size)
 }
 
-fn get_oldest_generation(state: &CatalogState) -> u64 {
-    (state.iter_generations().next()).map_or(0, |oldest| oldest.generation)
-}
-
 /// Visits every retained blob of `state`, unless `blobs` is empty.
 fn select_retained(mut blobs: FxHashSet<BlobRef>, state: &CatalogState) -> FxHashSet<BlobRef> {
     let mut retained = FxHashSet::default();
@@ -100,7 +96,7 @@ impl Inventory {
         } else {
             state.visit_retained_blobs(&checked_state, |blob| candidates.push(blob));
         }
-        let has_expired = get_oldest_generation(&checked_state) < get_oldest_generation(state);
+        let has_expired = checked_state.get_expiry_version() < state.get_expiry_version();
         if has_expired || checked_state.generation() < state.generation() {
             *checked_state = state.clone();
         }

@@ -12,6 +12,7 @@ mod inventory;
 mod peer_api;
 mod repair;
 mod replicator;
+mod retention;
 
 use std::time::Duration;
 
@@ -23,13 +24,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PublishingConfig {
-    /// Newest generations that are kept for `rollback`, whatever their age. Generations that
-    /// changed nothing do not count.
+    /// Newest generations of each archive that are kept for `rollback`, whatever their age.
     pub retained_generations: usize,
     /// Time for which every generation is kept after it was superseded.
     #[serde(with = "humantime_serde")]
     pub minimum_retention: Duration,
     /// Generations beyond this count expire despite the two settings above, which bounds memory.
+    /// They are taken from the archive that has the most.
     pub max_generations: u64,
     /// Paths that the open publishes of one `publisher` credential may change together.
     pub max_staged_paths: u64,

@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     PublishingConfig,
-    admin::RequestError,
+    admin::{CommitQueue, RequestError},
     exchange::Exchange,
     expiry,
     free_space::FreeSpace,
@@ -63,6 +63,7 @@ pub(super) struct ReplicatorState {
     pub config: PublishingConfig,
     pub store: BlobStore,
     pub catalog: Catalog,
+    pub commit_queue: CommitQueue,
     pub inventory: Inventory,
     pub exchange: Arc<Exchange>,
     pub free_space: Arc<FreeSpace>,
@@ -98,6 +99,7 @@ impl Replicator {
             free_space,
             name,
             config,
+            commit_queue: CommitQueue::default(),
             inventory: Inventory::new(store.clone()),
             store,
             catalog,

@@ -156,7 +156,7 @@ fn takedown_survives_hard_links_publishes_and_rollbacks_and_reaches_the_edges() 
         })?;
     }
     cluster.edges[1].terminate()?;
-    run_admin(&cluster, "takedown a/bad")?;
+    run_admin(&cluster, "takedown a/bad --yes")?;
     cluster.edges[1].restart()?;
 
     source.write_file("renamed", &content)?;

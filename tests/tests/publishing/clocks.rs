@@ -116,3 +116,32 @@ fn commits_wait_while_dates_are_an_hour_ahead_and_still_succeed() -> Result<()> 
     assert_eq!(fetch_text(&cluster, "/file")?, "2");
     Ok(())
 }
+
+#[test]
+fn concurrent_publishers_keep_dates_within_an_hour_of_the_clock() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    // Stands for a burst of 3,600 publishes.
+    restart_with_clock_offset(&cluster, &cluster.origins[0], "+3599")?;
+    let source = Source::create(&cluster, &[("file", "1")])?;
+    shift_clock(&source.create_command("--prefix first"), "+3599").run_checked()?;
+    cluster.origins[0].restart()?;
+    cluster.wait_until_serving(0)?;
+
+    let publish_and_measure_lead = |index| {
+        source.publish(&format!("--prefix archive-{index}"))?;
+        let listing = cluster.get(0, "/")?;
+        let date =
+            httpdate::parse_http_date(listing.get_header("last-modified").context("no date")?)?;
+        anyhow::Ok(date.duration_since(SystemTime::now())?)
+    };
+    thread::scope(|scope| {
+        let publishers = Vec::from_iter(
+            (0..10).map(|index| scope.spawn(move || publish_and_measure_lead(index))),
+        );
+        for publisher in publishers {
+            let lead = publisher.join().unwrap()?;
+            assert!(lead <= Duration::from_secs(3600), "{lead:?}");
+        }
+        Ok(())
+    })
+}

@@ -1,9 +1,9 @@
 //! What a `publisher` credential can make the origins hold or discard.
 
 use anyhow::Result;
-use splitkey_harness::{Cluster, ClusterOptions, RunCommand};
+use splitkey_harness::{Cluster, ClusterOptions, RunCommand, wait_until};
 
-use crate::{Source, expect_failure, fetch_text, run_admin};
+use crate::{Source, expect_failure, fetch_text, find_blob_file, run_admin};
 
 fn start_cluster(setting: &str) -> Result<Cluster> {
     let cluster = Cluster::start_with(ClusterOptions::new(1, 1).with_origin_setting(setting))?;
@@ -29,17 +29,89 @@ fn publisher_cannot_stage_more_than_its_quota() -> Result<()> {
 }
 
 #[test]
-fn publisher_cannot_expire_the_generations_of_other_archives() -> Result<()> {
+fn unchanged_publishes_make_no_generation_and_use_no_quota() -> Result<()> {
     let cluster = start_cluster("publishing.max_generations=10")?;
-    cluster.publish_files(&[("fedora/index", "1")])?;
-    cluster.publish_files(&[("fedora/index", "2")])?;
-    let source = Source::create(&cluster, &[("index", "1")])?;
-    let create_command = || source.create_publisher_command("sync", "publish . --prefix debian");
-    for _ in 0..6 {
-        create_command().run_checked()?;
+    let source = Source::create(&cluster, &[("index", "1"), ("pool/a", "1")])?;
+    let run_publisher = |command_line| {
+        source
+            .create_publisher_command("sync", command_line)
+            .run_checked()
+    };
+    let publish = "publish . --prefix debian --immutable debian/pool --delete-after 1d";
+    run_publisher(publish)?;
+    let history = run_admin(&cluster, "history")?;
+    for _ in 0..12 {
+        assert!(run_publisher(publish)?.starts_with("generation 1 confirmed: 0 paths"));
     }
-    expect_failure(&cluster, create_command(), 1, "raise max_generations")?;
+    run_publisher("rollback 1 --prefix debian --replace-immutable debian/pool")?;
+    assert_eq!(run_admin(&cluster, "history")?, history);
+    assert!(run_publisher("remove debian/index")?.starts_with("generation 2 confirmed"));
+    Ok(())
+}
+
+fn count_generations(cluster: &Cluster) -> usize {
+    run_admin(cluster, "history").map_or(0, |history| history.lines().count() - 1)
+}
+
+#[test]
+fn busy_archive_expires_only_its_own_generations_and_is_never_locked_out() -> Result<()> {
+    let cluster = start_cluster("publishing.max_generations=10")?;
+    let source = Source::create(&cluster, &[])?;
+    for version in 1..=26 {
+        source.write_file("index", version.to_string())?;
+        match version {
+            1..=2 => source.publish("--prefix fedora")?,
+            3..=14 => source.publish("--prefix arch")?,
+            _ => (source.create_publisher_command("sync", "publish . --prefix debian"))
+                .run_checked()?,
+        };
+    }
+    wait_until("max_generations applies", || {
+        count_generations(&cluster) == 10
+    })?;
     run_admin(&cluster, "rollback 1 --prefix fedora")?;
     assert_eq!(fetch_text(&cluster, "/fedora/index")?, "1");
+    Ok(())
+}
+
+#[test]
+fn idle_archive_keeps_its_history_but_not_the_old_files_of_others() -> Result<()> {
+    let cluster = Cluster::start_with(
+        ClusterOptions::new(1, 1)
+            .with_origin_setting("publishing.retained_generations=2")
+            .with_origin_setting("publishing.minimum_retention=0s")
+            .with_origin_setting("publishing.audit_interval=100ms"),
+    )?;
+    let source = Source::create(&cluster, &[])?;
+    for (index, archive) in ["arch", "debian", "debian", "arch", "arch", "arch"]
+        .iter()
+        .enumerate()
+    {
+        source.write_file("index", format!("{archive} {}", index + 1))?;
+        source.publish(&format!("--prefix {archive}"))?;
+    }
+    let is_stored = |content| find_blob_file(&cluster.origins[0], content).is_some();
+    wait_until("the expired files are deleted", || {
+        !is_stored("arch 1") && !is_stored("arch 4")
+    })?;
+    assert_eq!(
+        run_admin(&cluster, "history")?
+            .matches("[only /debian]")
+            .count(),
+        2
+    );
+    for command_line in [
+        "rollback 2 --prefix /",
+        "rollback 2 --prefix arch",
+        "ls --generation 2",
+    ] {
+        let command = cluster.create_admin_command(command_line);
+        expect_failure(&cluster, command, 1, "generation 2 is not retained")?;
+    }
+    cluster.origins[0].restart()?;
+    cluster.wait_until_serving(0)?;
+    run_admin(&cluster, "rollback 2 --prefix debian")?;
+    assert_eq!(fetch_text(&cluster, "/debian/index")?, "debian 2");
+    assert_eq!(fetch_text(&cluster, "/arch/index")?, "arch 6");
     Ok(())
 }

@@ -274,3 +274,94 @@ fn implausibly_large_deletion_needs_permission() -> Result<()> {
     assert_eq!(list_paths(&cluster)?, ["/README"]);
     Ok(())
 }
+
+#[test]
+fn emptied_mount_point_is_refused_however_few_files_it_held() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[])?;
+    for (directory, file_count) in [("pool", 200), ("images/12", 90), ("few", 3)] {
+        for index in 0..file_count {
+            source.write_file(format!("{directory}/{index}"), "1")?;
+        }
+    }
+    source.publish("")?;
+    let expect_refusal =
+        |options, message| expect_failure(&cluster, source.create_command(options), 1, message);
+    let [images, few] = ["images", "few"].map(|name| source.root.join(name));
+    fs::remove_dir_all(&few)?;
+    fs::create_dir(&few)?;
+    expect_refusal("--delete", "/few is now an empty directory")?;
+    source.publish("--delete --max-delete 3")?;
+
+    fs::remove_dir_all(images.join("12"))?;
+    expect_refusal("--delete-after 1d", "/images is now an empty directory")?;
+    fs::set_permissions(&images, fs::Permissions::from_mode(0o700))?;
+    for options in ["", "--delete"] {
+        expect_refusal(options, "/images is now an empty directory")?;
+    }
+    fs::set_permissions(&images, fs::Permissions::from_mode(0o755))?;
+    fs::create_dir(images.join("lost+found"))?;
+    expect_refusal("--delete", "/images is now an empty directory")?;
+    source.write_file("images/NOT_MOUNTED", "1")?;
+    expect_refusal("--delete", "only one file in /images")
+}
+
+#[test]
+fn path_that_becomes_private_is_withdrawn_without_delete() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("index", "1"), ("key", "2"), ("omitted", "3")])?;
+    for index in 0..20 {
+        source.write_file(format!("embargoed/{index}"), "4")?;
+    }
+    source.publish("")?;
+    fs::remove_file(source.root.join("omitted"))?;
+    for (name, expected) in [
+        ("embargoed", "/index /key /omitted"),
+        ("key", "/index /omitted"),
+        ("index", "/omitted"),
+    ] {
+        fs::set_permissions(source.root.join(name), fs::Permissions::from_mode(0o700))?;
+        source.publish("")?;
+        assert_eq!(list_paths(&cluster)?.join(" "), expected);
+        assert_eq!(fetch_text(&cluster, &format!("/{name}"))?, "404");
+    }
+    Ok(())
+}
+
+#[test]
+fn well_known_secrets_are_published_only_on_request() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let secrets = [".htpasswd", ".git/config", "d/.env.local", "d/id_rsa"];
+    let others = [
+        ".well-known/security.txt",
+        "d/.treeinfo",
+        "d/id_rsa.pub",
+        "d/a.git/HEAD",
+    ];
+    let source = Source::create(&cluster, &[])?;
+    (secrets.iter().chain(&others)).try_for_each(|path| source.write_file(path, "1"))?;
+    let fetch_all =
+        |paths: [&str; 4]| paths.map(|path| fetch_text(&cluster, &format!("/{path}")).unwrap());
+    source.publish("")?;
+    assert_eq!(fetch_all(secrets), ["404"; 4]);
+    source.publish("--include-secret /.git")?;
+    assert_eq!(fetch_all(secrets), ["404", "1", "404", "404"]);
+    for options in ["", "--delete-after 1d", "--exclude .* --delete"] {
+        source.publish("--include-secret *")?;
+        assert_eq!(fetch_all(secrets), ["1"; 4]);
+        let warnings = source.create_command(options).run_unchecked()?.stderr;
+        assert!(
+            warnings.contains("/.htpasswd has been public"),
+            "{warnings}"
+        );
+        assert_eq!(
+            warnings.contains("/.well-known is skipped or excluded, but stays public"),
+            options.contains("--exclude")
+        );
+        assert_eq!(
+            (fetch_all(secrets), fetch_all(others)),
+            (["404"; 4].map(String::from), ["1"; 4].map(String::from))
+        );
+    }
+    Ok(())
+}

@@ -5,7 +5,7 @@ use std::{fmt, num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
-use super::{CatalogPath, ExtensionCommand, FormatVersion, Quota};
+use super::{CatalogPath, CommitLimits, Expiry, ExtensionCommand, FormatVersion, Quota};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -63,6 +63,8 @@ pub enum Change {
     AllowReplacement(CatalogPath),
     /// Hides this content at every path, now and in later generations, or ends that.
     SetTakenDown(BlobRef, bool),
+    /// Keeps the publishes of archives from changing anything at or below this path, or ends that.
+    SetHeld(CatalogPath, bool),
 }
 
 impl Change {
@@ -72,6 +74,7 @@ impl Change {
             | Self::PutFile(path, ..)
             | Self::Remove(path)
             | Self::SetImmutable(path, _)
+            | Self::SetHeld(path, _)
             | Self::AllowReplacement(path) => Some(path),
             Self::SetTakenDown(..) => None,
         }
@@ -87,7 +90,10 @@ impl Change {
     fn get_format_version(&self) -> FormatVersion {
         match self {
             Self::Put(..) | Self::Remove(_) | Self::SetImmutable(..) => FormatVersion::FIRST,
-            _ => FormatVersion::SECOND,
+            Self::PutFile(..) | Self::AllowReplacement(_) | Self::SetTakenDown(..) => {
+                FormatVersion::SECOND
+            }
+            Self::SetHeld(..) => FormatVersion::THIRD,
         }
     }
 
@@ -145,7 +151,7 @@ pub enum Command {
         batch_index: usize,
         changes: Arc<[Change]>,
     },
-    /// Makes the private tree current.
+    /// Makes the private tree current. From format 3, it makes no generation if nothing differs.
     Commit {
         id: PublicationId,
         batch_count: usize,
@@ -183,6 +189,20 @@ pub enum Command {
     Abandon {
         id: PublicationId,
     },
+    CommitWithLimits(CommitRequest),
+    /// Discards or narrows these generations, other than the current one.
+    ExpireListedGenerations(Vec<(u64, Expiry)>),
+}
+
+/// The fields of [`Command::Commit`], and its limits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitRequest {
+    pub id: PublicationId,
+    pub batch_count: usize,
+    pub durability_epoch: u64,
+    pub time: u64,
+    pub description: String,
+    pub limits: CommitLimits,
 }
 
 impl Command {
@@ -198,6 +218,7 @@ impl Command {
                 (changes.iter().map(Change::get_format_version).max()).unwrap_or_default()
             }
             Self::RaiseFormat(version) => *version,
+            Self::CommitWithLimits(_) | Self::ExpireListedGenerations(_) => FormatVersion::THIRD,
             Self::RecordHistoryLoss { .. } | Self::BeginScoped { .. } | Self::Abandon { .. } => {
                 FormatVersion::SECOND
             }
@@ -239,4 +260,6 @@ pub enum Rejection {
     RootChanged,
     #[error("{0}")]
     Refused(String),
+    #[error("the latest date has reached the commit's max_date")]
+    DateLimitReached,
 }

@@ -1,17 +1,17 @@
 //! The private copy of the site to which a publication applies its changes.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Change, Content, Entry, FileAttributes, Rejection,
+    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, Rejection,
+    limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
+    prefix_set::PrefixSet,
     site::Site,
     sorted_map::SortedMap,
+    symlink_dates::TrackingLimits,
     tree::{Kind, Node},
 };
 
@@ -29,7 +29,9 @@ pub(super) struct Draft {
     time: Option<u64>,
     /// Where a symlink was removed, or one that is not transparent was put.
     symlink_paths: Arc<SortedMap<CatalogPath, ()>>,
-    replaceable_prefixes: Vec<CatalogPath>,
+    replaceable_prefixes: PrefixSet,
+    /// Changes of immutable, replaceable and held prefixes.
+    prefix_change_count: usize,
     takedowns: BTreeMap<BlobRef, bool>,
 }
 
@@ -41,9 +43,68 @@ impl Draft {
             date,
             time,
             symlink_paths: Arc::default(),
-            replaceable_prefixes: Vec::new(),
+            replaceable_prefixes: PrefixSet::default(),
+            prefix_change_count: 0,
             takedowns: BTreeMap::new(),
         }
+    }
+
+    /// Applies the rules that catalog format 3 adds for staging `change`. `removed_count` counts
+    /// the paths that the batch has replaced or removed.
+    pub fn check_change(
+        &self,
+        change: &Change,
+        is_archive: bool,
+        removed_count: &mut usize,
+    ) -> Result<(), Rejection> {
+        let path = match change {
+            Change::Put(path, _) | Change::PutFile(path, ..) | Change::Remove(path) => path,
+            Change::SetImmutable(..) | Change::SetHeld(..) | Change::AllowReplacement(_)
+                if self.prefix_change_count >= MAX_PREFIX_COUNT =>
+            {
+                return Err(Rejection::Refused(format!(
+                    "one command may name at most {MAX_PREFIX_COUNT} immutable or held prefixes"
+                )));
+            }
+            _ => return Ok(()),
+        };
+        if is_archive && let Some(held) = self.site.holds.find_overlapping(path) {
+            return Err(Rejection::Refused(format!(
+                "{held} is held, and this publish would change {path}; nothing was changed. \
+                 `splitkey hold --release {held}` ends the hold"
+            )));
+        }
+        let content = change.get_entry().map(|entry| &entry.content);
+        match self.site.tree.0.get_node(path.as_bytes()) {
+            Some(old) if Some(&old.to_entry().content) != content => {
+                self.check_removal(path, old, removed_count)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_removal(
+        &self,
+        path: &CatalogPath,
+        node: &Node,
+        removed_count: &mut usize,
+    ) -> Result<(), Rejection> {
+        // Each version would advance the path's date by a second, beyond the catalog's latest date.
+        if node.created == self.date {
+            return Err(Rejection::Refused(format!(
+                "the change of {path} replaces what the same publication has written"
+            )));
+        }
+        *removed_count += 1;
+        if *removed_count > MAX_REMOVED_PATHS_PER_BATCH {
+            return Err(Rejection::Refused(format!(
+                "with {path}, one batch of changes removes more than \
+                 {MAX_REMOVED_PATHS_PER_BATCH} paths; remove the paths below it first"
+            )));
+        }
+        let directory = node.as_directory().into_iter();
+        (directory.flat_map(|directory| directory.children.iter()))
+            .try_for_each(|(_, child)| self.check_removal(path, child, removed_count))
     }
 
     /// Returns the blob that `change` adds.
@@ -65,10 +126,17 @@ impl Draft {
                 }
             }
             Change::SetImmutable(prefix, is_immutable) => {
-                let prefixes = Arc::make_mut(&mut self.site.immutable_prefixes);
-                set_membership(prefixes, prefix.clone(), *is_immutable);
+                self.prefix_change_count += 1;
+                (self.site.immutable_prefixes).set_membership(prefix, *is_immutable);
             }
-            Change::AllowReplacement(prefix) => self.replaceable_prefixes.push(prefix.clone()),
+            Change::SetHeld(prefix, is_held) => {
+                self.prefix_change_count += 1;
+                self.site.holds.set_membership(prefix, *is_held);
+            }
+            Change::AllowReplacement(prefix) => {
+                self.prefix_change_count += 1;
+                self.replaceable_prefixes.set_membership(prefix, true);
+            }
             Change::SetTakenDown(blob, is_taken_down) => {
                 self.takedowns.insert(*blob, *is_taken_down);
             }
@@ -132,14 +200,16 @@ impl Draft {
         if let Some(old) = &old
             && old.to_entry().content == entry.content
         {
-            // Clients cannot see an expiry time, so no date changes.
-            self.set_node(path, Some(old.clone().with_expiry(entry.expires_at)), 0)?;
+            if old.to_entry() != *entry {
+                // Clients cannot see an expiry time, so no date changes.
+                self.set_node(path, Some(old.clone().with_expiry(entry.expires_at)), 0)?;
+            }
             return Ok(None);
         }
         let former = self.site.get_former_content(path);
         if (old.is_some() || former.is_some_and(|former| !former.matches(&entry.content)))
             && self.site.overlaps_immutable_prefix(path)
-            && !(self.replaceable_prefixes.iter()).any(|prefix| prefix.contains(path))
+            && (self.replaceable_prefixes.find_containing(path.as_bytes())).is_none()
         {
             return Err(Rejection::Immutable(path.clone()));
         }
@@ -198,9 +268,57 @@ impl Draft {
         Some((attributes.modified.filter(is_safe)).unwrap_or(time.max(earliest_date)))
     }
 
+    /// Tells whether [`Self::merge_into`] would change `current`.
+    pub fn differs_from(&self, current: &Site, prefix: Option<&CatalogPath>) -> bool {
+        !Arc::ptr_eq(&self.site.tree.0, &self.base.tree.0)
+            || (self.takedowns.iter())
+                .any(|(blob, is_taken_down)| current.takedowns.contains(blob) != *is_taken_down)
+            || prefix.is_some_and(|prefix| {
+                (self.site.immutable_prefixes).differs_within(&current.immutable_prefixes, prefix)
+                    || self.site.holds.differs_within(&current.holds, prefix)
+            })
+    }
+
+    /// Fails if the changes below `prefix` take the immutable prefixes or the holds that `current`
+    /// has within `granted_prefix` past their limit.
+    pub fn check_prefix_counts(
+        &self,
+        current: &Site,
+        prefix: &CatalogPath,
+        granted_prefix: &CatalogPath,
+    ) -> Result<(), Rejection> {
+        for (new, old, kind) in [
+            (
+                &self.site.immutable_prefixes,
+                &current.immutable_prefixes,
+                "immutable prefixes",
+            ),
+            (&self.site.holds, &current.holds, "holds"),
+        ] {
+            let [new_count, old_count] = [new, old].map(|set| set.iter_within(prefix).count());
+            let added_count = new_count.saturating_sub(old_count);
+            if added_count > 0
+                && old.iter_within(granted_prefix).count() + added_count > MAX_PREFIX_COUNT
+            {
+                return Err(Rejection::Refused(format!(
+                    "{granted_prefix} may have at most {MAX_PREFIX_COUNT} {kind}; name their \
+                     parent directories instead"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `current` with this draft's changes, which are all at or below `prefix`. Nothing
-    /// there may have changed since the draft's base. New nodes get at least `min_date`.
-    pub fn merge_into(self, current: &Site, prefix: Option<&CatalogPath>, min_date: u64) -> Site {
+    /// there may have changed since the draft's base. New nodes get at least `min_date`. `limits`
+    /// is `None` before catalog format 3.
+    pub fn merge_into(
+        self,
+        current: &Site,
+        prefix: Option<&CatalogPath>,
+        min_date: u64,
+        limits: Option<&CommitLimits>,
+    ) -> Site {
         if self.time.is_none() {
             // Such a draft conflicts with every other change.
             return self.site;
@@ -208,7 +326,11 @@ impl Draft {
         let date = (self.date.max(min_date)).max(current.get_latest_date() + 1);
         let mut merged = current.clone();
         for (blob, is_taken_down) in &self.takedowns {
-            set_membership(Arc::make_mut(&mut merged.takedowns), *blob, *is_taken_down);
+            let takedowns = Arc::make_mut(&mut merged.takedowns);
+            match is_taken_down {
+                true => takedowns.insert(*blob),
+                false => takedowns.remove(blob),
+            };
             merged.takedowns_changed_at = date;
         }
         let Some(prefix) = prefix else {
@@ -219,6 +341,7 @@ impl Draft {
             former_contents,
             symlink_targets,
             immutable_prefixes,
+            holds,
             ..
         } = self.site;
         merged.tree.replace_subtree(prefix, tree, self.date, date);
@@ -232,13 +355,14 @@ impl Draft {
             symlink_targets,
             merged.symlink_targets,
         );
-        let inside = immutable_prefixes
-            .iter()
-            .filter(|path| prefix.contains(path));
-        let outside = (current.immutable_prefixes.iter()).filter(|path| !prefix.contains(path));
-        merged.immutable_prefixes = Arc::new(inside.chain(outside).cloned().collect());
+        (merged.immutable_prefixes).replace_within(&immutable_prefixes, prefix);
+        merged.holds.replace_within(&holds, prefix);
         let symlink_paths = self.symlink_paths.iter().map(|(path, ())| path.clone());
-        merged.update_symlink_dates(current, &symlink_paths.collect());
+        let limits = limits.map(|limits| TrackingLimits {
+            own_prefix: limits.granted_prefix.as_ref().unwrap_or(prefix),
+            max_step_count: limits.max_symlink_step_count,
+        });
+        merged.update_symlink_dates(current, &symlink_paths.collect(), limits);
         merged
     }
 }
@@ -247,12 +371,4 @@ impl Draft {
 fn get_final_date(node: &Node, draft_date: u64) -> Option<u64> {
     let is_final = node.date != 0 || node.created != draft_date;
     (matches!(node.kind, Kind::File(..)) && is_final).then(|| node.get_file_date())
-}
-
-fn set_membership<T: Ord>(set: &mut BTreeSet<T>, item: T, is_member: bool) {
-    if is_member {
-        set.insert(item);
-    } else {
-        set.remove(&item);
-    }
 }

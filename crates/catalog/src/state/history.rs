@@ -1,6 +1,6 @@
 //! What paths have held before.
 
-use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, sync::Arc};
 
 use splitkey_store::BlobRef;
 
@@ -9,6 +9,7 @@ use super::{
     path::{push_component, split_path},
     resolve::MAX_SYMLINK_COUNT,
     site::Site,
+    sorted_map::SortedMap,
     tree::{Directory, Kind, Node},
 };
 
@@ -18,7 +19,7 @@ const MAX_HISTORY_STEPS: usize = 20_000;
 const SEVERAL_CONTENTS: u64 = 1;
 const DIRECTORY_FINGERPRINT: u64 = 0;
 
-pub(super) type SymlinkTargets = Arc<BTreeSet<Box<[u8]>>>;
+pub(super) type SymlinkTargets = Arc<SortedMap<Box<[u8]>, ()>>;
 
 /// The last file or directory that was removed from a path or replaced there.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,7 +62,7 @@ impl Site {
 
     pub fn record_symlink_target(&mut self, path: &CatalogPath, target: &[u8]) {
         let mut targets = self.symlink_targets.get(path).cloned().unwrap_or_default();
-        Arc::make_mut(&mut targets).insert(target.into());
+        Arc::make_mut(&mut targets).insert(target.into(), ());
         Arc::make_mut(&mut self.symlink_targets).insert(path.clone(), targets);
     }
 
@@ -106,7 +107,7 @@ impl Site {
     }
 
     /// Tells whether `request_path` may ever have returned anything but `ignored_blob`, and returns
-    /// the number of steps taken.
+    /// the number of steps taken and that of the resolutions left unfinished.
     ///
     /// It resolves the path in every way that it could ever have resolved: each component is taken
     /// both as a directory and as each symlink that has been there. Ignoring when each existed can
@@ -115,9 +116,9 @@ impl Site {
         &self,
         request_path: &[u8],
         ignored_blob: Option<&BlobRef>,
-    ) -> (bool, usize) {
+    ) -> (bool, usize, usize) {
         if self.min_date > 0 {
-            return (true, 0);
+            return (true, 0, 0);
         }
         let ignored_fingerprint = ignored_blob.map(compute_fingerprint);
         let mut step_count = 0;
@@ -127,7 +128,7 @@ impl Site {
             while let Some(name) = remaining_names.pop() {
                 step_count += 1;
                 if step_count + walks.len() > MAX_HISTORY_STEPS {
-                    return (true, step_count);
+                    return (true, step_count, walks.len());
                 }
                 if name == b".." {
                     if path.is_empty() {
@@ -141,7 +142,9 @@ impl Site {
                 if symlink_count < MAX_SYMLINK_COUNT
                     && let Some(targets) = self.symlink_targets.get(&path[..])
                 {
-                    for target in targets.iter() {
+                    // More than `MAX_HISTORY_STEPS` pending walks end the search.
+                    let skipped_count = targets.len().saturating_sub(2 * MAX_HISTORY_STEPS);
+                    for (target, ()) in targets.iter().skip(skipped_count) {
                         let mut names = remaining_names.clone();
                         names.extend(split_path(target).rev());
                         walks.push((path[..parent_length].to_vec(), names, symlink_count + 1));
@@ -157,9 +160,9 @@ impl Site {
             if holds_content
                 || former.is_some_and(|former| Some(former.fingerprint) != ignored_fingerprint)
             {
-                return (true, step_count);
+                return (true, step_count, walks.len());
             }
         }
-        (false, step_count)
+        (false, step_count, 0)
     }
 }

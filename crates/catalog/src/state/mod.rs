@@ -4,8 +4,11 @@ mod command;
 mod draft;
 mod extensions;
 mod format;
+mod generations;
 mod history;
+mod limits;
 mod path;
+mod prefix_set;
 mod publication;
 mod quota;
 mod resolve;
@@ -23,12 +26,16 @@ use std::{
 };
 
 pub use command::{
-    Change, Command, Content, Entry, FileAttributes, Outcome, Provenance, PublicationId, Rejection,
+    Change, Command, CommitRequest, Content, Entry, FileAttributes, Outcome, Provenance,
+    PublicationId, Rejection,
 };
 pub use extensions::*;
 use extensions::{Extensions, ExtensionsV3};
 pub use format::FormatVersion;
-pub use path::{CatalogPath, Escaped, InvalidPath};
+use generations::Generation;
+pub use generations::{Expiry, GenerationSummary, sanitize_description};
+pub use limits::CommitLimits;
+pub use path::{CatalogPath, Escaped, InvalidPath, MAX_PATH_LENGTH};
 use publication::Publication;
 pub use quota::Quota;
 pub use resolve::{Listing, ListingEntry, Resolution, ResolvedFile};
@@ -43,27 +50,6 @@ const MAX_CLOCK_TIME: u64 = 221_845_392_000;
 /// Seconds by which a burst of publishes may take dates ahead of the clock before publishes are
 /// paced. It bounds the dates that a lost generation can have had.
 pub const MAX_DATE_LEAD: u64 = 3600;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GenerationSummary {
-    pub generation: u64,
-    /// Unix time in seconds, by the clock of the origin that proposed the commit.
-    pub published_at: u64,
-    pub description: String,
-    pub change_count: u64,
-    pub totals: Totals,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Generation {
-    summary: GenerationSummary,
-    nonce: u128,
-    /// `None` in catalog format 1.
-    #[serde(skip)]
-    provenance: Option<Provenance>,
-    #[serde(skip)]
-    tree: Tree,
-}
 
 /// The part of the state that a snapshot stores as one record.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -134,7 +120,12 @@ impl CatalogState {
     }
 
     pub fn get_immutable_prefixes(&self) -> &BTreeSet<CatalogPath> {
-        &self.site.immutable_prefixes
+        self.site.immutable_prefixes.as_set()
+    }
+
+    /// Returns the prefixes that the publish of a directory may not change.
+    pub fn get_holds(&self) -> &BTreeSet<CatalogPath> {
+        self.site.holds.as_set()
     }
 
     pub fn get_totals(&self) -> Totals {
@@ -143,26 +134,6 @@ impl CatalogState {
 
     pub fn get_current_tree(&self) -> &Tree {
         &self.site.tree
-    }
-
-    pub fn get_tree(&self, generation: u64) -> Result<&Tree, Rejection> {
-        match self.generations.get(&generation) {
-            Some(retained) => Ok(&retained.tree),
-            None if generation == self.generation => Ok(&self.site.tree),
-            None => Err(Rejection::GenerationNotRetained(generation)),
-        }
-    }
-
-    /// Iterates over the retained generations, oldest first.
-    pub fn iter_generations(&self) -> impl Iterator<Item = &GenerationSummary> {
-        self.generations
-            .iter()
-            .map(|(_, retained)| &retained.summary)
-    }
-
-    /// Returns `None` unless `generation` is retained and was made in catalog format 2.
-    pub fn get_provenance(&self, generation: u64) -> Option<&Provenance> {
-        self.generations.get(&generation)?.provenance.as_ref()
     }
 
     /// Iterates over the open publications, each with the time of its last renewal.
@@ -178,7 +149,8 @@ impl CatalogState {
         Some(&self.coordination.publications.get(&id)?.reserved_blobs)
     }
 
-    /// Changes whenever an earlier count of blob copies may have become invalid.
+    /// Counts the aborted publications. A count of blob copies is valid only for a publication that
+    /// was opened in the epoch of that count or earlier.
     pub fn get_durability_epoch(&self) -> u64 {
         self.coordination.durability_epoch
     }
@@ -190,25 +162,6 @@ impl CatalogState {
     /// Increases with each change of the takedowns.
     pub fn get_takedown_version(&self) -> u64 {
         self.site.takedowns_changed_at
-    }
-
-    /// Visits, at least once, each retained blob that was not retained in `earlier`. With the
-    /// default state as `earlier`, that is every retained blob. Blobs that are taken down are not
-    /// retained.
-    pub fn visit_retained_blobs(&self, earlier: &Self, mut visit: impl FnMut(BlobRef)) {
-        let takedowns = self.get_takedowns();
-        if !earlier.get_takedowns().is_subset(takedowns) {
-            return self.visit_retained_blobs(&Self::default(), visit);
-        }
-        let mut previous = &earlier.site.tree;
-        for (_, retained) in self.generations.iter_after(&earlier.generation) {
-            retained.tree.visit_added_blobs(previous, |blob| {
-                if !takedowns.contains(&blob) {
-                    visit(blob);
-                }
-            });
-            previous = &retained.tree;
-        }
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
@@ -238,23 +191,21 @@ impl CatalogState {
                 time,
                 description,
             } => {
-                if let Some(outcome) = self.get_outcome(id) {
-                    return outcome;
-                }
-                if durability_epoch != self.coordination.durability_epoch {
-                    return Err(Rejection::DurabilityEpochChanged);
-                }
-                self.commit_publication(id, batch_count, time, description)?;
+                return self.commit_publication(CommitRequest {
+                    id,
+                    batch_count,
+                    durability_epoch,
+                    time,
+                    description,
+                    limits: CommitLimits::default(),
+                });
             }
+            Command::CommitWithLimits(request) => return self.commit_publication(request),
             Command::Abort { id } => self.abort_publication(id),
             Command::ExpireGenerations { oldest_retained } => {
-                let generations = Arc::make_mut(&mut self.generations);
-                while let Some(&(oldest, _)) = generations.iter().next()
-                    && oldest < oldest_retained.min(self.generation)
-                {
-                    generations.remove(&oldest);
-                }
+                self.expire_generations_before(oldest_retained)
             }
+            Command::ExpireListedGenerations(expiries) => self.expire_listed_generations(expiries),
             Command::Revoke { edge } => {
                 Arc::make_mut(&mut Arc::make_mut(&mut self.coordination).revoked_edges)
                     .insert(edge);

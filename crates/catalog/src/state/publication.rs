@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Change, FormatVersion, Generation, GenerationSummary,
+    CatalogPath, CatalogState, Change, CommitRequest, FormatVersion, Generation, GenerationSummary,
     MAX_CLOCK_TIME, Outcome, Provenance, PublicationId, Quota, Rejection, draft::Draft,
 };
 
@@ -43,6 +43,9 @@ pub(super) struct PublicationDetails {
     opened_at: u64,
     phase: Phase,
     quota: Option<Quota>,
+    /// The durability epoch at `Begin`. `None` before catalog format 3.
+    #[serde(skip)]
+    pub opened_in_epoch: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -89,9 +92,17 @@ impl Publication {
     }
 }
 
-/// `None` stands for catalog format 1, where everything conflicts.
-fn is_conflict(left: Option<&Provenance>, right: Option<&Provenance>) -> bool {
-    (left.zip(right)).is_none_or(|(left, right)| left.overlaps(right.prefix.as_ref()))
+/// `None` stands for catalog format 1, where everything conflicts. From format 3, takedowns conflict
+/// with each other, so that a delayed commit cannot undo a later one.
+fn is_conflict(
+    left: Option<&Provenance>,
+    right: Option<&Provenance>,
+    format: FormatVersion,
+) -> bool {
+    (left.zip(right)).is_none_or(|(left, right)| {
+        left.overlaps(right.prefix.as_ref())
+            || (format >= FormatVersion::THIRD && left.prefix == right.prefix)
+    })
 }
 
 impl CatalogState {
@@ -137,9 +148,13 @@ impl CatalogState {
         {
             return Some(Ok(*generation));
         }
-        let next = id.base_generation.saturating_add(1);
-        (next <= self.generation && self.generations.get(&next).is_none())
-            .then_some(Err(Rejection::GenerationNotRetained(next)))
+        let mut unchanged_commits = self.extensions_v3.unchanged_commits.iter();
+        if let Some((_, generation)) = unchanged_commits.find(|(nonce, _)| *nonce == id.nonce) {
+            return Some(Ok(*generation));
+        }
+        let retained_count = self.generations.iter_after(&id.base_generation).count() as u64;
+        (retained_count < self.generation.saturating_sub(id.base_generation))
+            .then(|| Err(Rejection::GenerationNotRetained(id.base_generation + 1)))
     }
 
     fn copy_publication(&self, id: PublicationId) -> Result<Publication, Rejection> {
@@ -179,8 +194,13 @@ impl CatalogState {
             })
         });
         if id.base_generation > self.generation
-            || (self.generations.iter_after(&id.base_generation))
-                .any(|(_, later)| is_conflict(later.provenance.as_ref(), provenance.as_ref()))
+            || (self.generations.iter_after(&id.base_generation)).any(|(_, later)| {
+                is_conflict(
+                    later.provenance.as_ref(),
+                    provenance.as_ref(),
+                    self.format_version,
+                )
+            })
         {
             return Err(self.describe_conflict(id));
         }
@@ -197,6 +217,7 @@ impl CatalogState {
                 opened_at,
                 phase: Phase::Staging,
                 quota,
+                opened_in_epoch: (self.has_third_format()).then_some(self.get_durability_epoch()),
             }),
             ..Publication::default()
         };
@@ -265,8 +286,14 @@ impl CatalogState {
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
         let (mut blobs, mut path_count) = (Vec::new(), 0);
+        let is_archive = (publication.get_provenance()).is_some_and(|own| own.is_archive);
+        let mut removed_count = 0;
         for change in changes.iter() {
             let result = (change.check_scope(publication.get_provenance()))
+                .and_then(|()| match self.has_third_format() {
+                    true => draft.check_change(change, is_archive, &mut removed_count),
+                    false => Ok(()),
+                })
                 .and_then(|()| publication.apply_change(&mut draft, change, &mut path_count));
             // The publisher cannot continue, and may never send its `Abort`.
             if result.is_err() && publication.details.is_some() {
@@ -287,44 +314,93 @@ impl CatalogState {
         self.store_publication(id, publication)
     }
 
-    pub(super) fn commit_publication(
-        &mut self,
+    /// Fails if publication `id` may have been aborted and reopened since `counted_epoch`, in which
+    /// its blob copies were counted.
+    fn check_durability_epoch(
+        &self,
         id: PublicationId,
-        batch_count: usize,
-        time: u64,
-        description: String,
+        counted_epoch: u64,
     ) -> Result<(), Rejection> {
+        let publication = self.coordination.publications.get(&id);
+        let current_epoch = self.get_durability_epoch();
+        let opened_in_epoch = publication.and_then(|own| own.details.as_ref()?.opened_in_epoch);
+        (opened_in_epoch.unwrap_or(current_epoch)..=current_epoch)
+            .contains(&counted_epoch)
+            .then_some(())
+            .ok_or(Rejection::DurabilityEpochChanged)
+    }
+
+    /// Ends publication `id`, and makes those that overlap it conflict. That also follows a commit
+    /// without changes, which their delayed commits would otherwise undo.
+    fn close_publication(&mut self, id: PublicationId, provenance: Option<&Provenance>) {
+        self.release_abandoned_publications(provenance);
+        let publications = &mut Arc::make_mut(&mut self.coordination).publications;
+        publications.remove(&id);
+        for other in publications.values_mut() {
+            if other.draft.is_some()
+                && is_conflict(other.get_provenance(), provenance, self.format_version)
+            {
+                Arc::make_mut(other).discard_draft(Phase::Conflicted);
+            }
+        }
+    }
+
+    pub(super) fn commit_publication(&mut self, request: CommitRequest) -> Outcome {
+        let CommitRequest {
+            id,
+            batch_count,
+            durability_epoch,
+            time,
+            description,
+            limits,
+        } = request;
+        if let Some(outcome) = self.get_outcome(id) {
+            return outcome;
+        }
+        self.check_durability_epoch(id, durability_epoch)?;
         let publication = self.copy_publication(id)?;
         let provenance = publication.get_provenance().cloned();
+        let prefix = (provenance.as_ref()).and_then(|provenance| provenance.prefix.as_ref());
         let staged_count = publication.batches.len();
         if batch_count != staged_count {
             return Err(Rejection::BatchMismatch { staged_count });
         }
         let draft = publication.draft.ok_or(self.describe_conflict(id))?;
-        (Arc::make_mut(&mut self.coordination).publications).remove(&id);
+        if self.has_third_format() {
+            if !draft.differs_from(&self.site, prefix) {
+                self.close_publication(id, provenance.as_ref());
+                let commits = Arc::make_mut(&mut self.extensions_v3.unchanged_commits);
+                commits.push_front((id.nonce, self.generation));
+                commits.truncate(MAX_PUBLICATION_COUNT);
+                return Ok(self.generation);
+            }
+            if let Some(prefix) = prefix {
+                let granted_prefix = limits.granted_prefix.as_ref().unwrap_or(prefix);
+                draft.check_prefix_counts(&self.site, prefix, granted_prefix)?;
+            }
+            if self.get_latest_date() >= limits.max_date {
+                return Err(Rejection::DateLimitReached);
+            }
+        }
+        self.close_publication(id, provenance.as_ref());
         // The others have not reserved the blob that is no longer taken down.
-        let conflicts_with_all = draft.lifts_takedown();
+        if draft.lifts_takedown() {
+            let others = Arc::make_mut(&mut self.coordination)
+                .publications
+                .values_mut();
+            for other in others.filter(|other| other.draft.is_some()) {
+                Arc::make_mut(other).discard_draft(Phase::Conflicted);
+            }
+        }
         let renewed_at = publication.renewed_at.min(MAX_CLOCK_TIME);
         let min_date = if renewed_at > publication.date + MAX_DATE_AGE {
             renewed_at
         } else {
             0
         };
-        let prefix = (provenance.as_ref()).and_then(|provenance| provenance.prefix.as_ref());
-        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date));
+        let limits = self.has_third_format().then_some(&limits);
+        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, limits));
         self.generation += 1;
-
-        self.release_abandoned_publications(provenance.as_ref());
-        for other in Arc::make_mut(&mut self.coordination)
-            .publications
-            .values_mut()
-        {
-            if other.draft.is_some()
-                && (conflicts_with_all || is_conflict(other.get_provenance(), provenance.as_ref()))
-            {
-                Arc::make_mut(other).discard_draft(Phase::Conflicted);
-            }
-        }
         let retained = Generation {
             summary: GenerationSummary {
                 generation: self.generation,
@@ -338,9 +414,10 @@ impl CatalogState {
             nonce: id.nonce,
             provenance,
             tree: self.site.tree.clone(),
+            retained_prefix: CatalogPath::default(),
         };
         Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(retained));
-        Ok(())
+        Ok(self.generation)
     }
 
     /// Only the latest abandoned publication of an archive keeps its reservations.

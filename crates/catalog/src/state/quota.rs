@@ -13,9 +13,20 @@ pub struct Quota {
     /// For all open publications of the author together.
     pub max_staged_paths: u64,
     /// The author's generations published at or after `counted_since`, with its open publications.
+    /// Only the log entries of release 0.2.0 limit them.
     pub max_recent_generations: u64,
     /// Unix time in seconds.
     pub counted_since: u64,
+}
+
+impl Quota {
+    pub fn new(max_staged_paths: u64) -> Self {
+        Self {
+            max_staged_paths,
+            max_recent_generations: u64::MAX,
+            counted_since: u64::MAX,
+        }
+    }
 }
 
 impl CatalogState {

@@ -83,6 +83,8 @@ pub(super) struct Walk<'a> {
     pub changed_at: u64,
     pub symlink_count: usize,
     pub detour: Option<Detour>,
+    /// Components that the walk may still follow.
+    remaining_step_count: usize,
 }
 
 impl<'a> Walk<'a> {
@@ -94,6 +96,7 @@ impl<'a> Walk<'a> {
             changed_at: site.min_date,
             symlink_count: 0,
             detour: None,
+            remaining_step_count: usize::MAX,
         }
     }
 
@@ -108,9 +111,19 @@ impl<'a> Walk<'a> {
         self.follow_components(path, 0).map(|()| self)
     }
 
+    /// Like [`Self::follow_path`], and subtracts the components that it follows from `step_count`.
+    /// If that reaches zero, `None` says nothing about `path`.
+    pub fn follow_limited_path(mut self, path: &[u8], step_count: &mut usize) -> Option<Self> {
+        self.remaining_step_count = *step_count;
+        let result = self.follow_components(path, 0);
+        *step_count = std::mem::replace(&mut self.remaining_step_count, usize::MAX);
+        result.map(|()| self)
+    }
+
     /// `depth` counts the symlinks whose targets `path` is nested in.
     fn follow_components(&mut self, path: &[u8], depth: usize) -> Option<()> {
         for name in split_path(path) {
+            self.remaining_step_count = self.remaining_step_count.checked_sub(1)?;
             if self.file.is_some() {
                 return None;
             }
@@ -138,6 +151,9 @@ impl<'a> Walk<'a> {
                     if self.symlink_count > MAX_SYMLINK_COUNT || target.starts_with(b"/") {
                         return None;
                     }
+                    // Components that `split_path` skips take time too.
+                    self.remaining_step_count =
+                        self.remaining_step_count.saturating_sub(target.len() / 32);
                     match &mut self.detour {
                         Some(detour) => detour.has_nested_symlink |= depth <= detour.suffix_depth,
                         None if node.is_transparent() => {}

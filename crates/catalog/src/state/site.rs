@@ -7,6 +7,7 @@ use splitkey_store::BlobRef;
 use super::{
     CatalogPath, Tree,
     history::{FormerContent, SymlinkTargets},
+    prefix_set::PrefixSet,
     sorted_map::SortedMap,
     symlink_dates::SymlinkDates,
 };
@@ -20,7 +21,9 @@ pub(super) struct Site {
     /// Every target that a symlink at the path has had, including the current one.
     pub symlink_targets: Arc<SortedMap<CatalogPath, SymlinkTargets>>,
     pub symlink_dates: Arc<SortedMap<CatalogPath, Arc<SymlinkDates>>>,
-    pub immutable_prefixes: Arc<BTreeSet<CatalogPath>>,
+    pub immutable_prefixes: PrefixSet,
+    /// Where the publish of an archive may change nothing.
+    pub holds: PrefixSet,
     /// Content that no path returns, in whichever generation.
     pub takedowns: Arc<BTreeSet<BlobRef>>,
     /// No listing has an earlier date.
@@ -36,13 +39,11 @@ impl Site {
     }
 
     pub fn is_immutable(&self, path: &[u8]) -> bool {
-        self.immutable_prefixes
-            .iter()
-            .any(|prefix| prefix.strip_from(path).is_some())
+        self.immutable_prefixes.find_containing(path).is_some()
     }
 
     /// The parents of a prefix count, because a symlink in their place would redirect it.
     pub fn overlaps_immutable_prefix(&self, path: &CatalogPath) -> bool {
-        (self.immutable_prefixes.iter()).any(|prefix| prefix.overlaps(path))
+        self.immutable_prefixes.find_overlapping(path).is_some()
     }
 }

@@ -17,6 +17,7 @@ use super::{
     CatalogPath, CatalogState, Coordination, Entry, Extensions, ExtensionsV3, FormatVersion,
     Generation, Provenance, PublicationId, Tree,
     history::{FormerContent, SymlinkTargets},
+    prefix_set::PrefixSet,
     publication::PublicationDetails,
     symlink_dates::SymlinkDate,
     tree::{Kind, Node},
@@ -38,9 +39,9 @@ enum Record<'a> {
         modified: u64,
     },
     FormerContent([u8; 8], [u8; 8]),
-    SymlinkTargets(CatalogPath, SymlinkTargets),
+    SymlinkTargets(CatalogPath, Vec<Box<[u8]>>),
     End {
-        immutable_prefixes: Arc<BTreeSet<CatalogPath>>,
+        immutable_prefixes: PrefixSet,
         coordination: Arc<Coordination>,
     },
     /// Applies to the next `Node`.
@@ -63,6 +64,11 @@ enum Record<'a> {
     },
     Extensions(Box<Extensions>),
     ExtensionsV3(Box<ExtensionsV3>),
+    /// Applies to the next `Generation`.
+    RetainedPrefix(CatalogPath),
+    /// Applies to the previous `PublicationDetails`.
+    OpenedInEpoch(u64),
+    Holds(PrefixSet),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +84,7 @@ struct LoadContext {
     path: Vec<u8>,
     node_details: (u64, Option<[u8; 32]>),
     provenance: Option<Provenance>,
+    retained_prefix: CatalogPath,
     symlink_path: CatalogPath,
     publication_details: Vec<(PublicationId, PublicationDetails)>,
 }
@@ -158,6 +165,9 @@ impl CatalogState {
             if let Some(provenance) = &retained.provenance {
                 writer.write_record(&Record::Provenance(provenance.clone()))?;
             }
+            if !retained.retained_prefix.is_root() {
+                writer.write_record(&Record::RetainedPrefix(retained.retained_prefix.clone()))?;
+            }
             writer.write_record(&Record::Generation {
                 generation: Generation::clone(retained),
                 modified: retained.tree.0.modified,
@@ -179,10 +189,14 @@ impl CatalogState {
         for (id, publication) in &self.coordination.publications {
             if let Some(details) = &publication.details {
                 writer.write_record(&Record::PublicationDetails(*id, details.clone()))?;
+                if let Some(epoch) = details.opened_in_epoch {
+                    writer.write_record(&Record::OpenedInEpoch(epoch))?;
+                }
             }
         }
         for (path, targets) in self.site.symlink_targets.iter() {
-            writer.write_record(&Record::SymlinkTargets(path.clone(), targets.clone()))?;
+            let targets = targets.iter().map(|(target, ())| target.clone()).collect();
+            writer.write_record(&Record::SymlinkTargets(path.clone(), targets))?;
         }
         if self.format_version >= FormatVersion::SECOND {
             writer.write_record(&Record::Site {
@@ -193,6 +207,7 @@ impl CatalogState {
             writer.write_record(&Record::Extensions(self.extensions.clone().into()))?;
         }
         if self.has_third_format() {
+            writer.write_record(&Record::Holds(self.site.holds.clone()))?;
             writer.write_record(&Record::ExtensionsV3(self.extensions_v3.clone().into()))?;
         }
         writer.write_record(&Record::End {
@@ -268,6 +283,7 @@ impl CatalogState {
             } => {
                 Arc::make_mut(&mut site.tree.0).modified = modified;
                 generation.provenance = context.provenance.take();
+                generation.retained_prefix = std::mem::take(&mut context.retained_prefix);
                 generation.tree = site.tree.clone();
                 self.generation = generation.summary.generation;
                 Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(generation));
@@ -283,7 +299,11 @@ impl CatalogState {
                 Arc::make_mut(&mut site.former_contents)
                     .insert(path_hash, FormerContent { fingerprint, date });
             }
-            Record::SymlinkTargets(path, targets) => {
+            Record::SymlinkTargets(path, stored_targets) => {
+                let mut targets = SymlinkTargets::default();
+                for target in stored_targets {
+                    Arc::make_mut(&mut targets).insert(target, ());
+                }
                 Arc::make_mut(&mut site.symlink_targets).insert(path, targets);
             }
             Record::NodeDetails { date, sha256 } => context.node_details = (date, sha256),
@@ -310,6 +330,11 @@ impl CatalogState {
             }
             Record::Extensions(extensions) => self.extensions = *extensions,
             Record::ExtensionsV3(extensions) => self.extensions_v3 = *extensions,
+            Record::RetainedPrefix(prefix) => context.retained_prefix = prefix,
+            Record::OpenedInEpoch(epoch) => {
+                context.publication_details.last_mut()?.1.opened_in_epoch = Some(epoch)
+            }
+            Record::Holds(holds) => site.holds = holds,
             Record::End {
                 immutable_prefixes,
                 coordination,

@@ -22,6 +22,13 @@ impl<K, V> Default for SortedMap<K, V> {
     }
 }
 
+impl<K: Ord + Clone, V: Clone + PartialEq> PartialEq for SortedMap<K, V> {
+    fn eq(&self, other: &Self) -> bool {
+        self.zip_unshared(other)
+            .all(|(_, left, right)| left == right)
+    }
+}
+
 impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
     const MAX_CHUNK_LENGTH: usize = MAX_CHUNK_SIZE / size_of::<(K, V)>();
 

@@ -9,6 +9,10 @@
 //! - Any other path has its change date. These can be infinitely many, so some are not compared.
 //!
 //! A record counts only while the path's change date is the recorded one.
+//!
+//! A symlink is *tracked* while it has a map of such records. Without one, all of its paths have their
+//! change dates, so a commit that reaches its [`TrackingLimits`] can drop the maps that it has not
+//! brought up to date.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -16,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CatalogPath,
+    limits::MAX_PREFIX_COUNT,
     path::push_component,
     resolve::{Detour, Walk},
     site::Site,
@@ -28,6 +33,17 @@ use super::{
 const MAX_STEP_COUNT: usize = 200_000;
 /// Symlinks to directories that are entered below the symlink itself. They can form loops.
 const MAX_NESTED_SYMLINK_COUNT: usize = 1;
+/// Components in the resolution of a tracked symlink's own path, which every commit repeats.
+const MAX_RESOLUTION_STEP_COUNT: usize = 64;
+/// The cost of a path that is compared by resolving it, besides its components.
+const STEPS_PER_RESOLVED_PATH: usize = 12;
+
+/// From catalog format 3, these bound all of a commit's work on symlinks.
+pub(super) struct TrackingLimits<'a> {
+    /// Its symlinks are compared first, and at most `MAX_PREFIX_COUNT` of them are tracked.
+    pub own_prefix: &'a CatalogPath,
+    pub max_step_count: usize,
+}
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct SymlinkDate {
@@ -35,8 +51,7 @@ pub(super) struct SymlinkDate {
     date: u64,
 }
 
-/// Keyed by the path below the symlink. A symlink from catalog format 1 has no such map, and all of
-/// its paths have their change dates.
+/// Keyed by the path below the symlink. A symlink from catalog format 1 is not tracked.
 pub(super) type SymlinkDates = SortedMap<Box<[u8]>, SymlinkDate>;
 
 impl Detour {
@@ -76,35 +91,57 @@ impl Site {
 
     /// Carries dates over from `old`, the site before the commit. `changed_paths` are those at
     /// which the commit has put or removed a symlink that needs it.
-    pub fn update_symlink_dates(&mut self, old: &Self, changed_paths: &BTreeSet<CatalogPath>) {
+    pub fn update_symlink_dates(
+        &mut self,
+        old: &Self,
+        changed_paths: &BTreeSet<CatalogPath>,
+        limits: Option<TrackingLimits>,
+    ) {
         let mut comparison = Comparison {
             old,
             path: Vec::new(),
             remaining_step_count: MAX_STEP_COUNT,
+            remaining_total_step_count: limits.as_ref().map(|limits| limits.max_step_count),
+            is_incomplete: false,
             records: Vec::new(),
         };
+        let is_own = |path: &&CatalogPath| {
+            (limits.as_ref()).is_none_or(|limits| limits.own_prefix.contains(path))
+        };
+        let (own_paths, other_paths): (Vec<_>, Vec<_>) =
+            (old.symlink_dates.iter().map(|(path, _)| path))
+                .filter(|path| !changed_paths.contains(*path))
+                .partition(is_own);
+        let mut tracked_count = own_paths.len();
         // Files come first, because the defaults of symlinks depend on their dates.
         for path in changed_paths {
             let node = self.tree.0.get_node(path.as_bytes());
             let (is_present, is_symlink) = (node.is_some(), node.is_some_and(Node::is_symlink));
-            if is_symlink {
+            if is_symlink && (limits.is_none() || tracked_count < MAX_PREFIX_COUNT) {
+                tracked_count += 1;
                 Arc::make_mut(&mut self.symlink_dates).insert(path.clone(), Arc::default());
                 continue;
             }
             Arc::make_mut(&mut self.symlink_dates).remove(path);
-            if is_present {
-                for (path, record) in comparison.compare_path(self, path) {
+            if is_present && !is_symlink {
+                for (path, record) in comparison.compare_path(self, path).unwrap_or_default() {
                     self.set_file_date(&path, record.date);
                 }
             }
         }
-        let unchanged_paths = (old.symlink_dates.iter().map(|(path, _)| path))
-            .filter(|path| !changed_paths.contains(*path));
-        for path in changed_paths.iter().chain(unchanged_paths) {
+        for path in changed_paths.iter().chain(own_paths).chain(other_paths) {
             if self.symlink_dates.get(path).is_none() {
                 continue;
             }
-            let records = comparison.compare_path(self, path);
+            let Some(records) = comparison.compare_path(self, path) else {
+                Arc::make_mut(&mut self.symlink_dates).remove(path);
+                if !changed_paths.contains(path) {
+                    // Listings behind the symlink may show other dates now.
+                    self.takedowns_changed_at =
+                        self.get_latest_date().max(old.get_latest_date() + 1);
+                }
+                continue;
+            };
             if !records.is_empty()
                 && let Some(dates) = Arc::make_mut(&mut self.symlink_dates).get_mut(path)
             {
@@ -128,21 +165,56 @@ struct Comparison<'a> {
     old: &'a Site,
     /// The request path that is being compared.
     path: Vec<u8>,
+    /// For the optional work.
     remaining_step_count: usize,
+    /// For all work. `None` in catalog format 2.
+    remaining_total_step_count: Option<usize>,
+    /// The comparison of the current symlink needed more steps than remained.
+    is_incomplete: bool,
     records: Vec<(Box<[u8]>, SymlinkDate)>,
 }
 
 impl Comparison<'_> {
     /// Returns the dates that differ from their defaults. They are keyed by their suffix if `path`
-    /// is a symlink in `new`, and by their whole path if it was one.
-    fn compare_path(&mut self, new: &Site, path: &CatalogPath) -> Vec<(Box<[u8]>, SymlinkDate)> {
-        let [old_walk, new_walk] =
-            [self.old, new].map(|site| Walk::start(site).follow_path(path.as_bytes()));
-        if let Some(new_walk) = new_walk {
+    /// is a symlink in `new`, and by their whole path if it was one. Returns `None` past a limit.
+    fn compare_path(
+        &mut self,
+        new: &Site,
+        path: &CatalogPath,
+    ) -> Option<Vec<(Box<[u8]>, SymlinkDate)>> {
+        self.is_incomplete = false;
+        let [old_walk, new_walk] = [self.old, new].map(|site| {
+            let mut step_count =
+                (self.remaining_total_step_count).map_or(usize::MAX, |_| MAX_RESOLUTION_STEP_COUNT);
+            let walk = Walk::start(site).follow_limited_path(path.as_bytes(), &mut step_count);
+            self.is_incomplete |= step_count == 0;
+            walk
+        });
+        if let Some(new_walk) = new_walk.filter(|_| !self.is_incomplete) {
             path.as_bytes().clone_into(&mut self.path);
             self.compare_walks(old_walk.as_ref(), &new_walk, 0);
         }
-        std::mem::take(&mut self.records)
+        Some(std::mem::take(&mut self.records)).filter(|_| !self.is_incomplete)
+    }
+
+    /// Subtracts from `remaining_total_step_count`, and returns whether the comparison may continue.
+    fn charge_steps(&mut self, count_steps: impl FnOnce() -> usize) -> bool {
+        if let Some(remaining) = &mut self.remaining_total_step_count {
+            if *remaining > 0 {
+                *remaining = remaining.saturating_sub(count_steps());
+            }
+            self.is_incomplete |= *remaining == 0;
+        }
+        !self.is_incomplete
+    }
+
+    fn follow_child<'a>(&mut self, walk: &Walk<'a>, name: &[u8]) -> Option<Walk<'a>> {
+        let Some(remaining) = &mut self.remaining_total_step_count else {
+            return walk.clone().follow_path(name);
+        };
+        let child = walk.clone().follow_limited_path(name, remaining);
+        self.is_incomplete |= *remaining == 0;
+        child
     }
 
     fn compare_walks(&mut self, old: Option<&Walk>, new: &Walk, nested_count: usize) {
@@ -160,7 +232,8 @@ impl Comparison<'_> {
     /// Both walks have reached one directory in the same way.
     fn compare_changed_children(&mut self, old: &Walk, new: &Walk, nested_count: usize) {
         let (old_directory, new_directory) = (old.get_directory(), new.get_directory());
-        if old_directory.modified == new_directory.modified {
+        let count_steps = || (old_directory.children.len() + new_directory.children.len()) / 32;
+        if old_directory.modified == new_directory.modified || !self.charge_steps(count_steps) {
             return;
         }
         let get_dates = |node: &Node| (node.created, node.get_modified());
@@ -180,6 +253,10 @@ impl Comparison<'_> {
         let is_direct = (new.detour.as_ref()).is_some_and(|detour| !detour.has_nested_symlink);
         let comparable =
             old.filter(|old| is_direct && old.file.is_none() && self.old.has_own_dates(old));
+        let count_children = |walk: &Walk| walk.get_directory().children.len();
+        if !self.charge_steps(|| count_children(new).max(comparable.map_or(0, count_children))) {
+            return;
+        }
         let old_children = comparable.map(|old| old.get_directory().children.iter());
         let mut old_children = old_children.into_iter().flatten().peekable();
         for (name, node) in new.get_directory().children.iter() {
@@ -212,14 +289,18 @@ impl Comparison<'_> {
         if (node.is_symlink() || nested_count > 0) && !self.take_steps(1) {
             return;
         }
-        let Some(child) = new.clone().follow_path(name) else {
+        let path_length = self.path.len() + name.len();
+        if !self.charge_steps(|| STEPS_PER_RESOLVED_PATH + path_length / 16) {
+            return;
+        }
+        let Some(child) = self.follow_child(new, name) else {
             return;
         };
         let nested_count = nested_count + usize::from(node.is_symlink() && child.file.is_none());
         if nested_count <= MAX_NESTED_SYMLINK_COUNT {
             let parent_length = self.path.len();
             push_component(&mut self.path, name);
-            let old_child = old.and_then(|old| old.clone().follow_path(name));
+            let old_child = old.and_then(|old| self.follow_child(old, name));
             self.compare_walks(old_child.as_ref(), &child, nested_count);
             self.path.truncate(parent_length);
         }
@@ -263,7 +344,11 @@ impl Comparison<'_> {
         if !self.take_steps(1) {
             return true;
         }
-        let (has_held_content, step_count) = self.old.has_held_content(&self.path, None);
+        let (has_held_content, mut step_count, unfinished_count) =
+            self.old.has_held_content(&self.path, None);
+        if self.remaining_total_step_count.is_some() {
+            step_count += unfinished_count;
+        }
         self.take_steps(step_count / 16);
         has_held_content
     }

@@ -1,6 +1,6 @@
 //! Persistent directory tree. Generations share everything that did not change between them.
 
-use std::{num::NonZeroU32, ops::ControlFlow, sync::Arc};
+use std::{collections::HashSet, num::NonZeroU32, ops::ControlFlow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
@@ -351,6 +351,20 @@ impl Tree {
         Arc::make_mut(&mut self.0).set_node(prefix.as_bytes(), node, parent_date);
     }
 
+    /// Takes the node at `prefix`, which is not the root, from `source`, and changes no date. A
+    /// parent of `prefix` that is not a directory is replaced.
+    pub(super) fn copy_subtree(&mut self, prefix: &CatalogPath, source: &Self) {
+        let root = Arc::make_mut(&mut self.0);
+        for parent in prefix.iter_ancestors() {
+            if (root.get_node(parent.as_bytes())).is_some_and(|node| node.as_directory().is_none())
+            {
+                root.set_node(parent.as_bytes(), None, 0);
+            }
+        }
+        let node = source.0.get_node(prefix.as_bytes()).cloned();
+        root.set_node(prefix.as_bytes(), node, 0);
+    }
+
     fn get_directory(&self, path: &CatalogPath) -> Option<&Arc<Directory>> {
         if path.is_root() {
             return Some(&self.0);
@@ -411,6 +425,30 @@ impl Tree {
                 }
                 ControlFlow::<()>::Continue(())
             });
+    }
+
+    /// Returns the first `max_count` paths after path `after` whose content is among `blobs`.
+    pub fn find_paths(
+        &self,
+        blobs: &HashSet<BlobRef>,
+        after: &CatalogPath,
+        max_count: usize,
+    ) -> Vec<CatalogPath> {
+        let (after, mut paths) = (Vec::from_iter(split_path(after.as_bytes())), Vec::new());
+        let mut visit = |path: &[u8], _: Option<&Node>, node: Option<&Node>| {
+            if let Some(Kind::File(blob, _)) = node.map(|node| &node.kind)
+                && blobs.contains(blob)
+            {
+                paths.push(CatalogPath::from_tree(path));
+            }
+            match paths.len() < max_count {
+                true => ControlFlow::Continue(()),
+                false => ControlFlow::Break(()),
+            }
+        };
+        let _ =
+            (self.0).visit_differences(&Directory::default(), &mut Vec::new(), &after, &mut visit);
+        paths
     }
 
     pub fn find_expired_paths(&self, now: u64) -> ExpiredPaths {

@@ -71,23 +71,23 @@ impl PublishedBlobs {
         });
         let blobs = Self(index.clone());
         splitkey_link::spawn_supervised(async move {
-            let (mut rebuild_at_count, mut rebuilt_at, mut indexed_oldest) =
+            let (mut rebuild_at_count, mut rebuilt_at, mut indexed_expiry_version) =
                 (0, Instant::now(), None);
             while !matches!(
                 timeout(EXPIRY_CHECK_INTERVAL, states.changed()).await,
                 Ok(Err(_))
             ) {
-                let oldest =
-                    (states.borrow().iter_generations().next()).map(|oldest| oldest.generation);
+                let expiry_version = Some(states.borrow().get_expiry_version());
                 index.add_new_generations().await;
                 if index.fingerprints.load().count_blobs() > rebuild_at_count
-                    || (oldest != indexed_oldest && rebuilt_at.elapsed() >= EXPIRY_CHECK_INTERVAL)
+                    || (expiry_version != indexed_expiry_version
+                        && rebuilt_at.elapsed() >= EXPIRY_CHECK_INTERVAL)
                 {
                     if rebuild_at_count > 0 {
                         index.remove_expired_blobs().await;
                     }
                     rebuild_at_count = 2 * index.fingerprints.load().count_blobs().max(1);
-                    (rebuilt_at, indexed_oldest) = (Instant::now(), oldest);
+                    (rebuilt_at, indexed_expiry_version) = (Instant::now(), expiry_version);
                 }
             }
         });

@@ -1,5 +1,6 @@
 //! Handlers of the [publishing protocol](splitkey_admin_api::publishing).
 
+mod commit;
 mod publications;
 mod queries;
 mod transfers;
@@ -17,7 +18,7 @@ use splitkey_link::{
 };
 use splitkey_store::BlobRef;
 
-pub(super) use self::publications::commit_publication;
+pub(super) use self::commit::{CommitQueue, commit_publication};
 use super::Replicator;
 
 #[derive(Debug, thiserror::Error)]
@@ -141,7 +142,10 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::get_capabilities)
         .add_handler(queries::get_history)
         .add_handler(queries::get_provenances)
+        .add_handler(queries::get_retained_prefixes)
+        .add_handler(queries::get_holds)
         .add_handler(queries::get_takedowns)
+        .add_handler(queries::find_paths)
         .add_handler(queries::get_directory_hashes)
         .add_handler(queries::get_entries)
         .add_handler(queries::get_attributes)
@@ -149,7 +153,6 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(transfers::find_missing)
         .add_handler(transfers::get_lost_blobs)
         .add_handler(transfers::check_space)
-        .add_handler(publications::begin)
         .add_handler(publications::begin_scoped)
         .add_handler(publications::stage)
         .add_handler(publications::replicate)

@@ -1,27 +1,18 @@
 //! Requests that take a publication from its beginning to its end.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
     Command,
-    state::{CatalogPath, MAX_DATE_LEAD, Provenance, PublicationId, Quota, Rejection},
+    state::{
+        CatalogPath, Change, Content, MAX_PATH_LENGTH, Provenance, PublicationId, Quota, Rejection,
+    },
 };
 use splitkey_store::BlobRef;
 
-use super::{Context, Replicator, Reply, RequestError};
-use crate::clock::read_time_bounds;
+use super::{Context, Reply, RequestError, commit_publication};
 
-/// Batches of reserved blobs whose copies a commit counts at once.
-const COMMIT_CONCURRENCY: usize = 8;
-/// Each commit advances dates by a second, so this pause lets the clock catch up. It is bounded,
-/// because a wrong clock must not stop publishing.
-const MAX_COMMIT_DELAY_SECONDS: u64 = 2;
-
-/// The part of `max_generations` that one publisher may fill within `minimum_retention`. By default
-/// it allows a publish every 5 minutes.
-const PUBLISHER_GENERATION_PERCENT: u64 = 60;
 /// On a full disk a proposal fails after this time, instead of after the catalog's commit timeout.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -53,19 +44,8 @@ impl Context {
 
     /// Returns `None` for an administrator.
     fn create_quota(&self) -> Option<Quota> {
-        let config = &self.replicator.0.config;
-        let is_root = |prefix: &String| CatalogPath::parse(prefix).is_ok_and(|path| path.is_root());
-        let share = (config.max_generations).saturating_mul(PUBLISHER_GENERATION_PERCENT);
-        Some(Quota {
-            max_staged_paths: config.max_staged_paths,
-            // With the prefix `/`, no archive belongs to another.
-            max_recent_generations: if self.peer.get_prefixes()?.iter().any(is_root) {
-                u64::MAX
-            } else {
-                share.div_ceil(100).max(1)
-            },
-            counted_since: get_unix_time().saturating_sub(config.minimum_retention.as_secs()),
-        })
+        self.peer.get_prefixes()?;
+        Some(Quota::new(self.replicator.0.config.max_staged_paths))
     }
 
     async fn propose(&self, command: Command) -> Result<u64, RequestError> {
@@ -92,13 +72,6 @@ fn limit_time(publisher_time: u64) -> u64 {
     publisher_time.min(get_unix_time())
 }
 
-pub(super) async fn begin(context: Context, Begin { id, time }: Begin) -> Reply<Begin> {
-    let provenance = context.create_provenance(Some(CatalogPath::default()), false)?;
-    let (time, quota) = (limit_time(time), context.create_quota());
-    let command = (context.replicator).create_begin_command(id, time, provenance, quota);
-    context.propose(command).await
-}
-
 pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Reply<BeginScoped> {
     let BeginScoped {
         id,
@@ -118,12 +91,32 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
         .await
 }
 
+/// Bounds the time for which responses wait while every origin applies `changes`.
+fn check_batch(changes: &[Change]) -> Result<(), Rejection> {
+    for change in changes {
+        if let Some((path, entry)) = change.get_path().zip(change.get_entry())
+            && matches!(&entry.content, Content::Symlink(target) if target.len() > MAX_PATH_LENGTH)
+        {
+            return Err(Rejection::Refused(format!(
+                "the target of symlink {path} is longer than {MAX_PATH_LENGTH} bytes"
+            )));
+        }
+    }
+    if split_changes(changes).len() > 1 {
+        return Err(Rejection::Refused(format!(
+            "a batch may have at most {BATCH_LENGTH} changes and {MAX_BATCH_SIZE} bytes of names"
+        )));
+    }
+    Ok(())
+}
+
 pub(super) async fn stage(context: Context, request: Stage) -> Reply<Stage> {
     let Stage {
         id,
         batch_index,
         changes,
     } = request;
+    check_batch(&changes)?;
     context
         .propose(Command::Stage {
             id,
@@ -155,60 +148,9 @@ pub(super) async fn replicate(context: Context, request: Replicate) -> Reply<Rep
 }
 
 pub(super) async fn commit(context: Context, request: Commit) -> Reply<Commit> {
-    commit_publication(&context.replicator, request).await
-}
-
-/// Counts the copies afresh: since the upload, a voter may have returned with an older disk.
-pub(crate) async fn commit_publication(replicator: &Replicator, request: Commit) -> Reply<Commit> {
-    let Commit {
-        id,
-        batch_count,
-        description,
-    } = request;
-    let catalog = &replicator.0.catalog;
-    let latest_date = catalog.subscribe().borrow().get_latest_date();
-    let excess_lead = (latest_date + 1).saturating_sub(get_unix_time() + MAX_DATE_LEAD);
-    if excess_lead > 0 {
-        tokio::time::sleep(Duration::from_secs(
-            excess_lead.min(MAX_COMMIT_DELAY_SECONDS),
-        ))
-        .await;
-    }
-    let started_at = Instant::now();
-    let (state, time_bounds) = tokio::join!(catalog.read_barrier(), read_time_bounds(replicator));
-    let state = state?;
-    if let Some(outcome) = state.get_outcome(id) {
-        return Ok(outcome?);
-    }
-    let view = replicator.get_cluster_view();
-    let batches = (state.get_reserved_blobs(id)).ok_or(Rejection::UnknownPublication)?;
-    futures::stream::iter(batches.to_vec())
-        .map(Ok)
-        .try_for_each_concurrent(COMMIT_CONCURRENCY, |blobs| {
-            replicator.store_on_majority(&view, blobs)
-        })
-        .await?;
-    let command = Command::Commit {
-        id,
-        batch_count,
-        durability_epoch: state.get_durability_epoch(),
-        // The previous generation's retention counts from this time, so it must not be too early.
-        // Origins of release 0.1.0 do not report their clocks.
-        time: time_bounds.map_or_else(get_unix_time, |bounds| {
-            bounds.latest + started_at.elapsed().as_secs()
-        }),
-        description,
-    };
-    match catalog
-        .propose_for_voters(command, view.voters_version)
-        .await?
-    {
-        // No verdict on the publication: the caller repeats the request.
-        Err(rejection @ Rejection::DurabilityEpochChanged) => {
-            Err(RequestError::from_transient(rejection))
-        }
-        outcome => Ok(outcome?),
-    }
+    let prefixes = context.peer.get_prefixes().into_iter().flatten();
+    let granted_prefixes = Vec::from_iter(prefixes.flat_map(CatalogPath::parse));
+    commit_publication(&context.replicator, request, &granted_prefixes).await
 }
 
 pub(super) async fn abandon(context: Context, Abandon { id }: Abandon) -> Reply<Abandon> {
@@ -220,29 +162,5 @@ pub(super) async fn abort(context: Context, Abort { id }: Abort) -> Reply<Abort>
     match context.read_state().await?.get_outcome(id) {
         None | Some(Err(Rejection::Conflict { .. })) => Ok(None),
         Some(outcome) => Ok(Some(outcome?)),
-    }
-}
-
-impl Replicator {
-    /// Drops `provenance` and `quota` while the catalog has format 1.
-    pub(crate) fn create_begin_command(
-        &self,
-        id: PublicationId,
-        time: u64,
-        provenance: Provenance,
-        quota: Option<Quota>,
-    ) -> Command {
-        let command = Command::BeginScoped {
-            id,
-            time,
-            provenance,
-            quota,
-        };
-        match self.0.catalog.subscribe().borrow().get_format_version()
-            >= command.get_format_version()
-        {
-            true => command,
-            false => Command::Begin { id, time },
-        }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
     FreshState,
-    state::{FormatVersion, Tree},
+    state::{CatalogPath, FormatVersion, Tree},
 };
 
 use super::{Context, Reply};
@@ -15,8 +15,16 @@ impl Context {
         Ok(self.replicator.0.catalog.read_barrier().await?)
     }
 
-    async fn read_tree(&self, generation: u64) -> Result<Tree, super::RequestError> {
-        Ok(self.read_state().await?.get_tree(generation)?.clone())
+    async fn read_tree(
+        &self,
+        generation: u64,
+        paths: &[CatalogPath],
+    ) -> Result<Tree, super::RequestError> {
+        Ok(self
+            .read_state()
+            .await?
+            .get_tree_for_paths(generation, paths)?
+            .clone())
     }
 }
 
@@ -59,6 +67,34 @@ pub(super) async fn get_provenances(
     )
 }
 
+pub(super) async fn get_retained_prefixes(
+    context: Context,
+    _: GetRetainedPrefixes,
+) -> Reply<GetRetainedPrefixes> {
+    let state = context.read_state().await?;
+    let prefixes = state.iter_generations().filter_map(|summary| {
+        let prefix = state.get_retained_prefix(summary.generation)?;
+        (!prefix.is_root()).then(|| (summary.generation, prefix.clone()))
+    });
+    Ok(prefixes.collect())
+}
+
+pub(super) async fn get_holds(context: Context, _: GetHolds) -> Reply<GetHolds> {
+    Ok(context.read_state().await?.get_holds().clone())
+}
+
+pub(super) async fn find_paths(context: Context, request: FindPaths) -> Reply<FindPaths> {
+    let FindPaths {
+        generation,
+        blobs,
+        after,
+    } = request;
+    let tree = context.read_state().await?.get_tree(generation)?.clone();
+    let page = (context.replicator)
+        .run_blocking(move |_| tree.find_paths(&blobs.into_iter().collect(), &after, BATCH_LENGTH));
+    Ok(page.await)
+}
+
 pub(super) async fn get_takedowns(context: Context, _: GetTakedowns) -> Reply<GetTakedowns> {
     Ok(context.read_state().await?.get_takedowns().clone())
 }
@@ -67,7 +103,7 @@ pub(super) async fn get_directory_hashes(
     context: Context,
     GetDirectoryHashes { generation, paths }: GetDirectoryHashes,
 ) -> Reply<GetDirectoryHashes> {
-    let tree = context.read_tree(generation).await?;
+    let tree = context.read_tree(generation, &paths).await?;
     let get_hash = move |path| tree.iter_children(&path, b"").map(hash_directory);
     Ok((context.replicator)
         .run_blocking(|_| paths.into_iter().map(get_hash).collect())
@@ -75,7 +111,9 @@ pub(super) async fn get_directory_hashes(
 }
 
 pub(super) async fn get_entries(context: Context, request: GetEntries) -> Reply<GetEntries> {
-    let tree = context.read_tree(request.generation).await?;
+    let tree = context
+        .read_tree(request.generation, &request.paths)
+        .await?;
     Ok(request
         .paths
         .iter()
@@ -87,7 +125,9 @@ pub(super) async fn get_attributes(
     context: Context,
     request: GetAttributes,
 ) -> Reply<GetAttributes> {
-    let tree = context.read_tree(request.generation).await?;
+    let tree = context
+        .read_tree(request.generation, &request.paths)
+        .await?;
     Ok(request
         .paths
         .iter()
@@ -102,7 +142,8 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
         scope,
         after,
     } = request;
-    let tree = context.read_tree(generation).await?;
+    let prefixes = std::slice::from_ref(&prefix);
+    let tree = context.read_tree(generation, prefixes).await?;
     let other_tree = match scope {
         Scope::Children => {
             let after = after.split_last().map_or(&[][..], |(_, name)| name);
@@ -113,7 +154,9 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
                 .collect());
         }
         Scope::Descendants => Tree::default(),
-        Scope::ChangedSince(other_generation) => context.read_tree(other_generation).await?,
+        Scope::ChangedSince(other_generation) => {
+            context.read_tree(other_generation, prefixes).await?
+        }
     };
     let page = context.replicator.run_blocking(move |_| {
         let mut page = Vec::new();

@@ -56,11 +56,7 @@ pub async fn run(
         "{directory:?} is not empty"
     );
 
-    let has_second_format = session.get_capabilities().await?.upgrade_obstacle.is_none();
-    let takedowns = match has_second_format {
-        true => session.call(GetTakedowns {}).await?,
-        false => Default::default(),
-    };
+    let takedowns = session.call(GetTakedowns {}).await?;
     let (mut site_paths, mut disk_paths) = (Vec::new(), Vec::new());
     let mut paths_by_blob: BTreeMap<BlobRef, Vec<PathBuf>> = BTreeMap::new();
     for (site_path, entry) in session
@@ -99,15 +95,12 @@ pub async fn run(
         .download_blobs(&blobs, write_pack)
         .await
         .with_context(|| format!("the export in {directory:?} is incomplete"))?;
-    if has_second_format {
-        let request = |paths| GetAttributes { generation, paths };
-        let attributes = session.call_in_batches(&site_paths, request).await?;
-        for (path, attributes) in disk_paths.iter().zip(attributes) {
-            let modified = Duration::from_secs(attributes.modified.unwrap_or_default());
-            (File::open(path)
-                .and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH + modified)))
+    let request = |paths| GetAttributes { generation, paths };
+    let attributes = session.call_in_batches(&site_paths, request).await?;
+    for (path, attributes) in disk_paths.iter().zip(attributes) {
+        let modified = Duration::from_secs(attributes.modified.unwrap_or_default());
+        (File::open(path).and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH + modified)))
             .with_context(|| format!("cannot set the modification time of {path:?}"))?;
-        }
     }
     Ok(writeln!(
         io::stdout(),

@@ -3,7 +3,8 @@
 use std::io::Write;
 
 use bytesize::ByteSize;
-use splitkey_admin_api::publishing::{GetHistory, GetProvenances};
+use splitkey_admin_api::publishing::{GetHistory, GetHolds, GetProvenances, GetRetainedPrefixes};
+use splitkey_catalog::state::sanitize_description;
 use splitkey_publisher::format_unix_time;
 
 use crate::admin::ConnectionOptions;
@@ -20,16 +21,15 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
     let (generations, immutable_prefixes) = session.call(GetHistory {}).await?;
-    let provenances = match session.get_capabilities().await?.upgrade_obstacle {
-        None => {
-            session
-                .call(GetProvenances {
-                    first_generation: 0,
-                })
-                .await?
-        }
-        Some(_) => Default::default(),
-    };
+    let provenances = session
+        .call(GetProvenances {
+            first_generation: 0,
+        })
+        .await?;
+    let retained_prefixes =
+        (session.call_if_supported(GetRetainedPrefixes {}).await?).unwrap_or_default();
+    let holds = session.call_if_supported(GetHolds {}).await?;
+    let holds = Vec::from_iter(holds.iter().flatten().map(ToString::to_string));
     let get_author = |generation| Some(provenances.get(&generation)?.author.as_str());
     let immutable_prefixes = Vec::from_iter(immutable_prefixes.iter().map(ToString::to_string));
     let mut output = std::io::stdout().lock();
@@ -40,9 +40,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             let mut object = serde_json::json!(summary);
             object["author"] = get_author(summary.generation).into();
             object["prefix"] = prefix.map(ToString::to_string).into();
+            let retained_prefix = retained_prefixes.get(&summary.generation).cloned();
+            object["retained_prefix"] = retained_prefix.unwrap_or_default().to_string().into();
             object
         }));
-        let history = serde_json::json!({"generations": generations, "immutable_prefixes": immutable_prefixes});
+        let history = serde_json::json!({"generations": generations, "immutable_prefixes": immutable_prefixes, "holds": holds});
         return Ok(writeln!(output, "{history:#}")?);
     }
     writeln!(
@@ -50,24 +52,27 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "GENERATION  PUBLISHED              CHANGES      FILES        SIZE  AUTHOR            DESCRIPTION"
     )?;
     for summary in generations {
+        let retained_prefix = retained_prefixes.get(&summary.generation);
         writeln!(
             output,
-            "{:>10}  {}  {:>8}  {:>9}  {:>10}  {:16}  {}",
+            "{:>10}  {}  {:>8}  {:>9}  {:>10}  {:16}  {}{}",
             summary.generation,
             format_unix_time(summary.published_at),
             summary.change_count,
             summary.totals.file_count,
             ByteSize(summary.totals.byte_count).to_string(),
             get_author(summary.generation).unwrap_or("-"),
-            summary.description,
+            retained_prefix.map_or_else(String::new, |prefix| format!("[only {prefix}] ")),
+            sanitize_description(&summary.description),
         )?;
     }
-    if !immutable_prefixes.is_empty() {
-        writeln!(
-            output,
-            "\nImmutable prefixes: {}",
-            immutable_prefixes.join(" ")
-        )?;
+    for (title, prefixes) in [
+        ("Immutable prefixes", immutable_prefixes),
+        ("Held prefixes", holds),
+    ] {
+        if !prefixes.is_empty() {
+            writeln!(output, "\n{title}: {}", prefixes.join(" "))?;
+        }
     }
     Ok(())
 }

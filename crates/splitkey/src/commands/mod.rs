@@ -13,6 +13,7 @@ mod enroll;
 mod export;
 mod get;
 mod history;
+mod hold;
 mod init;
 mod ls;
 mod man_pages;
@@ -68,6 +69,8 @@ pub enum Command {
     Remove(remove::Arguments),
     /// Publish an earlier tree as a new generation
     Rollback(rollback::Arguments),
+    /// Keep `publish` from changing a prefix, or release it
+    Hold(hold::Arguments),
     /// Print or replace the site's roots, redirects and headers
     Settings(settings::Arguments),
     /// Withdraw content at every path, in every generation and from the edges' disks
@@ -120,6 +123,7 @@ impl Command {
             Self::Restart(arguments) => control::run(arguments, daemon::Request::Restart).await,
             Self::Publish(arguments) => publish::run(arguments).await,
             Self::Remove(arguments) => remove::run(arguments).await,
+            Self::Hold(arguments) => hold::run(arguments).await,
             Self::Rollback(arguments) => rollback::run(arguments).await,
             Self::Settings(arguments) => settings::run(arguments).await,
             Self::Takedown(arguments) => takedown::run(arguments).await,

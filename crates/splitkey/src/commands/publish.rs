@@ -1,7 +1,6 @@
 //! `splitkey publish`
 
 use std::{
-    num::NonZeroU32,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -10,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    CommitOptions, Deletion, Exclusions, Hasher, Planner, PublishError, PublishRequest,
+    CommitOptions, Deletion, Hasher, PatternSet, Planner, PublishError, PublishRequest,
     PublishedDirectory, ReplacementOptions, Scanner, SymlinkMapper, build_path_parser,
     publish_plan,
 };
@@ -38,6 +37,9 @@ pub struct Arguments {
     /// Also publish the files and directories that other users may not read
     #[arg(long)]
     include_private: bool,
+    /// Also publish the well-known secrets, such as .git or .htpasswd, that match this rsync pattern
+    #[arg(long, value_name = "PATTERN")]
+    include_secret: Vec<String>,
     /// Neither publish nor delete the paths that match this rsync pattern
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
@@ -78,15 +80,10 @@ pub async fn publish_directory(admin_config: &Path, directory: &Path) -> Result<
 }
 
 impl Arguments {
-    fn get_deletion(&self, now: u64) -> Deletion {
+    fn get_deletion(&self, planner: Planner) -> Deletion {
         match self.delete_after {
             None if !self.delete => Deletion::Never,
-            None | Some(Duration::ZERO) => Deletion::Immediate,
-            Some(delay) => {
-                let time = now.saturating_add(delay.as_secs()).saturating_add(1);
-                let time = u32::try_from(time).ok().and_then(NonZeroU32::new);
-                Deletion::Scheduled(time.unwrap_or(NonZeroU32::MAX))
-            }
+            delay => planner.schedule_deletion(delay.unwrap_or_default()),
         }
     }
 }
@@ -100,7 +97,9 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         immutable,
         ..
     } = &arguments;
-    let exclusions = Exclusions::parse(&arguments.exclude).context("invalid --exclude")?;
+    let exclusions = PatternSet::parse(&arguments.exclude).context("invalid --exclude")?;
+    let included_secrets =
+        PatternSet::parse(&arguments.include_secret).context("invalid --include-secret")?;
     let root = directory
         .canonicalize()
         .with_context(|| format!("cannot read directory {directory:?}"))?;
@@ -110,6 +109,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         root: &root,
         prefix,
         exclusions: &exclusions,
+        included_secrets: &included_secrets,
         symlink_mapper: SymlinkMapper::new(&root, prefix, &arguments.symlink_to),
         includes_private: arguments.include_private,
     };
@@ -128,7 +128,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         hasher
             .hash_files(&mut directories)
             .map_err(PublishError::Local)?;
-        let deletion = arguments.get_deletion(planner.get_latest_time());
+        let deletion = arguments.get_deletion(planner);
         if deletion != Deletion::Never && !directories.iter().any(|directory| directory.has_files())
         {
             return Err(PublishError::InvalidRequest(format!(
@@ -137,7 +137,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             )));
         }
         let mut plan = planner
-            .plan_publish(&directories, &exclusions, deletion, arguments.max_delete)
+            .plan_publish(&directories, &scanner, deletion, arguments.max_delete)
             .await?;
         let set_immutable = |is_immutable| {
             move |path: &CatalogPath| Change::SetImmutable(path.clone(), is_immutable)

@@ -1,5 +1,7 @@
 //! `splitkey rollback`
 
+use std::time::Duration;
+
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{
     CommitOptions, PublishRequest, ReplacementOptions, build_path_parser, publish_plan,
@@ -16,6 +18,12 @@ pub struct Arguments {
     /// Restore only this path of the site; required if several archives have changed since
     #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
     prefix: Option<CatalogPath>,
+    /// Keep serving the paths that the earlier tree lacks for this long, for clients with the newer index
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    delete_after: Option<Duration>,
+    /// Also keep `publish` from changing the prefix, until `splitkey hold --release`
+    #[arg(long, requires = "prefix")]
+    hold: bool,
     #[command(flatten)]
     replacement: ReplacementOptions,
     #[command(flatten)]
@@ -27,6 +35,8 @@ pub async fn run(
         connection,
         generation,
         prefix,
+        delete_after,
+        hold,
         replacement,
         commit,
     }: Arguments,
@@ -43,7 +53,15 @@ pub async fn run(
     };
     let session = connection.connect().await?;
     Ok(publish_plan(&session, &commit, request, async |planner| {
-        planner.plan_rollback(generation, prefix.as_ref()).await
+        let deletion = planner.schedule_deletion(delete_after.unwrap_or_default());
+        let mut plan = planner
+            .plan_rollback(generation, prefix.as_ref(), deletion)
+            .await?;
+        if let Some(prefix) = prefix.as_ref().filter(|_| hold) {
+            plan.changes
+                .push(planner.plan_hold(prefix, Some(generation)).await?);
+        }
+        Ok(plan)
     })
     .await?)
 }

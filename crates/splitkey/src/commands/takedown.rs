@@ -2,7 +2,9 @@
 
 use splitkey_admin_api::publishing::GetTakedowns;
 use splitkey_catalog::state::CatalogPath;
-use splitkey_publisher::{CommitOptions, PublishRequest, build_path_parser, publish_plan};
+use splitkey_publisher::{
+    CommitOptions, PublishRequest, TakedownConfirmation, build_path_parser, publish_plan,
+};
 
 use crate::admin::ConnectionOptions;
 
@@ -17,6 +19,9 @@ pub struct Arguments {
     /// Look the paths up in this generation instead of the current one
     #[arg(long, requires = "paths")]
     generation: Option<u64>,
+    /// Do not ask when the content also has paths that were not named
+    #[arg(long, requires = "paths")]
+    yes: bool,
     /// Print the hash and size of all content that is taken down
     #[arg(long, group = "action")]
     list: bool,
@@ -30,10 +35,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
     if arguments.list {
-        if session.get_capabilities().await?.upgrade_obstacle.is_none() {
-            for blob in session.call(GetTakedowns {}).await? {
-                print_outcome!("{} {}", blob.hash, blob.size);
-            }
+        for blob in session.call(GetTakedowns {}).await? {
+            print_outcome!("{} {}", blob.hash, blob.size);
         }
         return Ok(());
     }
@@ -48,10 +51,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         description,
         ..PublishRequest::default()
     };
+    let mut confirmation = TakedownConfirmation {
+        confirmed_paths: arguments.paths.iter().cloned().collect(),
+        confirms_all: arguments.yes || arguments.commit.dry_run,
+    };
     Ok(
         publish_plan(&session, &arguments.commit, request, async |planner| {
             planner
-                .plan_takedowns(&arguments.paths, arguments.generation, &arguments.lift)
+                .plan_takedowns(
+                    &arguments.paths,
+                    arguments.generation,
+                    &arguments.lift,
+                    &mut confirmation,
+                )
                 .await
         })
         .await?,

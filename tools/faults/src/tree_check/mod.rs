@@ -182,7 +182,7 @@ impl TreeCheck {
         };
         let paths = list_request_paths(MAX_REQUEST_DEPTH).into_iter();
         if let Some(path) = paths.filter(is_file).choose(&mut self.random) {
-            self.run_admin_command(&format!("takedown {path}"))?;
+            self.run_admin_command(&format!("takedown --yes {path}"))?;
             let content = fs::read(self.directory.join(path))?;
             let hash = blake3::hash(&content).to_string();
             self.takedown = Some((content, hash));

@@ -12,7 +12,10 @@ mod read_groups;
 mod request_order;
 mod site_settings;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use placements::PlacementRecord;
 pub use read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups};
@@ -36,6 +39,10 @@ pub(super) struct Extensions {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct ExtensionsV3 {
     last_requests: request_order::LastRequests,
+    /// The number of `ExpireListedGenerations` commands.
+    pub expiry_count: u64,
+    /// The nonce and the outcome of the latest commits that changed nothing, for their retries.
+    pub unchanged_commits: Arc<VecDeque<(u128, u64)>>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.

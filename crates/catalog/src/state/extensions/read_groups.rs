@@ -52,7 +52,7 @@ impl Command {
     /// Returns whether a regional barrier must see this command once any origin has applied it.
     pub fn needs_prepare(&self) -> bool {
         match self {
-            Self::Commit { .. } => true,
+            Self::Commit { .. } | Self::CommitWithLimits(_) => true,
             Self::Extension(command) => command.changes_responses(),
             // A revocation is acknowledged after its commit, and a recovery has stopped all groups.
             Self::Revoke { .. } | Self::RecordHistoryLoss { .. } => false,
@@ -62,6 +62,7 @@ impl Command {
             | Self::Stage { .. }
             | Self::Abort { .. }
             | Self::ExpireGenerations { .. }
+            | Self::ExpireListedGenerations(_)
             | Self::RaiseFormat(_) => false,
         }
     }

@@ -122,12 +122,13 @@ fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>)
 }
 
 /// Interleaves publications to several prefixes, with symlinks between them, after some in format 1.
-/// A replica restarts from a snapshot before each commit.
+/// A replica restarts from a snapshot before each commit. From seed 300, the format rises to 3 midway,
+/// and commits have too few steps for some symlinks.
 #[test]
 fn concurrent_publications_never_reuse_a_date() {
     let request_paths = list_request_paths();
     let mut concurrent_count = 0;
-    for seed in 0..300 {
+    for seed in 0..600 {
         let mut random = StdRng::seed_from_u64(seed);
         let (mut state, mut open_ids) = (build_state(&[""]), Vec::new());
         let mut responses: HashMap<&str, Vec<(String, u64)>> = HashMap::new();
@@ -143,12 +144,16 @@ fn concurrent_publications_never_reuse_a_date() {
             }
             let id = open_ids.swap_remove(random.random_range(0..open_ids.len()));
             let mut replica = CatalogState::read_snapshot(&state.encode_snapshot()[..]).unwrap();
-            let outcome = state.apply(state.build_commit(id));
-            assert_eq!(
-                replica.apply(replica.build_commit(id)),
-                outcome,
-                "seed {seed}"
-            );
+            let limits = (seed >= 300 && step > 8 + seed % 16).then(|| CommitLimits {
+                max_symlink_step_count: random.random_range(0..100),
+                ..CommitLimits::default()
+            });
+            let [outcome, replica_outcome] =
+                [&mut state, &mut replica].map(|state| match &limits {
+                    Some(limits) => state.commit_with_limits(id, limits),
+                    None => state.apply(state.build_commit(id)),
+                });
+            assert_eq!(replica_outcome, outcome, "seed {seed}");
             assert_eq!(
                 state.encode_snapshot(),
                 replica.encode_snapshot(),

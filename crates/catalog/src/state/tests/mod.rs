@@ -9,6 +9,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use super::*;
 
 mod dates;
+mod generations;
+mod limits;
 mod quotas;
 mod scopes;
 
@@ -102,6 +104,21 @@ impl CatalogState {
         }
     }
 
+    fn commit_with_limits(&mut self, id: PublicationId, limits: &CommitLimits) -> Outcome {
+        self.apply(Command::CommitWithLimits(CommitRequest {
+            id,
+            batch_count: 1,
+            durability_epoch: self.get_durability_epoch(),
+            time: NOW,
+            description: String::new(),
+            limits: limits.clone(),
+        }))
+    }
+
+    fn reload_snapshot(&self) -> Self {
+        Self::read_snapshot(&self.encode_snapshot()[..]).unwrap()
+    }
+
     fn publish_changes(&mut self, changes: &str) -> Outcome {
         let id = self.stage_at(parse_changes(changes), NOW)?;
         self.apply(self.build_commit(id))
@@ -147,6 +164,12 @@ impl CatalogState {
         self.write_snapshot(&mut snapshot).unwrap();
         snapshot
     }
+}
+
+fn create_third_format_state() -> CatalogState {
+    let mut state = CatalogState::default();
+    (state.apply(Command::RaiseFormat(FormatVersion::THIRD))).unwrap();
+    state
 }
 
 fn build_state(generations: &[&str]) -> CatalogState {

@@ -1,0 +1,169 @@
+//! The retained generations and their expiry.
+//!
+//! A generation is a tree of the whole site. If one archive's old generations stayed whole, they
+//! would keep every other archive's files of that time on disk. So they are *narrowed* to their
+//! archive: outside it, their tree becomes that of the next retained generation, which costs neither
+//! blobs, memory nor snapshot records.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use splitkey_store::BlobRef;
+
+use super::{CatalogPath, CatalogState, Provenance, Rejection, Totals, Tree};
+
+const MAX_DESCRIPTION_LENGTH: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationSummary {
+    pub generation: u64,
+    /// Unix time in seconds, by the clock of the origin that proposed the commit.
+    pub published_at: u64,
+    pub description: String,
+    pub change_count: u64,
+    pub totals: Totals,
+}
+
+/// Returns at most `MAX_DESCRIPTION_LENGTH` characters of `description`, with those escaped that
+/// could start a line or control a terminal.
+pub fn sanitize_description(description: &str) -> String {
+    let characters = description.chars().flat_map(|character| {
+        let is_line_separator = matches!(character, '\u{2028}' | '\u{2029}');
+        let is_bidirectional =
+            matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        let is_escaped = character.is_control() || is_line_separator || is_bidirectional;
+        let escape = is_escaped.then(|| character.escape_default());
+        (escape.into_iter().flatten()).chain((!is_escaped).then_some(character))
+    });
+    characters.take(MAX_DESCRIPTION_LENGTH).collect()
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Generation {
+    pub summary: GenerationSummary,
+    pub nonce: u128,
+    /// `None` in catalog format 1.
+    #[serde(skip)]
+    pub provenance: Option<Provenance>,
+    #[serde(skip)]
+    pub tree: Tree,
+    /// `tree` is this generation's own only at and below this path.
+    #[serde(skip)]
+    pub retained_prefix: CatalogPath,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    Whole,
+    /// Narrows the generation to this prefix, unless it is outside the retained one.
+    Outside(CatalogPath),
+}
+
+impl CatalogState {
+    /// Fails unless the whole site is retained in `generation`.
+    pub fn get_tree(&self, generation: u64) -> Result<&Tree, Rejection> {
+        self.get_tree_for_paths(generation, &[CatalogPath::default()])
+    }
+
+    /// Returns a tree that is that of `generation` at and below each of `paths`.
+    pub fn get_tree_for_paths(
+        &self,
+        generation: u64,
+        paths: &[CatalogPath],
+    ) -> Result<&Tree, Rejection> {
+        if generation == self.generation {
+            return Ok(&self.site.tree);
+        }
+        let retained = self.generations.get(&generation);
+        let retained = retained.ok_or(Rejection::GenerationNotRetained(generation))?;
+        if paths
+            .iter()
+            .all(|path| retained.retained_prefix.contains(path))
+        {
+            Ok(&retained.tree)
+        } else {
+            Err(Rejection::GenerationNotRetained(generation))
+        }
+    }
+
+    /// Iterates over the retained generations, oldest first. Their numbers may have gaps.
+    pub fn iter_generations(&self) -> impl Iterator<Item = &GenerationSummary> {
+        self.generations
+            .iter()
+            .map(|(_, retained)| &retained.summary)
+    }
+
+    /// Returns `None` if `generation` is not retained, or was made in catalog format 1.
+    pub fn get_provenance(&self, generation: u64) -> Option<&Provenance> {
+        self.generations.get(&generation)?.provenance.as_ref()
+    }
+
+    /// Returns the part of the site for which `generation` is retained.
+    pub fn get_retained_prefix(&self, generation: u64) -> Option<&CatalogPath> {
+        Some(&self.generations.get(&generation)?.retained_prefix)
+    }
+
+    /// Increases whenever generations expire, in whole or in part.
+    pub fn get_expiry_version(&self) -> u64 {
+        let oldest = self.generations.iter().next();
+        oldest.map_or(0, |(generation, _)| *generation) + self.extensions_v3.expiry_count
+    }
+
+    /// Visits, at least once, each retained blob that was not retained in `earlier`. With the
+    /// default state as `earlier`, that is every retained blob. Blobs that are taken down are not
+    /// retained.
+    pub fn visit_retained_blobs(&self, earlier: &Self, mut visit: impl FnMut(BlobRef)) {
+        let takedowns = self.get_takedowns();
+        if !std::ptr::eq(earlier.get_takedowns(), takedowns)
+            && !earlier.get_takedowns().is_subset(takedowns)
+        {
+            return self.visit_retained_blobs(&Self::default(), visit);
+        }
+        let mut previous = &earlier.site.tree;
+        for (_, retained) in self.generations.iter_after(&earlier.generation) {
+            retained.tree.visit_added_blobs(previous, |blob| {
+                if !takedowns.contains(&blob) {
+                    visit(blob);
+                }
+            });
+            previous = &retained.tree;
+        }
+    }
+
+    pub(super) fn expire_generations_before(&mut self, oldest_retained: u64) {
+        let generations = Arc::make_mut(&mut self.generations);
+        while let Some(&(oldest, _)) = generations.iter().next()
+            && oldest < oldest_retained.min(self.generation)
+        {
+            generations.remove(&oldest);
+        }
+    }
+
+    pub(super) fn expire_listed_generations(&mut self, expiries: Vec<(u64, Expiry)>) {
+        self.extensions_v3.expiry_count += 1;
+        let generations = Arc::make_mut(&mut self.generations);
+        for (generation, expiry) in expiries {
+            match (expiry, generations.get_mut(&generation)) {
+                _ if generation == self.generation => {}
+                (Expiry::Whole, _) => generations.remove(&generation),
+                (Expiry::Outside(prefix), Some(retained))
+                    if retained.retained_prefix.contains(&prefix) =>
+                {
+                    Arc::make_mut(retained).retained_prefix = prefix;
+                }
+                (Expiry::Outside(_), _) => {}
+            }
+        }
+        let mut next_tree = self.site.tree.clone();
+        let oldest_first = Vec::from_iter(generations.iter().cloned());
+        for (generation, mut retained) in oldest_first.into_iter().rev() {
+            if retained.retained_prefix.is_root() {
+                next_tree = retained.tree.clone();
+            } else {
+                next_tree.copy_subtree(&retained.retained_prefix, &retained.tree);
+                Arc::make_mut(&mut retained).tree = next_tree.clone();
+                generations.insert(generation, retained);
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Computes the changes that hold a prefix against publishes, and release it.
+
+use splitkey_admin_api::publishing::GetHolds;
+use splitkey_catalog::state::{CatalogPath, Change};
+
+use super::{Planner, PublishError, Result};
+
+impl Planner<'_> {
+    /// Fails on a misspelt `prefix`: one that is absent from `generation`, by default the current one.
+    pub async fn plan_hold(self, prefix: &CatalogPath, generation: Option<u64>) -> Result<Change> {
+        (self.session.call_if_supported(GetHolds {}).await?)
+            .ok_or(PublishError::NotUpgraded("release 0.2.0 has no holds"))?;
+        self.find_entries(
+            generation.unwrap_or(self.generation),
+            std::slice::from_ref(prefix),
+        )
+        .await?;
+        Ok(Change::SetHeld(prefix.clone(), true))
+    }
+
+    pub async fn plan_release(self, prefix: &CatalogPath) -> Result<Change> {
+        let holds = self.session.call_if_supported(GetHolds {}).await?;
+        if !holds.unwrap_or_default().contains(prefix) {
+            let message = format!("{prefix} is not in `splitkey hold --list`");
+            return Err(PublishError::InvalidRequest(message));
+        }
+        Ok(Change::SetHeld(prefix.clone(), false))
+    }
+}

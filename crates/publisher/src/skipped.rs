@@ -1,0 +1,119 @@
+//! The entries of the source that are not published.
+
+use std::path::Path;
+
+use splitkey_catalog::state::CatalogPath;
+
+use super::source::SourceDirectory;
+
+const MAX_REPORTED_COUNT: usize = 100;
+
+/// Access files of web servers, version control data, and credentials of common tools. Other names
+/// with a leading dot are published, because archives need `.well-known`, `.treeinfo` and `.disk`.
+const SECRET_NAMES: [&str; 23] = [
+    ".aws",
+    ".bash_history",
+    ".bzr",
+    ".env",
+    ".git",
+    ".git-credentials",
+    ".gnupg",
+    ".hg",
+    ".htaccess",
+    ".htdigest",
+    ".htgroup",
+    ".htpasswd",
+    ".kube",
+    ".netrc",
+    ".npmrc",
+    ".pgpass",
+    ".pypirc",
+    ".ssh",
+    ".svn",
+    "id_ecdsa",
+    "id_ed25519",
+    "id_rsa",
+    "rsyncd.secrets",
+];
+
+/// A name with a leading dot also matches with a suffix, as in `.env.local` or `.htpasswd~`.
+pub(super) fn is_secret_name(name: &[u8]) -> bool {
+    SECRET_NAMES
+        .iter()
+        .any(|secret| match name.strip_prefix(secret.as_bytes()) {
+            Some([b'.' | b'~', ..]) => secret.starts_with('.'),
+            suffix => suffix == Some(&[]),
+        })
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SkipReason {
+    /// Other users may not read it.
+    Private,
+    /// A private directory in which the publisher sees nothing, as in an unused mount point.
+    PrivateAndEmpty,
+    /// It has the name of a well-known secret.
+    Secret {
+        is_excluded: bool,
+    },
+    Excluded,
+    /// A special file, or a symlink to no published directory.
+    Unsupported,
+}
+
+impl SkipReason {
+    pub fn classify_private(disk_path: &Path, is_directory: bool) -> Self {
+        let has_entries = || {
+            let mut entries = disk_path.read_dir().into_iter().flatten().flatten();
+            entries.any(|entry| entry.file_name() != "lost+found")
+        };
+        match !is_directory || has_entries() {
+            true => Self::Private,
+            false => Self::PrivateAndEmpty,
+        }
+    }
+
+    /// Tells whether any publish withdraws such a path at once if the site has it.
+    pub fn is_confidential(self) -> bool {
+        !matches!(self, Self::Excluded | Self::Unsupported)
+    }
+}
+
+/// Prints a warning for each of the first `paths`, and returns their count.
+pub(super) fn report_paths<'a>(
+    paths: impl Iterator<Item = &'a CatalogPath> + Clone,
+    describe_path: impl Fn(&CatalogPath) -> String,
+) -> usize {
+    for path in paths.clone().take(MAX_REPORTED_COUNT) {
+        eprintln!("warning: {}", describe_path(path));
+    }
+    paths.count()
+}
+
+pub(super) fn report_confidential_paths(directories: &[SourceDirectory]) {
+    let kinds = [
+        (
+            &[SkipReason::Private, SkipReason::PrivateAndEmpty][..],
+            "other users may not read it",
+            "modes; --include-private",
+        ),
+        (
+            &[SkipReason::Secret { is_excluded: false }],
+            "it has the name of a well-known secret",
+            "names; --include-secret PATTERN",
+        ),
+    ];
+    for (reasons, cause, remedy) in kinds {
+        let skipped = directories
+            .iter()
+            .flat_map(|directory| &directory.skipped_children);
+        let paths = skipped.filter_map(|(path, reason)| reasons.contains(reason).then_some(path));
+        let count = report_paths(paths, |path| format!("skipped {path}: {cause}"));
+        if count > 0 {
+            eprintln!(
+                "warning: {count} paths were skipped because of their {remedy} publishes them, and \
+                 --exclude hides this warning"
+            );
+        }
+    }
+}

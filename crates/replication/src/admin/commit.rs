@@ -1,0 +1,143 @@
+//! The commit of a publication: counting its blobs' copies, and pacing it by the clock.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, TryStreamExt};
+use splitkey_admin_api::publishing::{Commit, get_unix_time};
+use splitkey_catalog::{
+    Catalog, Command,
+    state::{
+        CatalogPath, CommitLimits, CommitRequest, MAX_DATE_LEAD, Rejection, sanitize_description,
+    },
+};
+use tokio::{sync::Mutex, time::sleep};
+
+use super::{Replicator, Reply, RequestError};
+use crate::clock::read_time_bounds;
+
+/// Batches of reserved blobs whose copies a commit counts at once.
+const COMMIT_CONCURRENCY: usize = 8;
+/// Each commit advances dates by a second, so a pause lets the clock catch up. It is bounded,
+/// because a wrong clock must not stop publishing.
+const MAX_COMMIT_DELAY_SECONDS: u64 = 2;
+
+/// Orders the commits that wait for the clock. Each author has one position at a time.
+#[derive(Default)]
+pub(crate) struct CommitQueue {
+    author_locks: parking_lot::Mutex<HashMap<String, Arc<Mutex<()>>>>,
+    commit_lock: Mutex<()>,
+}
+
+impl CommitQueue {
+    async fn acquire_locks(&self, author: &str) -> impl Send {
+        let author_lock = Arc::clone(self.author_locks.lock().entry(author.into()).or_default());
+        (
+            author_lock.lock_owned().await,
+            self.commit_lock.lock().await,
+        )
+    }
+}
+
+/// Counts the copies afresh: since the upload, a voter may have returned with an older disk.
+/// `granted_prefixes` are those of a publisher's credential.
+pub(crate) async fn commit_publication(
+    replicator: &Replicator,
+    commit: Commit,
+    granted_prefixes: &[CatalogPath],
+) -> Reply<Commit> {
+    let (id, catalog) = (commit.id, &replicator.0.catalog);
+    let started_at = Instant::now();
+    let (state, time_bounds) = tokio::join!(catalog.read_barrier(), read_time_bounds(replicator));
+    let (state, clocks_read_at) = (state?, Instant::now());
+    if let Some(outcome) = state.get_outcome(id) {
+        return Ok(outcome?);
+    }
+    let view = replicator.get_cluster_view();
+    let batches = (state.get_reserved_blobs(id)).ok_or(Rejection::UnknownPublication)?;
+    futures::stream::iter(batches.to_vec())
+        .map(Ok)
+        .try_for_each_concurrent(COMMIT_CONCURRENCY, |blobs| {
+            replicator.store_on_majority(&view, blobs)
+        })
+        .await?;
+
+    // The previous generation's retention counts from this time, so it must not be too early.
+    let get_commit_time = || {
+        time_bounds.map_or_else(get_unix_time, |bounds| {
+            bounds.latest + started_at.elapsed().as_secs()
+        })
+    };
+    let get_max_date = || {
+        let elapsed = clocks_read_at.elapsed().as_secs();
+        time_bounds.map_or_else(get_unix_time, |bounds| bounds.earliest + elapsed) + MAX_DATE_LEAD
+    };
+    let provenance = state.get_publication_provenance(id);
+    let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
+    let granted_prefix = (granted_prefixes.iter())
+        .filter(|granted| prefix.is_some_and(|prefix| granted.contains(prefix)))
+        .min();
+    let mut request = CommitRequest {
+        id,
+        batch_count: commit.batch_count,
+        durability_epoch: state.get_durability_epoch(),
+        time: get_commit_time(),
+        description: sanitize_description(&commit.description),
+        limits: CommitLimits {
+            max_date: get_max_date(),
+            granted_prefix: granted_prefix.cloned(),
+            ..CommitLimits::default()
+        },
+    };
+    if let Some(generation) = propose_commit(catalog, request.clone(), view.voters_version).await? {
+        return Ok(generation);
+    }
+    let author = provenance.map_or("", |provenance| &provenance.author);
+    let _locks = replicator.0.commit_queue.acquire_locks(author).await;
+    loop {
+        let next_date = catalog.read_barrier().await?.get_latest_date() + 1;
+        let delay = next_date.saturating_sub(get_max_date());
+        sleep(Duration::from_secs(delay.min(MAX_COMMIT_DELAY_SECONDS))).await;
+        // Of the commits that have waited for `next_date`, on any origin, only the first gets it.
+        request.limits.max_date = get_max_date().max(next_date);
+        request.time = get_commit_time();
+        if let Some(generation) =
+            propose_commit(catalog, request.clone(), view.voters_version).await?
+        {
+            return Ok(generation);
+        }
+    }
+}
+
+/// Returns `None` if the catalog's latest date has reached the request's `max_date`.
+async fn propose_commit(
+    catalog: &Catalog,
+    request: CommitRequest,
+    voters_version: u64,
+) -> Result<Option<u64>, RequestError> {
+    let state = catalog.subscribe().borrow().clone();
+    let command = if state.has_third_format() {
+        Command::CommitWithLimits(request)
+    } else if state.get_latest_date() >= request.limits.max_date {
+        return Ok(None);
+    } else {
+        Command::Commit {
+            id: request.id,
+            batch_count: request.batch_count,
+            durability_epoch: request.durability_epoch,
+            time: request.time,
+            description: request.description,
+        }
+    };
+    match catalog.propose_for_voters(command, voters_version).await? {
+        Err(Rejection::DateLimitReached) => Ok(None),
+        // No verdict on the publication: the caller repeats the request.
+        Err(rejection @ Rejection::DurabilityEpochChanged) => {
+            Err(RequestError::from_transient(rejection))
+        }
+        outcome => Ok(Some(outcome?)),
+    }
+}
