@@ -1,0 +1,35 @@
+# Backup and restore
+
+## Problem
+
+There was no procedure. An rsync of a running origin copied `blobs/` before `catalog/`, so the restored catalog named blobs
+that were not there and `Release` gave 503. The copy also looked like an intact disk, so nothing told the operator that
+later takedowns and revocations were gone, and new content could reuse a lost version's date.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| `export` to a tree, restored by `bootstrap` and `publish` | Loses history, settings, takedowns, revocations, immutable prefixes and expiry times, and each new kind of state would need code here |
+| Copy an origin's files under a lock that stops garbage collection | Must run on an origin, and a first copy of 20 TB would stop collection for days |
+| Restore through the log of a running cluster | A snapshot of 5 million paths far exceeds a command's 32 MiB, and the empty site would answer 404 meanwhile |
+| **A snapshot after a read barrier, and a blob store** (chosen) | |
+
+The backup reuses the snapshot format, the blob store and the download route, so it covers new state without a change.
+
+## No pins
+
+The origins do not know that a backup runs. If a generation expires while its blobs are being fetched, the download fails, and the
+backup takes a newer snapshot and keeps what it has. Each pass has only the changes of the previous pass's duration to fetch, so
+it converges whenever the backup is faster than publishing. A lease would have needed new replicated state and an expiry.
+
+## The restored log
+
+The restore writes a snapshot whose membership has every configured origin but only the restored one as a voter. The ordinary recovery
+then starts an epoch without an operator's override, and the ordinary promotion waits until a majority has the blobs. The log has a new
+random first leader, so an old disk that returns counts as diverged.
+
+## Failures on the way
+
+- The first version wrote the snapshot but left the log's disk condition at "empty", and recovery refused it.
+- `--revoke` first stored the bare name, which revokes only an edge. The test's revoked publisher could still publish.
