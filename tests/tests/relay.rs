@@ -47,7 +47,8 @@ fn no_handshake_fails_while_an_origin_is_paused_or_killed() -> Result<()> {
 #[test]
 fn excess_and_silent_connections_are_reset() -> Result<()> {
     let options = ClusterOptions::new(1, 1)
-        .with_edge_setting("relay.max_connections_per_client=3")
+        .with_edge_setting("relay.max_connections=6")
+        .with_edge_setting("relay.max_connections_per_client=2")
         .with_edge_setting("relay.handshake_timeout=3s");
     let cluster = Cluster::start_with(options)?;
     wait_for_edge_metric(&cluster, "splitkey_edge_connections", 0.0)?;

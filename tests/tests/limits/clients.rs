@@ -33,6 +33,27 @@ fn send_unread_requests(
 }
 
 #[test]
+fn idle_nodes_serve_2000_clients_of_one_address_with_256_ranges_each() -> Result<()> {
+    // `splitkey dev` disables the limit. This is its default.
+    let options =
+        ClusterOptions::new(1, 1).with_edge_setting("relay.max_connections_per_client=1024");
+    let cluster = Cluster::start_with(options)?;
+    cluster.publish_seeded_file("/file", 1, 2 * MIB)?;
+    let ranges = (0..256).map(|index| format!("{}-{}", index << 13, (index << 13) + 1999));
+    let range = format!("bytes={}", Vec::from_iter(ranges).join(","));
+    let mut clients = Vec::new();
+    for _ in 0..40 {
+        // The bodies exceed the socket buffers, so all of them stay unread.
+        for mut client in connect_flood_clients(&cluster, Mode::Sha256, 50)? {
+            client.send_request("GET", "/file", &[("Range", &range)])?;
+            assert_eq!(client.read_head()?.status, 206, "client {}", clients.len());
+            clients.push(client);
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn unread_pipelines_of_many_ranges_stay_within_the_memory_budget() -> Result<()> {
     let options =
         ClusterOptions::new(1, 1).with_origin_setting("admission.connection_memory=\"128 MiB\"");

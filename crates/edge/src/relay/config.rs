@@ -12,7 +12,8 @@ pub struct RelayConfig {
     pub workers: NonZeroUsize,
     /// Client connections above this count are reset. The limit on open files may lower it.
     pub max_connections: usize,
-    /// Connections allowed from one IPv4 address or IPv6 /64 prefix. 0 disables the limit.
+    /// Connections allowed from one IPv4 address or IPv6 /64 prefix, once half of `max_connections`
+    /// are in use. 0 disables the limit.
     pub max_connections_per_client: usize,
     /// Time allowed from accepting a connection to the origin's first handshake byte.
     #[serde(with = "humantime_serde")]

@@ -1,6 +1,11 @@
 //! Keeps each worker linked to the origins that are assigned to it.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use backon::{BackoffBuilder, ExponentialBuilder};
 use splitkey_link::{Credentials, Endpoint, Protocol, RelayStream, Role};
@@ -10,6 +15,7 @@ use tokio::{
 };
 
 use super::{
+    Relay,
     assignment::assign_origins,
     worker::{LinkLatency, LinkState, WorkerHandle},
 };
@@ -37,7 +43,9 @@ struct LinkTask {
 }
 
 pub(super) async fn maintain_links(
-    workers: Arc<[Arc<WorkerHandle>]>,
+    Relay {
+        workers, limits, ..
+    }: Relay,
     credentials: Credentials,
     mut origins: watch::Receiver<Vec<Endpoint>>,
 ) {
@@ -60,6 +68,10 @@ pub(super) async fn maintain_links(
             latency,
         }
     };
+    // Replaced processes can run for hours, and their links count against the edge's limit.
+    let is_drained = |worker_index: usize| {
+        limits.tracker.is_closed() && workers[worker_index].client_count.load(Relaxed) == 0
+    };
     loop {
         let mut endpoints = origins.borrow_and_update().clone();
         endpoints.sort();
@@ -74,14 +86,17 @@ pub(super) async fn maintain_links(
         let assignment = assign_origins(workers.len(), &latencies, rotation);
         let now = Instant::now();
         for (worker_index, origin_indexes) in assignment.into_iter().enumerate() {
-            for index in origin_indexes {
+            for index in origin_indexes
+                .into_iter()
+                .filter(|_| !is_drained(worker_index))
+            {
                 let entry = tasks.entry((worker_index, endpoints[index].clone()));
                 entry.or_insert_with_key(start_task).assigned_at = now;
             }
         }
-        tasks.retain(|_, task| {
+        tasks.retain(|(worker_index, _), task| {
             task.is_assigned.send_replace(task.assigned_at == now);
-            now < task.assigned_at + RETIREMENT_DELAY
+            now < task.assigned_at + RETIREMENT_DELAY && !is_drained(*worker_index)
         });
         if let Ok(Err(_)) = timeout(ASSIGNMENT_INTERVAL, origins.changed()).await {
             // The list is final.

@@ -81,7 +81,8 @@ impl ConnectionLimits {
             return Err(Outcome::Refused);
         }
         let count = client_counts.entry(client).or_default();
-        if (1..=*count).contains(&self.max_connections_per_client) {
+        let is_scarce = self.tracker.len() >= self.max_connections / 2;
+        if is_scarce && (1..=*count).contains(&self.max_connections_per_client) {
             return Err(Outcome::ClientLimit);
         }
         *count += 1;

@@ -90,7 +90,7 @@ pub fn start(
         drain_signal: CancellationToken::new(),
     };
     splitkey_link::spawn_supervised(connector::maintain_links(
-        Arc::clone(&relay.workers),
+        relay.clone(),
         inputs.credentials,
         inputs.origins,
     ));

@@ -182,6 +182,11 @@ impl Reservation {
     /// the remainder.
     const STEP: u64 = 16 << 10;
 
+    /// Whether all clients together use more than a quarter of the budget.
+    pub fn is_scarce(&self) -> bool {
+        (self.client).update_ledger(|ledger| ledger.budgets[self.resource].is_exhausted(0.25))
+    }
+
     /// Fails, and changes nothing, if growing to `size` would exceed the client's share.
     #[inline]
     pub fn try_resize(&mut self, size: u64) -> bool {

@@ -61,8 +61,11 @@ impl UnreadResponses {
     pub fn try_reserve(&mut self, cost: u64, drained_length: u64) -> bool {
         let size = self.cost + cost;
         let exempt_size = drained_length / DRAINED_BYTES_PER_UNREAD_BYTE;
-        self.unread_memory
-            .try_resize(size.saturating_sub(exempt_size))
+        let fits = self
+            .unread_memory
+            .try_resize(size.saturating_sub(exempt_size));
+        // A pipelined response can wait for a credit, but the only one would be refused.
+        (fits || cost == 0 || self.cost == 0 && !self.memory.is_scarce())
             && self.memory.try_resize(size)
     }
 
