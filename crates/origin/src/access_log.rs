@@ -229,7 +229,8 @@ pub(crate) struct End {
     pub duration: Duration,
     pub released_bytes: u64,
     pub claimed_sent_bytes: u64,
-    pub outcome: Outcome,
+    /// `None` if the response was handed over to another origin.
+    pub outcome: Option<Outcome>,
 }
 
 impl End {
@@ -245,7 +246,7 @@ impl End {
             r#","released_bytes":{},"claimed_sent_bytes":{},"outcome":"{}","duration_seconds":{}.{:03},"time":"{}"}}"#,
             self.released_bytes,
             self.claimed_sent_bytes,
-            self.outcome.as_str(),
+            self.outcome.map_or("handed_over", Outcome::as_str),
             self.duration.as_secs(),
             self.duration.subsec_millis(),
             humantime::format_rfc3339_millis(time),
@@ -292,8 +293,11 @@ impl LogBuffer {
         (self.outcomes.as_ref()).map_or_else(Box::default, |_| entry.format_outcome_prefix(host))
     }
 
+    /// `prefix` is empty if the response started on an origin without an outcome log.
     pub fn append_end(&mut self, prefix: &[u8], end: &End) {
-        if let Some(buffer) = &mut self.outcomes {
+        if let Some(buffer) = &mut self.outcomes
+            && !prefix.is_empty()
+        {
             buffer.append(|lines| end.write_json(prefix, SystemTime::now(), lines));
         }
     }

@@ -1,5 +1,6 @@
 //! Keeps the blobs of digest-mode downloads from being collected: edges renew leases at every
-//! origin, and a file carries them across a restart.
+//! origin, and a file carries them across a restart. The file also names the blobs of descriptors,
+//! which a restarted origin must keep until it has received those again.
 
 use std::{
     fs,
@@ -16,6 +17,7 @@ use splitkey_link::{
     rpc::{Routes, estimate_wire_length},
 };
 use splitkey_store::{BlobStore, SavedLease};
+use splitkey_tagging::DescriptorTable;
 
 use crate::{
     fill::PublishedBlobs,
@@ -52,6 +54,7 @@ pub fn create_routes(store: BlobStore, published: PublishedBlobs) -> Routes {
 
 pub struct LeaseFile {
     store: BlobStore,
+    descriptors: DescriptorTable,
     path: PathBuf,
     /// Held during a save. True once the process has saved for the last time.
     is_closed: Mutex<bool>,
@@ -60,9 +63,14 @@ pub struct LeaseFile {
 impl LeaseFile {
     /// Restores the saved leases into `store`, and from then on saves those that edges renew. Must
     /// be called before garbage collection starts.
-    pub fn open(data_directory: &Path, store: BlobStore) -> Arc<Self> {
+    pub fn open(
+        data_directory: &Path,
+        store: BlobStore,
+        descriptors: DescriptorTable,
+    ) -> Arc<Self> {
         let file = Arc::new(Self {
             store,
+            descriptors,
             path: data_directory.join("leases-1"),
             is_closed: Mutex::new(false),
         });
@@ -106,7 +114,10 @@ impl LeaseFile {
     }
 
     fn write_leases(&self, includes_unrenewed: bool) -> io::Result<()> {
-        let mut leases = self.store.list_leases();
+        let pinned_blobs = self.descriptors.list_pinned_blobs().into_iter();
+        // Of two leases on one blob, the later is restored.
+        let mut leases = Vec::from_iter(pinned_blobs.map(SavedLease::without_renewal));
+        leases.extend(self.store.list_leases());
         leases.retain(|lease| lease.is_renewed || includes_unrenewed);
         if leases.is_empty() {
             return if self.path.exists() {

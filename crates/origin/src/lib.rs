@@ -6,6 +6,7 @@ pub mod access_log;
 pub mod admission;
 pub mod config;
 mod connection;
+mod descriptor_exchange;
 pub mod evidence;
 mod fill;
 mod fleet;

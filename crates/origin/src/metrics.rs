@@ -55,6 +55,8 @@ pub(crate) struct Metrics {
     pub dropped_log_bytes: IntCounter,
     pub open_connections: IntGauge,
     pub open_links: IntGauge,
+    pub descriptors: IntGauge,
+    pub takeovers: IntCounter,
 }
 
 pub(crate) static METRICS: LazyLock<Metrics> =
@@ -107,6 +109,14 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         open_connections: register_int_gauge!(
             "splitkey_origin_open_connections",
             "Open client connections."
+        )?,
+        descriptors: register_int_gauge!(
+            "splitkey_origin_descriptors",
+            "Long downloads that this origin can continue."
+        )?,
+        takeovers: register_int_counter!(
+            "splitkey_origin_takeovers_total",
+            "Downloads that have moved to this origin."
         )?,
         open_links: register_int_gauge!("splitkey_origin_open_links", "Open links from edges.")?,
     })

@@ -20,6 +20,7 @@ use crate::{
     access_log::AccessLog,
     admission::Admission,
     config::OriginConfig,
+    descriptor_exchange::DescriptorExchange,
     evidence::{Evidence, Ledger},
     fill,
     fleet::Fleet,
@@ -38,6 +39,7 @@ pub struct OriginNode {
     access_log: AccessLog,
     catalog: Catalog,
     relay: Relay,
+    descriptor_exchange: DescriptorExchange,
     lease_file: Arc<LeaseFile>,
     ledger: Arc<Ledger>,
     store: BlobStore,
@@ -79,7 +81,17 @@ impl OriginNode {
 
         let store =
             BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;
-        let lease_file = LeaseFile::open(&config.data_directory, store.clone());
+        let tagging = Tagging::start(&config.tagging, store.clone(), config.workers.get())?;
+        let descriptor_exchange = DescriptorExchange {
+            table: tagging.get_descriptors().clone(),
+            credentials: credentials.clone(),
+            endpoint: endpoint.clone(),
+        };
+        let lease_file = LeaseFile::open(
+            &config.data_directory,
+            store.clone(),
+            descriptor_exchange.table.clone(),
+        );
         let catalog = Catalog::start(
             ConsensusConfig {
                 region: config.region.clone(),
@@ -112,7 +124,7 @@ impl OriginNode {
             admission: admission.clone(),
             access_log: access_log.clone(),
             store: store.clone(),
-            tagging: Tagging::start(&config.tagging, store.clone(), config.workers.get())?,
+            tagging,
             token_signer,
         };
         let tag_demand = admission.tag_demand.clone();
@@ -152,6 +164,7 @@ impl OriginNode {
             .map_router(|router| operations::require_revocation_list(router, catalog.clone()));
         let routes = edge_routes
             .merge(catalog.router())
+            .merge(descriptor_exchange.start(&catalog))
             .merge(reporter.start()?)
             .merge(operations::create_routes(catalog.clone()))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
@@ -182,6 +195,7 @@ impl OriginNode {
             access_log,
             catalog,
             relay,
+            descriptor_exchange,
             lease_file,
             ledger,
             store,
@@ -217,6 +231,7 @@ impl OriginNode {
         tokio::time::sleep(HANDOVER_DELAY).await;
         self.leave_quorum().await;
         self.catalog.stop().await;
+        self.descriptor_exchange.add_successor();
         match self.store.hand_over() {
             Ok(lock) => drop(self.reader_lock.set(lock)),
             Err(error) => tracing::error!("cannot hand over the blob store: {error}"),

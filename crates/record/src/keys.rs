@@ -1,13 +1,13 @@
 //! Derivation of the keys that the server uses.
 
-use splitkey_crypto::{HmacKey, MacAlgorithm, MasterSecret, OpeningKey};
+use splitkey_crypto::{MacAlgorithm, MasterSecret, OpeningKey};
 use zeroize::Zeroizing;
 
 use crate::RecordTagger;
 
 const ENCRYPTION_KEY_LENGTH: usize = 16;
 
-/// `server_write_key`: the only secret of a connection that leaves an origin.
+/// `server_write_key`: the only secret of a connection that an edge gets.
 pub struct EncryptionKey(Zeroizing<[u8; ENCRYPTION_KEY_LENGTH]>);
 
 impl EncryptionKey {
@@ -40,7 +40,7 @@ pub fn derive_server_keys(
         .split_last_chunk()
         .expect("the key block ends with a key");
     (
-        RecordTagger::new(HmacKey::new(algorithm, server_mac_key)),
+        RecordTagger::new(algorithm, server_mac_key),
         EncryptionKey::from_bytes(*server_write_key),
         OpeningKey::new(algorithm, client_mac_key, client_write_key),
     )

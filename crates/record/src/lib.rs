@@ -5,7 +5,7 @@
 //!
 //! This crate exports no MAC key type. The only way to obtain a tagger is from a
 //! `splitkey_crypto::MasterSecret`, a type that the edge cannot name because it does not depend on
-//! that crate.
+//! that crate, or from the secret of another origin's [`SealedTagger`].
 
 #![forbid(unsafe_code)]
 
@@ -20,4 +20,4 @@ pub use layout::{
     ContentType, MAX_PLAINTEXT_LENGTH, count_records, get_wire_length, split_into_records,
 };
 pub use splitkey_crypto::{CHUNK_LENGTH, CHUNK_RECORD_COUNT, MacAlgorithm};
-pub use tagger::{RecordTagger, Reservation, SequenceSlot, TagBatch, tag_chunk};
+pub use tagger::{RecordTagger, Reservation, SealedTagger, SequenceSlot, TagBatch, tag_chunk};

@@ -1,7 +1,10 @@
-//! Record authentication, with at most one tag per sequence number.
+//! Record authentication, with at most one plaintext per sequence number.
 //!
 //! A sequence number moves from the [`RecordTagger`], optionally through a [`Reservation`], into a
 //! [`SequenceSlot`], which [`TagBatch::push`] consumes. None of these types can be cloned or rewound.
+//!
+//! The exception is a [`SealedTagger`], which consumes the tagger. It can tag a fixed range of sequence
+//! numbers repeatedly, so its owner, a descriptor, fixes their plaintext.
 
 use std::{ops::Range, sync::Arc};
 
@@ -9,6 +12,7 @@ use splitkey_crypto::{
     CHUNK_LENGTH, CHUNK_RECORD_COUNT, ChunkSigner, HmacJob, HmacKey, MacAlgorithm, Tag,
     build_header, sign_batch, sign_chunk,
 };
+use zeroize::Zeroizing;
 
 use crate::{ContentType, MAX_PLAINTEXT_LENGTH};
 
@@ -22,13 +26,15 @@ use crate::{ContentType, MAX_PLAINTEXT_LENGTH};
 /// ```
 pub struct RecordTagger {
     key: Arc<HmacKey>,
+    key_bytes: Zeroizing<Vec<u8>>,
     next_sequence: u64,
 }
 
 impl RecordTagger {
-    pub(crate) fn new(key: HmacKey) -> Self {
+    pub(crate) fn new(algorithm: MacAlgorithm, key: &[u8]) -> Self {
         Self {
-            key: Arc::new(key),
+            key: Arc::new(HmacKey::new(algorithm, key)),
+            key_bytes: Zeroizing::new(key.to_vec()),
             // The server's Finished message used sequence number 0.
             next_sequence: 1,
         }
@@ -48,6 +54,79 @@ impl RecordTagger {
             key: Arc::clone(&self.key),
             sequences: start..self.next_sequence,
         }
+    }
+
+    /// Ends the connection's sequence numbers, and keeps the last `record_count` that were reserved.
+    ///
+    /// ```compile_fail
+    /// fn reserve_after_seal(mut tagger: splitkey_record::RecordTagger) {
+    ///     tagger.seal(1);
+    ///     tagger.reserve(1);
+    /// }
+    /// ```
+    pub fn seal(self, record_count: u64) -> SealedTagger {
+        assert!(
+            record_count < self.next_sequence,
+            "record_count {record_count} exceeds the reserved sequence numbers"
+        );
+        SealedTagger {
+            algorithm: self.algorithm(),
+            key_bytes: self.key_bytes,
+            sequences: self.next_sequence - record_count..self.next_sequence,
+        }
+    }
+}
+
+/// A connection's MAC key with its last sequence numbers.
+///
+/// ```compile_fail
+/// fn print_tagger(tagger: splitkey_record::SealedTagger) { println!("{tagger:?}"); }
+/// ```
+pub struct SealedTagger {
+    algorithm: MacAlgorithm,
+    key_bytes: Zeroizing<Vec<u8>>,
+    sequences: Range<u64>,
+}
+
+impl SealedTagger {
+    pub fn get_record_count(&self) -> u64 {
+        self.sequences.end - self.sequences.start
+    }
+
+    /// Returns the sequence numbers from `record_index` on, unless there are none. Every call must
+    /// be followed by the same plaintext for the same index.
+    pub fn reserve_from(&self, record_index: u64) -> Option<Reservation> {
+        (record_index < self.get_record_count()).then(|| Reservation {
+            key: Arc::new(HmacKey::new(self.algorithm, &self.key_bytes)),
+            sequences: self.sequences.start + record_index..self.sequences.end,
+        })
+    }
+
+    /// The result holds the MAC key. It may go only to another origin's memory.
+    pub fn export_secret(&self) -> Zeroizing<Vec<u8>> {
+        let Range { start, end } = self.sequences;
+        Zeroizing::new(
+            [
+                &start.to_be_bytes(),
+                &end.to_be_bytes(),
+                &self.key_bytes[..],
+            ]
+            .concat(),
+        )
+    }
+
+    pub fn import_secret(secret: &[u8]) -> Option<Self> {
+        let (start, rest) = secret.split_first_chunk()?;
+        let (end, key) = rest.split_first_chunk()?;
+        let sequences = u64::from_be_bytes(*start)..u64::from_be_bytes(*end);
+        let algorithm = [MacAlgorithm::Sha1, MacAlgorithm::Sha256]
+            .into_iter()
+            .find(|algorithm| algorithm.tag_length() == key.len())?;
+        (!sequences.is_empty()).then(|| Self {
+            algorithm,
+            key_bytes: Zeroizing::new(key.to_vec()),
+            sequences,
+        })
     }
 }
 

@@ -33,6 +33,17 @@ pub struct SavedLease {
     renewal_period: Duration,
 }
 
+impl SavedLease {
+    /// Returns a lease that keeps `blob` for one period after a restart.
+    pub fn without_renewal(blob: BlobRef) -> Self {
+        Self {
+            blob,
+            is_renewed: true,
+            renewal_period: Duration::ZERO,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct LeaseTable(FxHashMap<BlobRef, Lease>);
 

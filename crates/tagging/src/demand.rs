@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use splitkey_link::frame::Attach;
+
 use super::TaggingConfig;
 
 /// Lookahead of a new connection. Each drained byte adds one byte, which bounds the work that an
@@ -39,6 +41,10 @@ pub(super) const OUTAGE_RESERVE_FACTOR: u64 = 32;
 /// The time constant of the rate that sizes the outage reserve. It spans the pauses of clients that
 /// read in bursts.
 const MEAN_RATE_PERIOD: Duration = Duration::from_secs(20);
+
+/// This origin cannot check credits for tags that the edge claims to have from another. They count as
+/// drained only at this rate in bytes per second (100 Mbit/s).
+const MAX_INHERITED_RATE: f64 = 12.5e6;
 
 /// One stream's part of the budget for outage reserves. Lengths count bytes of content.
 pub trait ReservePermit: Send {
@@ -116,6 +122,10 @@ impl Demand {
 #[derive(Default)]
 pub(super) struct DrainMeter {
     drained: u64,
+    /// The part of `drained` that earns lookahead and outage reserve.
+    earned_length: u64,
+    /// The length that the edge claimed to hold when it attached, and that time.
+    inherited_queue: Option<(u64, Instant)>,
     /// What the client may drain before a credit can tell. The reserve and the lookahead include it.
     pub burst_length: u64,
     /// Drained bytes, decaying exponentially with [`RESERVE_DURATION`] as the time constant.
@@ -130,6 +140,17 @@ pub(super) struct DrainMeter {
 }
 
 impl DrainMeter {
+    /// The client's socket buffers are full, and its rate is the edge's estimate until credits replace it.
+    pub fn for_attach(request: &Attach, now: Instant) -> Self {
+        Self {
+            inherited_queue: Some((request.queued_length, now)),
+            updated_at: Some(now),
+            age: BUFFER_FILL_TIME,
+            mean_rate: (request.bytes_per_second as f64).min(MAX_INHERITED_RATE),
+            ..Self::default()
+        }
+    }
+
     pub fn record_credit(&mut self, drained: u64, now: Instant) {
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
         let periods = elapsed.div_duration_f64(RESERVE_DURATION);
@@ -138,6 +159,11 @@ impl DrainMeter {
         self.recent_bytes = (self.recent_bytes + new_bytes as f64) / (1.0 + periods);
         self.update_mean_rate(new_bytes, elapsed);
         self.drained += new_bytes;
+        let unearned_length = self.inherited_queue.map_or(0, |(length, attached_at)| {
+            let plausible_length = MAX_INHERITED_RATE * (now - attached_at).as_secs_f64();
+            (self.drained.min(length)).saturating_sub(plausible_length as u64)
+        });
+        self.earned_length = self.drained - unearned_length;
     }
 
     fn update_mean_rate(&mut self, new_bytes: u64, elapsed: Duration) {
@@ -176,14 +202,15 @@ impl DrainMeter {
             };
         let length = rate * config.outage_reserve.as_secs_f64();
         (length as u64)
-            .min(self.drained.saturating_mul(OUTAGE_RESERVE_FACTOR))
+            .min(self.earned_length.saturating_mul(OUTAGE_RESERVE_FACTOR))
             .min(config.max_outage_reserve.as_u64())
     }
 
     /// Returns the thresholds as positions in the connection's plaintext stream.
     pub fn get_demand(&self, config: &TaggingConfig) -> Demand {
         let (drained, max_lookahead) = (self.drained, config.max_lookahead.as_u64());
-        let lookahead = (INITIAL_LOOKAHEAD + self.burst_length + drained)
+        let earned = self.earned_length;
+        let lookahead = (INITIAL_LOOKAHEAD + self.burst_length + earned)
             .min(max_lookahead.max(INITIAL_LOOKAHEAD));
         let ideal_reserve = MIN_RESERVE + self.recent_bytes as u64;
         // Only a client that has shown its speed is owed the burst. A new one gets it from spare
@@ -196,7 +223,7 @@ impl DrainMeter {
         };
         let reserve = (ideal_reserve + owed_burst).min(lookahead / 2);
         let shared_lookahead =
-            INITIAL_SHARED_LOOKAHEAD + drained - drained.min(SLOW_GROWTH_LENGTH) / 2;
+            INITIAL_SHARED_LOOKAHEAD + earned - earned.min(SLOW_GROWTH_LENGTH) / 2;
         Demand {
             drained,
             urgent: drained + (MIN_RESERVE / 2).max(reserve / 16),

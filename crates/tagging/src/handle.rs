@@ -14,16 +14,18 @@ use bytes::Bytes;
 use prometheus::{IntCounter, register_int_counter};
 use rustc_hash::FxHashSet;
 use slotmap::SlotMap;
+use splitkey_link::frame::Attach;
 use splitkey_record::{
     ContentType, RecordTagger, Reservation, TagBatch, count_records, split_into_records,
 };
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    CHUNK_SIZE, Commitment, ContentError, ReservePermit, Tagging,
+    CHUNK_SIZE, Commitment, ContentError, DescriptorTable, DescriptorUse, ReservePermit,
+    ResponseSummary, Tagging,
     load_queue::LoadQueue,
     mailbox::{Mailbox, Message, StreamEvent},
-    stream::{Context, Fragment, Output, Stream},
+    stream::{Context, Fragment, Output, SequenceSource, Stream},
     task::{LoadTask, Requester},
 };
 
@@ -65,6 +67,15 @@ slotmap::new_key_type! {
 pub struct StreamId {
     link_id: LinkId,
     key: StreamKey,
+}
+
+/// A stream that emits the rest of a descriptor's records.
+pub struct AttachedStream {
+    pub id: StreamId,
+    /// The plaintext length of those records.
+    pub length: u64,
+    /// The end offset of each blob range among them.
+    pub range_ends: VecDeque<u64>,
 }
 
 struct Link {
@@ -176,9 +187,68 @@ impl TagHandle {
     }
 
     pub fn open_stream(&mut self, tagger: RecordTagger, link_id: LinkId, token: u64) -> StreamId {
+        self.insert_stream(SequenceSource::Open(tagger), link_id, token)
+    }
+
+    fn insert_stream(
+        &mut self,
+        sequences: SequenceSource,
+        link_id: LinkId,
+        token: u64,
+    ) -> StreamId {
         let create_id = |key| StreamId { link_id, key };
         let streams = &mut self.links[link_id].streams;
-        create_id(streams.insert_with_key(|key| Stream::new(create_id(key), token, tagger)))
+        create_id(streams.insert_with_key(|key| Stream::new(create_id(key), token, sequences)))
+    }
+
+    pub fn get_descriptors(&self) -> &DescriptorTable {
+        self.tagging.get_descriptors()
+    }
+
+    pub fn get_min_takeover_size(&self) -> u64 {
+        self.tagging.shared.config.min_takeover_size.as_u64()
+    }
+
+    /// Consumes the stream's tagger into a descriptor whose record 0 is the next that the stream
+    /// emits. Returns `None`, and changes nothing, unless the unemitted output has content of exactly
+    /// one blob and ends with close_notify, and the edge's share of the table has room.
+    pub fn seal_stream(
+        &mut self,
+        id: StreamId,
+        summary: ResponseSummary,
+        now: Instant,
+    ) -> Option<DescriptorUse> {
+        let table = self.tagging.get_descriptors();
+        let stream =
+            find_stream(&mut self.links, id).filter(|_| table.has_room(&summary.edge_name))?;
+        Some(table.add_descriptor(stream.seal(summary)?, now))
+    }
+
+    /// Opens a stream of the records that `request` asks for, or returns `None` if its `record_index`
+    /// is out of range. The stream's credits include its `queued_length`.
+    pub fn attach_stream(
+        &mut self,
+        descriptor: &DescriptorUse,
+        request: &Attach,
+        link_id: LinkId,
+        token: u64,
+        now: Instant,
+    ) -> Option<AttachedStream> {
+        let (reservation, outputs) = (descriptor.get_descriptor())
+            .resume_at(request.record_index, &descriptor.pin_blob())?;
+        let id = self.insert_stream(SequenceSource::Sealed(reservation), link_id, token);
+        let range_ends = outputs.iter().filter_map(|output| match output {
+            Output::Blob { range, .. } => Some(range.end),
+            Output::Literal(..) => None,
+        });
+        let attached = AttachedStream {
+            id,
+            length: outputs.iter().map(Output::get_length).sum(),
+            range_ends: range_ends.collect(),
+        };
+        self.links[link_id].streams[id.key].resume(outputs, request, now);
+        self.mark_ready(id);
+        Some(attached)
     }
 
     /// Lets the stream's tags run further ahead by what its client may drain in one round trip.

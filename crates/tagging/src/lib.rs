@@ -10,6 +10,7 @@
 mod cache;
 mod commitment;
 mod demand;
+mod descriptor;
 mod executor;
 mod handle;
 mod load_queue;
@@ -47,7 +48,11 @@ use self::{
 pub use cache::ChunkCache;
 pub use commitment::Commitment;
 pub use demand::ReservePermit;
-pub use handle::{LinkId, StreamId, TagHandle, TagSink};
+pub use descriptor::{
+    Descriptor, DescriptorSender, DescriptorTable, DescriptorUse, ResponseSummary, Update,
+    UpdateReply,
+};
+pub use handle::{AttachedStream, LinkId, StreamId, TagHandle, TagSink};
 pub use splitkey_store::ReadError as ContentError;
 
 /// The longest blob range that a worker tags itself, without waiting for the scheduler.
@@ -80,6 +85,9 @@ pub struct TaggingConfig {
     pub outage_reserve: Duration,
     /// The content that one connection's outage reserve covers at most.
     pub max_outage_reserve: ByteSize,
+    /// Any origin can continue the download of a file of at least this size. Its connection closes
+    /// afterwards.
+    pub min_takeover_size: ByteSize,
 }
 
 impl Default for TaggingConfig {
@@ -89,6 +97,7 @@ impl Default for TaggingConfig {
             max_lookahead: ByteSize::mib(256),
             outage_reserve: Duration::from_mins(2),
             max_outage_reserve: ByteSize::gib(1),
+            min_takeover_size: ByteSize::mib(128),
         }
     }
 }
@@ -103,6 +112,7 @@ pub struct Tagging {
 struct TaggingState {
     cache: ChunkCache,
     config: TaggingConfig,
+    descriptors: DescriptorTable,
     /// False in simulations, whose course must not depend on the page cache.
     has_inline_loads: bool,
     scheduler: Mutex<Scheduler>,
@@ -123,6 +133,7 @@ impl Tagging {
 
     fn create(config: &TaggingConfig, store: BlobStore, has_inline_loads: bool) -> Self {
         let shared = Arc::new(TaggingState {
+            descriptors: DescriptorTable::new(store.clone()),
             cache: ChunkCache::new(store, config.memory_cache_size.as_u64()),
             config: config.clone(),
             has_inline_loads,
@@ -170,6 +181,10 @@ impl Tagging {
                 .spawn(move || run(&shared))?;
         }
         Ok(())
+    }
+
+    pub fn get_descriptors(&self) -> &DescriptorTable {
+        &self.shared.descriptors
     }
 
     pub fn get_cache(&self) -> &ChunkCache {

@@ -8,12 +8,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use splitkey_record::{CHUNK_LENGTH, ContentType, RecordTagger, Reservation, count_records};
+use splitkey_link::frame::Attach;
+use splitkey_record::{
+    CHUNK_LENGTH, ContentType, MacAlgorithm, RecordTagger, Reservation, count_records,
+};
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
     CHUNK_SIZE, Commitment, INLINE_LIMIT, StreamId, TagSink, TaggingState,
     demand::{Demand, DrainMeter, ReservePermit},
+    descriptor::{CLOSE_NOTIFY, Descriptor, Part, ResponseSummary, count_all_records},
     load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
     scheduler::Download,
@@ -30,6 +34,37 @@ pub(super) enum Output {
         range: Range<u64>,
         is_started: bool,
     },
+}
+
+impl Output {
+    pub fn get_length(&self) -> u64 {
+        match self {
+            Self::Literal(_, plaintext) => plaintext.len() as u64,
+            Self::Blob { range, .. } => range.end - range.start,
+        }
+    }
+}
+
+pub(super) enum SequenceSource {
+    Open(RecordTagger),
+    /// Exactly the sequence numbers of the queued output, to which nothing can be added.
+    Sealed(Reservation),
+}
+
+impl SequenceSource {
+    fn get_algorithm(&self) -> MacAlgorithm {
+        match self {
+            Self::Open(tagger) => tagger.algorithm(),
+            Self::Sealed(reservation) => reservation.algorithm(),
+        }
+    }
+
+    fn reserve(&mut self, record_count: u64) -> Reservation {
+        match self {
+            Self::Open(tagger) => tagger.reserve(record_count),
+            Self::Sealed(reservation) => reservation.split_to(record_count),
+        }
+    }
 }
 
 /// At most one chunk of a stream's plaintext, with its sequence numbers, for the worker to tag.
@@ -76,7 +111,7 @@ pub(super) struct Stream {
     pub id: StreamId,
     pub token: u64,
     pub is_queued: bool,
-    tagger: RecordTagger,
+    sequences: SequenceSource,
     outputs: VecDeque<Output>,
     state: State,
     /// Plaintext bytes emitted so far.
@@ -105,12 +140,12 @@ fn get_demand(
 }
 
 impl Stream {
-    pub fn new(id: StreamId, token: u64, tagger: RecordTagger) -> Self {
+    pub fn new(id: StreamId, token: u64, sequences: SequenceSource) -> Self {
         Self {
             id,
             token,
             is_queued: false,
-            tagger,
+            sequences,
             outputs: VecDeque::new(),
             state: State::Inline(None),
             position: 0,
@@ -122,15 +157,77 @@ impl Stream {
         }
     }
 
+    /// Has no effect on a sealed stream.
     pub fn push_output(&mut self, output: Output) {
-        let length = match &output {
-            Output::Literal(_, plaintext) => plaintext.len() as u64,
-            Output::Blob { range, .. } => range.end - range.start,
-        };
-        if length > 0 {
-            self.queued_length += length;
+        if output.get_length() > 0 && matches!(self.sequences, SequenceSource::Open(_)) {
+            self.queued_length += output.get_length();
             self.outputs.push_back(output);
         }
+    }
+
+    /// Gives a new sealed stream its output.
+    pub fn resume(&mut self, outputs: VecDeque<Output>, request: &Attach, now: Instant) {
+        self.position = request.queued_length;
+        self.queued_length = self.position + outputs.iter().map(Output::get_length).sum::<u64>();
+        // What another origin tagged is not charged to this one's budget.
+        self.drained_length = self.position;
+        self.outputs = outputs;
+        self.meter = DrainMeter::for_attach(request, now);
+    }
+
+    /// See [`super::TagHandle::seal_stream`]. The stream continues with the same records.
+    pub fn seal(&mut self, summary: ResponseSummary) -> Option<Descriptor> {
+        let (blob, parts) = self.list_unemitted_parts()?;
+        let reserved_count = match &self.state {
+            State::Scheduled(scheduled) => count_records(scheduled.unemitted.clone()),
+            State::Inline(_) | State::Loading => 0,
+            State::Failed => return None,
+        };
+        let SequenceSource::Open(tagger) = &mut self.sequences else {
+            return None;
+        };
+        let record_count = count_all_records(&parts);
+        let rest = SequenceSource::Sealed(tagger.reserve(record_count - reserved_count));
+        match std::mem::replace(&mut self.sequences, rest) {
+            SequenceSource::Open(tagger) => {
+                Descriptor::new(summary, tagger.seal(record_count), blob, parts)
+            }
+            SequenceSource::Sealed(_) => None,
+        }
+    }
+
+    /// Returns `None` unless they name exactly one blob and close_notify follows them.
+    fn list_unemitted_parts(&self) -> Option<(BlobRef, Vec<Part>)> {
+        let mut outputs = self.outputs.iter();
+        match outputs.next_back()? {
+            Output::Literal(ContentType::Alert, alert) if alert == CLOSE_NOTIFY => {}
+            _ => return None,
+        }
+        let (mut blob, mut parts) = (None, Vec::with_capacity(self.outputs.len()));
+        if let State::Scheduled(scheduled) = &self.state {
+            blob = Some(scheduled.blob);
+            parts.push(Part::Content(scheduled.unemitted.clone()));
+        }
+        for output in outputs {
+            match output {
+                Output::Literal(ContentType::ApplicationData, plaintext) => {
+                    parts.push(Part::Literal(plaintext[..].into()));
+                }
+                Output::Blob {
+                    pin,
+                    range,
+                    is_started,
+                } if *blob.get_or_insert(pin.blob()) == pin.blob() => {
+                    match parts.last_mut() {
+                        // The tail of the scheduled range, which ends at a record boundary.
+                        Some(Part::Content(scheduled)) if *is_started => scheduled.end = range.end,
+                        _ => parts.push(Part::Content(range.clone())),
+                    }
+                }
+                Output::Literal(ContentType::Alert, _) | Output::Blob { .. } => return None,
+            }
+        }
+        Some((blob?, parts))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -141,7 +238,7 @@ impl Stream {
         if !matches!(self.state, State::Scheduled(_)) || self.meter.is_stalled(now) {
             return Commitment::default();
         }
-        Commitment::for_download(self.tagger.algorithm(), self.meter.get_mean_rate())
+        Commitment::for_download(self.sequences.get_algorithm(), self.meter.get_mean_rate())
     }
 
     pub fn is_loading(&self) -> bool {
@@ -226,7 +323,7 @@ impl Stream {
         }
         let range = start..start + plaintext.len() as u64;
         self.advance_position(plaintext.len() as u64);
-        let reservation = self.tagger.reserve(count_records(range.clone()));
+        let reservation = self.sequences.reserve(count_records(range.clone()));
         Some((
             Fragment {
                 token: self.token,
@@ -277,7 +374,7 @@ impl Stream {
         let download = Download {
             blob,
             remaining: range.clone(),
-            reservation: self.tagger.reserve(count_records(range.clone())),
+            reservation: self.sequences.reserve(count_records(range.clone())),
             recipient: Arc::clone(&recipient),
             link_index: context.link_index,
             demand,

@@ -18,7 +18,9 @@ use openssl::{pkey::PKey, ssl::SslRef};
 use parking_lot::Mutex;
 use splitkey::config::load_config;
 use splitkey_edge::config::EdgeConfig;
-use splitkey_harness::{Client, Cluster, Content, Mode, RunCommand, wait_until};
+use splitkey_harness::{
+    Client, Cluster, ClusterOptions, Content, Mode, Node, RunCommand, wait_until,
+};
 use splitkey_link::{Credentials, Endpoint, Role, digest::MANIFEST_ALPN};
 use splitkey_origin::config::OriginConfig;
 use tokio::{
@@ -356,6 +358,57 @@ fn edge_holds_the_encryption_key_and_no_other_secret_in_any_mode() -> Result<()>
             found_at_origin.contains(name),
             "{name} is not in {found_at_origin:?}"
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn takeover_puts_the_server_mac_key_only_in_the_memory_of_origins() -> Result<()> {
+    const IMAGE_SIZE: u64 = 3 * SIZE;
+    let options = ClusterOptions::new(3, 1)
+        .with_origin_setting("tagging.min_takeover_size=\"1 MiB\"")
+        .with_origin_setting("tagging.max_lookahead=\"4 MiB\"")
+        .with_origin_setting("tagging.outage_reserve=0s");
+    let cluster = Cluster::start_with(options)?;
+    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    let mut context = Mode::Sha256.create_context_builder(&cluster.ca_certificate)?;
+    let (sender, key_log) = std::sync::mpsc::channel();
+    context.set_keylog_callback(move |_, line| drop(sender.send(line.to_owned())));
+    let mut client = Client::connect(cluster.addresses[0], &cluster.hostname, &context.build())?;
+    client.send_request("GET", "/image", &[])?;
+    client.read_head()?;
+    let mut secrets = Secrets::default();
+    secrets.add_session(
+        "the",
+        client.get_session(),
+        &Vec::from_iter(key_log.try_iter()),
+        32,
+    )?;
+
+    let exceeds = |origin: &Node, name, value| {
+        origin
+            .read_metrics()
+            .is_ok_and(|metrics| metrics.sum(name) > value)
+    };
+    wait_until("every origin holds the descriptor", || {
+        (cluster.origins.iter()).all(|origin| exceeds(origin, "splitkey_origin_descriptors", 0.0))
+    })?;
+    let (homes, holders): (Vec<_>, Vec<_>) = (cluster.origins.iter())
+        .partition(|origin| exceeds(origin, "splitkey_origin_tagged_bytes_total", 2e5));
+    homes[0].kill()?;
+    client.read_bytes(SIZE)?;
+    assert!((holders.iter()).any(|holder| exceeds(holder, "splitkey_origin_takeovers_total", 0.0)));
+
+    let edge = &cluster.edges[0];
+    edge.pause();
+    let search_memory =
+        |node: &Node| anyhow::Ok(secrets.search(&read_memory(node.get_process().pid)?));
+    assert_eq!(search_memory(edge)?, ["the server write key"].into());
+    for holder in holders {
+        assert_eq!(search_memory(holder)?, ["the server MAC key"].into());
+    }
+    for node in cluster.origins.iter().chain([edge]) {
+        assert_eq!(secrets.search(&read_files(&node.data_directory)), [].into());
     }
     Ok(())
 }

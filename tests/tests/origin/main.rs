@@ -3,6 +3,7 @@
 mod admission;
 mod bad_input;
 mod choice;
+mod descriptors;
 mod serving;
 mod tls_options;
 

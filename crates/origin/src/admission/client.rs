@@ -14,6 +14,25 @@ use super::{
 /// Memory charged for a connection apart from its buffered input and unread responses.
 const CONNECTION_MEMORY: f64 = 32.0 * 1024.0;
 
+/// What a connection holds, and then what its handshake spends.
+const CONNECTION_COSTS: [(Resource, Charge, Refusal); 3] = [
+    (
+        Resource::Connections,
+        Charge::Hold(1.0),
+        Refusal::Connections,
+    ),
+    (
+        Resource::Memory,
+        Charge::Hold(CONNECTION_MEMORY),
+        Refusal::Memory,
+    ),
+    (
+        Resource::Handshakes,
+        Charge::Spend(1.0),
+        Refusal::Handshakes,
+    ),
+];
+
 /// An edge may use more than one of its clients may, so that a flooding client leaves some of the
 /// edge's share to the others.
 pub(super) const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
@@ -69,6 +88,15 @@ impl Ledger<'_> {
         for_client.min(budget.get_available(&self.edge[index], EDGE_SHARE_FACTOR))
     }
 
+    fn check_costs(&self, costs: &[(Resource, Charge, Refusal)]) -> Result<(), Refusal> {
+        for &(resource, Charge::Hold(amount) | Charge::Spend(amount), refusal) in costs {
+            if self.get_available(resource) < amount {
+                return Err(refusal);
+            }
+        }
+        Ok(())
+    }
+
     pub fn charge(&mut self, resource: Resource, charge: Charge) {
         let budget = &mut self.budgets[resource];
         budget.charge_edge(&mut self.edge[resource as usize], charge);
@@ -103,42 +131,34 @@ impl ClientShare {
 
     /// Takes a handshake, a connection and its memory from the budgets.
     pub fn admit_connection(self, now: Instant) -> Result<ConnectionPermit, Refusal> {
-        const COSTS: [(Resource, Charge, Refusal); 3] = [
-            (
-                Resource::Connections,
-                Charge::Hold(1.0),
-                Refusal::Connections,
-            ),
-            (
-                Resource::Memory,
-                Charge::Hold(CONNECTION_MEMORY),
-                Refusal::Memory,
-            ),
-            (
-                Resource::Handshakes,
-                Charge::Spend(1.0),
-                Refusal::Handshakes,
-            ),
-        ];
         {
             let (mut budgets, mut account) = self.edge.lock_budgets();
             budgets[Resource::Handshakes].advance_to(now);
             let ledger = self.open_ledger(&mut budgets, &mut account);
-            for (resource, Charge::Hold(amount) | Charge::Spend(amount), refusal) in COSTS {
-                if ledger.get_available(resource) < amount {
-                    return Err(refusal);
-                }
-            }
+            ledger.check_costs(&CONNECTION_COSTS)?;
             if let Some(uplink) = &mut budgets.uplink
                 && !uplink.try_admit_connection(&mut account.uplink, now)
             {
                 return Err(Refusal::Uplink);
             }
             let mut ledger = self.open_ledger(&mut budgets, &mut account);
-            for (resource, charge, _) in COSTS {
+            for (resource, charge, _) in CONNECTION_COSTS {
                 ledger.charge(resource, charge);
             }
         }
+        Ok(ConnectionPermit(self))
+    }
+
+    /// Like [`Self::admit_connection`], for a connection whose handshake another origin ran.
+    pub fn admit_moved_connection(self) -> Result<ConnectionPermit, Refusal> {
+        let [held_costs @ .., _] = CONNECTION_COSTS;
+        self.update_ledger(|ledger| {
+            ledger.check_costs(&held_costs)?;
+            for (resource, charge, _) in held_costs {
+                ledger.charge(resource, charge);
+            }
+            Ok(())
+        })?;
         Ok(ConnectionPermit(self))
     }
 

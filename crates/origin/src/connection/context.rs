@@ -12,19 +12,23 @@ use splitkey_link::{
     frame::{Attach, OriginDemand},
 };
 use splitkey_store::{BlobRef, BlobStore};
-use splitkey_tagging::{LinkId, TagHandle};
+use splitkey_tagging::{DescriptorUse, LinkId, TagHandle};
 use splitkey_tls::SiteCertificates;
 
 use super::{FrameQueue, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
-    admission::{Controller, EdgeShare, LinkCommitment, Refusal},
+    admission::{ConnectionPermit, Controller, EdgeShare, LinkCommitment, Refusal, Work},
     evidence::{Evidence, Recorder},
     metrics::{METRICS, ResponseCounts},
 };
 
 /// With its tags this late, a link's origin counts as full whatever its estimates say.
 const MAX_LATENESS: Duration = Duration::from_millis(500);
+
+/// A download was admitted once, so this many attaches to one origin are exempt from overload control.
+/// Each further one costs as much as a handshake.
+const FREE_ATTACH_COUNT: u32 = 4;
 
 /// The edge at the other end of a link.
 pub(crate) struct Peer {
@@ -54,13 +58,34 @@ impl Peer {
         demand
     }
 
-    /// Counts the download, unless this origin is full and the previous one still serves it.
-    pub fn admit_attach(&mut self, attach: &Attach, handle: &TagHandle) -> bool {
-        let is_admitted = !attach.is_optional || self.get_demand(handle).get_utilization() < 1.0;
-        if is_admitted {
-            (self.commitment).add_download(Some(attach.bytes_per_second).filter(|rate| *rate > 0));
+    /// Charges the download to its edge and client. Returns `None` if the edge has no such descriptor
+    /// here, if its share is used up, or if this origin is full and the previous one still serves it.
+    pub fn admit_attach(
+        &mut self,
+        request: &Attach,
+        handle: &TagHandle,
+        now: Instant,
+    ) -> Option<(DescriptorUse, ConnectionPermit)> {
+        if request.is_optional && self.get_demand(handle).get_utilization() >= 1.0 {
+            return None;
         }
-        is_admitted
+        let descriptor =
+            (handle.get_descriptors()).find_descriptor(request.id, &self.identity.name)?;
+        let summary = descriptor.get_descriptor().get_summary();
+        let client = self.share.get_client_share(summary.client_address);
+        let prefix = client.prefix;
+        let permit = if descriptor.get_earlier_use_count() < FREE_ATTACH_COUNT {
+            client.admit_moved_connection()
+        } else {
+            let admission = self.controller.check_work(prefix, &Work::CONNECTION, now);
+            admission.and_then(|()| client.admit_connection(now))
+        };
+        let permit = permit
+            .inspect_err(|refusal| self.count_refusal(*refusal))
+            .ok()?;
+        self.controller.record_work(prefix, &Work::CONNECTION);
+        (self.commitment).add_download(Some(request.bytes_per_second).filter(|rate| *rate > 0));
+        Some((descriptor, permit))
     }
 
     pub fn count_refusal(&self, refusal: Refusal) {

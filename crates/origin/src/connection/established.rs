@@ -10,6 +10,7 @@ use splitkey_catalog::FreshState;
 use splitkey_http::{MAX_HEAD_LENGTH, Request, RequestError, Response};
 use splitkey_link::frame::{CloseReason, OriginFrame, PIPELINE_WINDOW};
 use splitkey_store::BlobRef;
+use splitkey_tagging::DescriptorUse;
 use splitkey_tls::ReadError;
 
 use super::{
@@ -71,6 +72,8 @@ pub(crate) struct Established {
     pub(super) unread: UnreadResponses,
     pub(super) outcomes: OutcomeTracker,
     pub(super) phase: Phase,
+    /// Only in [`Phase::Closing`].
+    pub(super) descriptor: Option<DescriptorUse>,
     pub(super) requests: RequestBuffer,
     /// The barriers that were asked for and have not completed. They complete in order.
     pub(super) pending_barrier_count: u8,
@@ -101,6 +104,7 @@ impl Established {
             client,
             outcomes: OutcomeTracker::new(handshake_duration),
             phase: Phase::IDLE,
+            descriptor: None,
             requests: RequestBuffer::default(),
             pending_barrier_count: 0,
             barrier_end: InputOffset::default(),
@@ -191,6 +195,7 @@ impl Established {
 
     pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
         self.record_progress(context);
+        self.update_descriptor(context)?;
         self.pipeline_window.record_progress(0, context.now);
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
@@ -274,7 +279,7 @@ impl Established {
         {
             let frame = OriginFrame::InputCredit { consumed };
             let output = &mut context.peer.output;
-            output.push(SentKind::Control, self.transport.id, frame);
+            output.push(SentKind::Control, self.transport.output.id, frame);
         }
         if !input.is_empty() {
             if !self.has_pipeline_room() {

@@ -7,10 +7,8 @@ use splitkey_record::ContentType;
 use splitkey_tls::{Handshake, HandshakeProgress};
 
 use super::{
-    Context, Established, Need, Transition, Transport, count_error,
-    input::InputWindow,
-    pipeline::compute_burst_length,
-    transport::{Alert, OutputLengths},
+    Context, Established, Need, Transition, Transport, count_error, input::InputWindow,
+    output::OutputLengths, pipeline::compute_burst_length, transport::Alert,
 };
 use crate::{
     admission::{ClientShare, OutageReservePermit},

@@ -1,8 +1,10 @@
 //! The sans-I/O state machine of one client connection. [`crate::relay::Engine`] drives it.
 //!
 //! A connection is [`Handshaking`] and then [`Established`], and only the latter has keys and
-//! requests. There is no closed state: a [`Transition`] that fails makes the engine drop it.
+//! requests. One that continues another origin's response is [`Attached`] throughout. There is no
+//! closed state: a [`Transition`] that fails makes the engine drop it.
 
+mod attached;
 mod body;
 mod context;
 mod established;
@@ -10,26 +12,30 @@ mod frame_queue;
 mod handshake;
 mod input;
 mod outcomes;
+mod output;
 mod pipeline;
 mod requests;
+mod sealing;
 mod sha256_cache;
 mod transport;
 mod unread;
 
-use std::{net::IpAddr, time::Instant};
+use std::{net::IpAddr, sync::Arc, time::Instant};
 
-use splitkey_link::frame::{CloseReason, ConnectionId};
+use splitkey_catalog::FreshState;
+use splitkey_link::frame::{Attach, CloseReason, ConnectionId};
 use splitkey_store::BlobRef;
-use splitkey_tagging::TagHandle;
+use splitkey_tagging::DescriptorUse;
 
-use self::handshake::Handshaking;
 pub use self::sha256_cache::Sha256Cache;
+use self::{attached::Attached, handshake::Handshaking};
 pub(crate) use self::{
     context::{Context, Environment, Peer},
     established::Established,
     frame_queue::FrameQueue,
     input::InputOffset,
     outcomes::Ending,
+    output::RecordOutput,
     transport::Transport,
 };
 use crate::{admission::ConnectionPermit, metrics::METRICS};
@@ -57,6 +63,7 @@ pub(crate) enum Need {
 enum State {
     Handshaking(Handshaking),
     Established(Box<Established>),
+    Attached(Box<Attached>),
 }
 
 pub(crate) struct Connection {
@@ -87,10 +94,79 @@ impl Connection {
         }
     }
 
+    /// `token` names this connection to the tag handle.
+    pub fn attach(
+        id: ConnectionId,
+        request: Attach,
+        descriptor: DescriptorUse,
+        permit: ConnectionPermit,
+        token: u64,
+        now: Instant,
+    ) -> Self {
+        let client = permit.get_client().clone();
+        Self {
+            id,
+            state: State::Attached(Box::new(Attached::new(
+                id, request, descriptor, client, token, now,
+            ))),
+            is_scheduled: false,
+            _permit: permit,
+        }
+    }
+
+    #[inline]
+    pub fn get_record_output(&mut self) -> Option<&mut RecordOutput> {
+        match &mut self.state {
+            State::Handshaking(_) => None,
+            State::Established(established) => Some(&mut established.transport.output),
+            State::Attached(attached) => Some(&mut attached.output),
+        }
+    }
+
+    /// Whether another origin can continue the connection's response.
+    pub fn has_descriptor(&self) -> bool {
+        match &self.state {
+            State::Handshaking(_) => false,
+            State::Established(established) => established.descriptor.is_some(),
+            State::Attached(_) => true,
+        }
+    }
+
+    /// A `state` of `None` is a failed barrier.
+    #[inline]
+    pub fn complete_barrier(
+        &mut self,
+        end: InputOffset,
+        state: Option<&Arc<FreshState>>,
+        context: &mut Context,
+    ) -> Transition {
+        match &mut self.state {
+            State::Handshaking(_) => Ok(()),
+            State::Established(established) => established.complete_barrier(end, state, context),
+            State::Attached(attached) => attached.complete_barrier(state.map(Arc::as_ref), context),
+        }
+    }
+
+    pub fn complete_lookup(
+        &mut self,
+        blob: BlobRef,
+        is_present: bool,
+        context: &mut Context,
+    ) -> Transition {
+        self.is_scheduled = false;
+        match &mut self.state {
+            State::Handshaking(_) => Ok(()),
+            State::Established(established) => {
+                established.complete_lookup(blob, is_present, context)
+            }
+            State::Attached(attached) => attached.complete_lookup(is_present, context),
+        }
+    }
+
     #[inline]
     pub fn get_established(&mut self) -> Option<&mut Established> {
         match &mut self.state {
-            State::Handshaking(_) => None,
+            State::Handshaking(_) | State::Attached(_) => None,
             State::Established(established) => Some(established),
         }
     }
@@ -117,6 +193,7 @@ impl Connection {
         match &self.state {
             State::Handshaking(handshaking) => handshaking.get_buffered_length(),
             State::Established(established) => established.get_buffered_length(),
+            State::Attached(_) => 0,
         }
     }
 
@@ -124,6 +201,7 @@ impl Connection {
         match &mut self.state {
             State::Handshaking(handshaking) => handshaking.handle_client_data(ciphertext),
             State::Established(established) => established.handle_client_data(ciphertext, context),
+            State::Attached(_) => Ok(()),
         }
     }
 
@@ -131,6 +209,7 @@ impl Connection {
         match &mut self.state {
             State::Handshaking(handshaking) => handshaking.handle_client_eof(),
             State::Established(established) => established.handle_client_eof(),
+            State::Attached(_) => {}
         }
         Ok(())
     }
@@ -139,6 +218,7 @@ impl Connection {
         match &mut self.state {
             State::Handshaking(handshaking) => handshaking.handle_credit(drained_length, context),
             State::Established(established) => established.handle_credit(drained_length, context),
+            State::Attached(attached) => attached.handle_credit(drained_length, context),
         }
     }
 
@@ -162,6 +242,7 @@ impl Connection {
             State::Handshaking(_) if self.is_scheduled => Ok(()),
             State::Handshaking(handshaking) => handshaking.handle_tick(context),
             State::Established(established) => established.handle_tick(context),
+            State::Attached(attached) => attached.handle_tick(context),
         }
     }
 
@@ -173,22 +254,21 @@ impl Connection {
         let need = match &mut self.state {
             State::Handshaking(handshaking) => handshaking.poll_need()?,
             State::Established(established) => established.poll_need(context)?,
+            State::Attached(attached) => attached.poll_need(context)?,
         };
         self.is_scheduled = !matches!(need, Need::Event | Need::Barrier(_));
         Ok(need)
     }
 
-    /// Gives each response that has not ended its outcome.
-    pub fn record_ending(&mut self, ending: Ending, context: &mut Context) {
-        if let State::Established(established) = &mut self.state {
-            established.record_ending(ending, context);
-        }
-    }
-
-    /// Discards the connection's keys.
-    pub fn close(self, handle: &mut TagHandle) {
-        if let State::Established(established) = self.state {
-            established.transport.close(handle);
+    /// Gives each response that has not ended its outcome, and discards the connection's keys.
+    pub fn close(self, ending: Ending, context: &mut Context) {
+        match self.state {
+            State::Handshaking(_) => {}
+            State::Established(mut established) => {
+                established.record_ending(ending, context);
+                established.transport.close(&mut context.environment.handle);
+            }
+            State::Attached(attached) => attached.close(ending, context),
         }
     }
 }

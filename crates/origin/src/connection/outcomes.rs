@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    net::IpAddr,
     time::{Duration, Instant},
 };
 
@@ -12,9 +13,10 @@ use splitkey_admin_api::{
 };
 use splitkey_http::{Body, Request, Response};
 use splitkey_link::frame::CloseReason;
+use splitkey_tagging::{DescriptorUse, ResponseSummary};
 use splitkey_tls::Mode;
 
-use super::{Context, Established, established::Phase};
+use super::{Context, Established, established::Phase, sealing::is_long_download};
 use crate::{
     access_log::{End, Entry},
     metrics::METRICS,
@@ -30,8 +32,38 @@ const RESET_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub(crate) enum Ending {
     ClosedByEdge,
+    /// The edge says that another origin has taken over.
+    Detached,
     ClosedByOrigin(CloseReason),
     LinkLost,
+}
+
+impl Ending {
+    /// Returns `None` if the response continues at another origin, which records its outcome.
+    pub(super) fn to_outcome(self, is_stalled: bool) -> Option<Outcome> {
+        Some(match self {
+            Self::ClosedByEdge | Self::ClosedByOrigin(CloseReason::BadRecordMac) => Outcome::Cut,
+            Self::ClosedByOrigin(CloseReason::Finished) => Outcome::Released,
+            Self::Detached | Self::ClosedByOrigin(CloseReason::Refused) => return None,
+            Self::ClosedByOrigin(_) if is_stalled => Outcome::Stalled,
+            Self::ClosedByOrigin(_) => Outcome::Aborted,
+            Self::LinkLost => Outcome::LinkLost,
+        })
+    }
+}
+
+/// Drops `descriptor` on all origins only if the edge has said that the download is over. After a
+/// timeout or an error here, the download may be continuing at another origin.
+pub(super) fn release_descriptor(descriptor: DescriptorUse, ending: Ending, context: &Context) {
+    match ending {
+        // A draining origin does not wait for the edge's last fills.
+        Ending::ClosedByOrigin(CloseReason::Finished) if context.environment.is_draining => {}
+        Ending::ClosedByEdge
+        | Ending::ClosedByOrigin(CloseReason::Finished | CloseReason::BadRecordMac) => {
+            descriptor.end_download()
+        }
+        Ending::Detached | Ending::ClosedByOrigin(_) | Ending::LinkLost => {}
+    }
 }
 
 /// A response that has started. Offsets count the connection's output, as credits do.
@@ -40,11 +72,23 @@ pub(super) struct OpenResponse {
     /// `u64::MAX` until the whole body is queued.
     end: u64,
     body_length: u64,
-    started_at: Instant,
+    pub started_at: Instant,
+    pub is_long_download: bool,
     /// When the edge claimed to have sent all of it.
     claimed_at: Option<Instant>,
     /// The start of its line in the outcome log, if that is enabled.
     log_prefix: Box<[u8]>,
+}
+
+impl OpenResponse {
+    pub fn to_summary(&self, client_address: IpAddr, context: &Context) -> ResponseSummary {
+        ResponseSummary {
+            edge_name: context.peer.identity.name.clone(),
+            client_address,
+            body_length: self.body_length,
+            log_prefix: self.log_prefix.clone(),
+        }
+    }
 }
 
 pub(super) struct OutcomeTracker {
@@ -77,6 +121,11 @@ impl OutcomeTracker {
             });
             cost
         })
+    }
+
+    /// Returns the last response if the edge has drained all earlier ones.
+    pub fn get_only_response(&self) -> Option<&OpenResponse> {
+        self.responses.front().filter(|_| self.responses.len() == 1)
     }
 
     /// Records that the last response is queued up to its `end`.
@@ -147,6 +196,7 @@ impl Established {
             end: u64::MAX,
             body_length,
             started_at: context.now,
+            is_long_download: is_long_download(request, &response.body, context),
             claimed_at: None,
             log_prefix,
         })
@@ -169,7 +219,7 @@ impl Established {
             let Some(response) = self.outcomes.responses.pop_front_if(has_ended) else {
                 break;
             };
-            self.record_outcome(&response, Outcome::ClaimedSent, context);
+            self.record_outcome(&response, Some(Outcome::ClaimedSent), context);
         }
         // A long pipeline's capacity is no longer charged to the client.
         let responses = &mut self.outcomes.responses;
@@ -204,54 +254,74 @@ impl Established {
         let send_timeout = context.environment.site.get_config().send_timeout;
         let is_stalled = context.has_elapsed(self.progressed_at, send_timeout)
             && self.transport.get_emitted_length() > self.transport.get_drained_length();
-        let outcome = match ending {
-            Ending::ClosedByEdge | Ending::ClosedByOrigin(CloseReason::BadRecordMac) => {
-                Outcome::Cut
+        let ending = match (self.descriptor.take(), ending) {
+            (None, Ending::Detached) => Ending::ClosedByEdge,
+            (None, _) => ending,
+            (Some(descriptor), _) => {
+                release_descriptor(descriptor, ending, context);
+                ending
             }
-            Ending::ClosedByOrigin(CloseReason::Finished) => Outcome::Released,
-            Ending::ClosedByOrigin(_) if is_stalled => Outcome::Stalled,
-            Ending::ClosedByOrigin(_) => Outcome::Aborted,
-            Ending::LinkLost => Outcome::LinkLost,
         };
+        let outcome = ending.to_outcome(is_stalled);
         let is_reset = matches!(ending, Ending::ClosedByEdge)
             && !self.window.has_ended
             && !matches!(self.phase, Phase::Closing);
         for response in std::mem::take(&mut self.outcomes.responses) {
             let outcome = match response.claimed_at {
-                Some(_) if is_reset => Outcome::Reset,
-                Some(_) => Outcome::ClaimedSent,
+                Some(_) if is_reset => Some(Outcome::Reset),
+                Some(_) => Some(Outcome::ClaimedSent),
                 None => outcome,
             };
             self.record_outcome(&response, outcome, context);
         }
     }
 
-    fn record_outcome(&self, response: &OpenResponse, outcome: Outcome, context: &mut Context) {
+    fn record_outcome(
+        &self,
+        response: &OpenResponse,
+        outcome: Option<Outcome>,
+        context: &mut Context,
+    ) {
         let to_body_length =
             |offset: u64| (offset.saturating_sub(response.body_start)).min(response.body_length);
-        let claimed_sent_bytes = to_body_length(self.transport.get_drained_length());
-        let duration = response.claimed_at.unwrap_or(context.now) - response.started_at;
-        let observations = context.peer.recorder.get_observations();
-        observations.counts.responses[outcome as usize] += 1;
-        observations.counts.response_seconds += duration.as_secs_f64();
-        let cut_offset = match outcome {
-            Outcome::Cut | Outcome::Stalled => Some(claimed_sent_bytes),
-            // The offset is unknown, so the response fails only its greatest threshold.
-            Outcome::Reset => Some(response.body_length / 2),
-            _ => None,
-        };
-        if let Some(cut_offset) = cut_offset {
-            let network = NetworkHash::new(self.client_address);
-            (observations.cuts).add_cut(network, response.body_length, cut_offset);
-        }
         let end = End {
-            duration,
+            duration: response.claimed_at.unwrap_or(context.now) - response.started_at,
             released_bytes: to_body_length(self.transport.get_emitted_length()),
-            claimed_sent_bytes,
+            claimed_sent_bytes: to_body_length(self.transport.get_drained_length()),
             outcome,
         };
+        count_outcome(
+            &end,
+            self.client_address,
+            response.body_length,
+            end.claimed_sent_bytes,
+            context,
+        );
         (context.environment.log).append_end(&response.log_prefix, &end);
     }
+}
+
+/// Adds `end` to the edge's evidence. The edge claims to have sent the body up to `body_offset`.
+pub(super) fn count_outcome(
+    end: &End,
+    client_address: IpAddr,
+    body_length: u64,
+    body_offset: u64,
+    context: &mut Context,
+) {
+    let observations = context.peer.recorder.get_observations();
+    observations.counts.response_seconds += end.duration.as_secs_f64();
+    let Some(outcome) = end.outcome else {
+        return;
+    };
+    observations.counts.responses[outcome as usize] += 1;
+    let cut_offset = match outcome {
+        Outcome::Cut | Outcome::Stalled => body_offset,
+        // The offset is unknown, so the response fails only its greatest threshold.
+        Outcome::Reset => body_length / 2,
+        _ => return,
+    };
+    (observations.cuts).add_cut(NetworkHash::new(client_address), body_length, cut_offset);
 }
 
 fn create_sample_file(request: &Request, response: &Response) -> Option<SampleFile> {

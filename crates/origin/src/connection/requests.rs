@@ -124,6 +124,9 @@ impl Established {
                 break;
             };
             let response = context.environment.site.create_response(&request, state);
+            if is_last_request {
+                self.prepare_sealing(&mut request, &response.body, context);
+            }
             match self.try_start_response(request, response, lookup, context) {
                 Ok(consumed_length) => offset += consumed_length,
                 Err(blob) => {

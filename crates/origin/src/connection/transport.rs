@@ -1,14 +1,14 @@
 //! An established connection's record layer in each mode, and its flow-control counters.
 
-use std::collections::VecDeque;
-
-use splitkey_link::frame::{ConnectionId, OriginFrame, Splice};
-use splitkey_store::{BlobPin, BlobRef};
+use splitkey_link::frame::{ConnectionId, OriginFrame};
+use splitkey_store::BlobPin;
 use splitkey_tagging::{StreamId, TagHandle};
 use splitkey_tls::{Mode, OrdinarySession, ReadError, RecordReader};
 
-use super::{Context, Peer, Transition, abort};
+use super::{Context, Peer, RecordOutput, Transition, output::OutputLengths};
 use crate::metrics::{METRICS, SentKind};
+
+pub(super) const ALERT_LENGTH: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Alert {
@@ -25,46 +25,16 @@ impl Alert {
     }
 }
 
-/// Counts `Raw` bytes and the plaintext of tagged records, as credits do.
-#[derive(Clone, Copy, Default)]
-pub(super) struct OutputLengths {
-    /// Given to the link or to the tag handle.
-    queued: u64,
-    /// Given to the link.
-    emitted: u64,
-    /// Written to the client, according to the edge.
-    drained: u64,
-}
-
-impl OutputLengths {
-    /// Counts bytes that go straight to the link.
-    pub fn add_raw(&mut self, length: usize) {
-        self.queued += length as u64;
-        self.emitted += length as u64;
-    }
-
-    /// Returns the progress. Fails if the credit goes backwards or exceeds what was emitted.
-    pub fn apply_credit(&mut self, drained_length: u64) -> Transition<u64> {
-        if !(self.drained..=self.emitted).contains(&drained_length) {
-            return abort("false_credit");
-        }
-        Ok(drained_length - std::mem::replace(&mut self.drained, drained_length))
-    }
-}
-
 enum Session {
     Split(RecordReader, StreamId),
     Ordinary(OrdinarySession, Mode),
 }
 
 pub(crate) struct Transport {
-    pub id: ConnectionId,
+    pub output: RecordOutput,
     session: Session,
-    lengths: OutputLengths,
-    /// The part of `lengths` that the tag handle does not know of.
+    /// The part of the output that the tag handle does not know of.
     handshake_length: u64,
-    /// The end offsets of the blob ranges that are queued and not yet fully emitted.
-    range_ends: VecDeque<u64>,
 }
 
 impl Transport {
@@ -90,11 +60,13 @@ impl Transport {
             }
         };
         let transport = Self {
-            id,
+            output: RecordOutput {
+                id,
+                lengths,
+                range_ends: Default::default(),
+            },
             session,
-            lengths,
             handshake_length: lengths.emitted,
-            range_ends: VecDeque::new(),
         };
         let mode = transport.get_mode();
         METRICS.handshakes[mode as usize].inc();
@@ -122,11 +94,15 @@ impl Transport {
     }
 
     pub(super) fn has_responded(&self) -> bool {
-        self.lengths.queued > self.handshake_length
+        self.output.lengths.queued > self.handshake_length
     }
 
     pub(super) fn is_flushed(&self) -> bool {
-        self.lengths.emitted == self.lengths.queued
+        self.output.lengths.emitted == self.output.lengths.queued
+    }
+
+    pub(super) fn has_unemitted_content(&self) -> bool {
+        !self.output.range_ends.is_empty()
     }
 
     /// Whether the edge may still have to fetch a blob that this connection pins.
@@ -135,19 +111,19 @@ impl Transport {
     }
 
     pub(super) fn get_queued_length(&self) -> u64 {
-        self.lengths.queued
+        self.output.lengths.queued
     }
 
     pub(super) fn get_emitted_length(&self) -> u64 {
-        self.lengths.emitted
+        self.output.lengths.emitted
     }
 
     pub(super) fn get_drained_length(&self) -> u64 {
-        self.lengths.drained
+        self.output.lengths.drained
     }
 
     pub(super) fn get_undrained_length(&self) -> u64 {
-        self.lengths.queued - self.lengths.drained
+        self.output.lengths.queued - self.output.lengths.drained
     }
 
     /// Returns the progress.
@@ -156,7 +132,7 @@ impl Transport {
         drained_length: u64,
         context: &mut Context,
     ) -> Transition<u64> {
-        let progress = self.lengths.apply_credit(drained_length)?;
+        let progress = self.output.lengths.apply_credit(drained_length)?;
         if let Session::Split(_, stream) = self.session {
             context.environment.handle.report_drained(
                 stream,
@@ -185,7 +161,7 @@ impl Transport {
     pub(super) fn write(&mut self, plaintext: bytes::Bytes, context: &mut Context) {
         match &mut self.session {
             Session::Split(_, stream) => {
-                self.lengths.queued += plaintext.len() as u64;
+                self.output.lengths.queued += plaintext.len() as u64;
                 context.environment.handle.push_literal(*stream, plaintext);
             }
             Session::Ordinary(session, _) => {
@@ -211,13 +187,13 @@ impl Transport {
         length: u64,
         context: &mut Context,
     ) {
-        self.lengths.queued += length;
-        self.range_ends.push_back(offset + length);
+        self.output.lengths.queued += length;
+        self.output.range_ends.push_back(offset + length);
         context
             .environment
             .handle
             .push_blob_range(stream, pin, offset, length);
-        if self.range_ends.len() > 1 {
+        if self.output.range_ends.len() > 1 {
             context
                 .environment
                 .handle
@@ -228,7 +204,7 @@ impl Transport {
     pub(super) fn write_alert(&mut self, alert: Alert, context: &mut Context) {
         match &mut self.session {
             Session::Split(_, stream) => {
-                self.lengths.queued += 2;
+                self.output.lengths.queued += ALERT_LENGTH;
                 context
                     .environment
                     .handle
@@ -252,40 +228,11 @@ impl Transport {
             };
             let output = session.take_output();
             if !output.is_empty() {
-                self.lengths.add_raw(output.len());
-                peer.output.push(kind, self.id, OriginFrame::Raw(&output));
+                self.output.lengths.add_raw(output.len());
+                peer.output
+                    .push(kind, self.output.id, OriginFrame::Raw(&output));
             }
         }
-    }
-
-    pub fn emit_splice(
-        &mut self,
-        blob: BlobRef,
-        offset: u64,
-        length: u32,
-        tags: &[u8],
-        peer: &mut Peer,
-    ) {
-        let range_end = self.range_ends[0];
-        if offset + u64::from(length) == range_end {
-            self.range_ends.pop_front();
-        }
-        peer.offloaded_length += u64::from(length);
-        let frame = OriginFrame::Splice(Splice {
-            blob,
-            offset,
-            length,
-            range_end,
-            tags,
-        });
-        self.emit(SentKind::Tag, frame, length as usize, peer);
-    }
-
-    /// Gives the link a frame that stands for `length` of the queued bytes.
-    #[inline]
-    pub fn emit(&mut self, kind: SentKind, frame: OriginFrame, length: usize, peer: &mut Peer) {
-        self.lengths.emitted += length as u64;
-        peer.output.push(kind, self.id, frame);
     }
 
     /// Discards the connection's keys.

@@ -14,8 +14,8 @@ use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
     frame::{
-        ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame, OriginLoad,
-        SUCCESSOR_PONG, VERSION_PING_FLAG,
+        Attach, ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame,
+        OriginLoad, SUCCESSOR_PONG, VERSION_PING_FLAG,
     },
 };
 use splitkey_store::BlobRef;
@@ -169,7 +169,7 @@ impl Engine {
         index
     }
 
-    /// Drops the link's connections and their keys. They never move to another link.
+    /// Drops the link's connections and their keys. Their descriptors remain.
     pub fn remove_link(&mut self, index: LinkIndex) {
         let mut link = self.links.remove(index);
         let context = &mut Context {
@@ -178,8 +178,8 @@ impl Engine {
             environment: &mut self.environment,
         };
         for key in link.connections.values() {
-            if let Some((_, mut connection)) = self.connections.remove(*key) {
-                connection.record_ending(Ending::LinkLost, context);
+            if let Some((_, connection)) = self.connections.remove(*key) {
+                connection.close(Ending::LinkLost, context);
             }
         }
         self.environment.handle.close_link(link.peer.tag_link);
@@ -241,13 +241,15 @@ impl Engine {
                     link.announce_load(self.load, &self.environment.handle);
                     self.open_connection(index, id, client_address, now)?
                 }
-                (EdgeFrame::Attach(attach), _) => {
-                    link.peer.admit_attach(&attach, &self.environment.handle);
-                    link.peer.output.push_refusal(id)
+                (EdgeFrame::Attach(request), _) => {
+                    self.attach_connection(index, id, request, now)?
                 }
                 // The frame crossed this origin's Close.
                 (_, None) => {}
-                (EdgeFrame::Close | EdgeFrame::Detach, Some(key)) => {
+                (EdgeFrame::Detach, Some(key)) => {
+                    self.remove_connection(key, Ending::Detached, now)
+                }
+                (EdgeFrame::Close, Some(key)) => {
                     self.remove_connection(key, Ending::ClosedByEdge, now)
                 }
                 (EdgeFrame::ClientEof, Some(key)) => {
@@ -282,9 +284,7 @@ impl Engine {
         now: Instant,
     ) -> Result<(), LinkError> {
         let link = &mut self.links[index];
-        if id <= mem::replace(&mut link.last_id, id) {
-            return Err(LinkError::ReusedConnectionId(id));
-        }
+        link.register_id(id)?;
         let client = link.peer.share.get_client_share(client_address.ip());
         let (prefix, edge) = (client.prefix, link.get_edge_index());
         let controller = &mut link.peer.controller;
@@ -306,16 +306,44 @@ impl Engine {
         Ok(())
     }
 
+    fn attach_connection(
+        &mut self,
+        index: LinkIndex,
+        id: ConnectionId,
+        request: Attach,
+        now: Instant,
+    ) -> Result<(), LinkError> {
+        let link = &mut self.links[index];
+        link.register_id(id)?;
+        let Some((descriptor, permit)) =
+            link.peer
+                .admit_attach(&request, &self.environment.handle, now)
+        else {
+            link.peer.output.push_refusal(id);
+            return Ok(());
+        };
+        let key = self.connections.insert_with_key(|key| {
+            let token = key.data().as_ffi();
+            (
+                index,
+                Connection::attach(id, request, descriptor, permit, token, now),
+            )
+        });
+        link.connections.insert(id, key);
+        METRICS.open_connections.inc();
+        self.update(key, now, |_, _| Ok(()));
+        Ok(())
+    }
+
     fn remove_connection(&mut self, key: ConnectionKey, ending: Ending, now: Instant) {
-        if let Some((index, mut connection)) = self.connections.remove(key) {
+        if let Some((index, connection)) = self.connections.remove(key) {
             self.links[index].connections.remove(&connection.id);
             let context = &mut Context {
                 now,
                 peer: &mut self.links[index].peer,
                 environment: &mut self.environment,
             };
-            connection.record_ending(ending, context);
-            connection.close(&mut self.environment.handle);
+            connection.close(ending, context);
             METRICS.open_connections.dec();
         }
     }
@@ -396,9 +424,7 @@ impl Engine {
         let state = barrier.get_state();
         for &(key, end) in barrier.get_requests() {
             self.update(key, now, |connection, context| {
-                connection.update_established(|established| {
-                    established.complete_barrier(end, state, context)
-                })
+                connection.complete_barrier(end, state, context)
             });
         }
         self.environment.response_counts.flush();
@@ -415,9 +441,7 @@ impl Engine {
     pub fn complete_lookups(&mut self, results: LookupResults, now: Instant) {
         for (key, blob, is_present) in results.0 {
             self.update(key, now, |connection, context| {
-                connection.run_scheduled(|established| {
-                    established.complete_lookup(blob, is_present, context)
-                })
+                connection.complete_lookup(blob, is_present, context)
             });
         }
         self.environment.response_counts.flush();

@@ -53,7 +53,7 @@ pub(super) struct Link {
     pub peer: Peer,
     /// The edge chooses the IDs, so the hash function must be keyed.
     pub connections: HashMap<ConnectionId, ConnectionKey>,
-    pub last_id: ConnectionId,
+    last_id: ConnectionId,
     pub handshake_queue: VecDeque<ConnectionKey>,
     pub handshake_turn_at: Instant,
     pub body_queue: VecDeque<ConnectionKey>,
@@ -117,6 +117,14 @@ impl Link {
             let frame = OriginFrame::Load(load);
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
+    }
+
+    /// Checks the ID of a new connection.
+    pub fn register_id(&mut self, id: ConnectionId) -> Result<(), LinkError> {
+        if id <= std::mem::replace(&mut self.last_id, id) {
+            return Err(LinkError::ReusedConnectionId(id));
+        }
+        Ok(())
     }
 
     pub fn get_edge_index(&self) -> EdgeIndex {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use slab::Slab;
 use slotmap::{KeyData, SlotMap};
-use splitkey_link::frame::OriginFrame;
+use splitkey_link::frame::{CloseReason, OriginFrame};
 use splitkey_record::ContentType;
 use splitkey_store::BlobRef;
 use splitkey_tagging::{ContentError, TagSink};
@@ -13,7 +13,7 @@ use super::{
     link::Link,
 };
 use crate::{
-    connection::{Connection, Peer, Transition, Transport, abort},
+    connection::{Connection, Peer, RecordOutput, Transition, abort},
     metrics::SentKind,
 };
 
@@ -28,13 +28,13 @@ pub(super) struct FrameSink<'a> {
 
 impl FrameSink<'_> {
     #[inline]
-    fn emit(&mut self, token: u64, emit_frame: impl FnOnce(&mut Transport, &mut Peer)) {
+    fn emit(&mut self, token: u64, emit_frame: impl FnOnce(&mut RecordOutput, &mut Peer)) {
         let (index, connection) = &mut self.connections[KeyData::from_ffi(token).into()];
-        let Some(established) = connection.get_established() else {
+        let Some(output) = connection.get_record_output() else {
             return;
         };
         let link = &mut self.links[*index];
-        emit_frame(&mut established.transport, &mut link.peer);
+        emit_frame(output, &mut link.peer);
         if !std::mem::replace(&mut link.is_dirty, true) {
             self.dirty_links.push(*index);
         }
@@ -53,14 +53,14 @@ impl TagSink for FrameSink<'_> {
             tag,
             plaintext,
         };
-        self.emit(token, |transport, peer| {
-            transport.emit(SentKind::Literal, frame, plaintext.len(), peer)
+        self.emit(token, |output, peer| {
+            output.emit(SentKind::Literal, frame, plaintext.len(), peer)
         });
     }
 
     fn on_splice(&mut self, token: u64, blob: BlobRef, offset: u64, length: u32, tags: &[u8]) {
-        self.emit(token, |transport, peer| {
-            transport.emit_splice(blob, offset, length, tags, peer)
+        self.emit(token, |output, peer| {
+            output.emit_splice(blob, offset, length, tags, peer)
         });
     }
 
@@ -72,12 +72,12 @@ impl TagSink for FrameSink<'_> {
         if !std::mem::replace(&mut self.has_failure, true) {
             tracing::warn!(%error, "aborting responses whose content cannot be read");
         }
-        if self
-            .connections
-            .contains_key(KeyData::from_ffi(token).into())
-        {
-            self.push_transition(token, abort("content_unavailable"));
-        }
+        let transition = match self.connections.get(KeyData::from_ffi(token).into()) {
+            Some((_, connection)) if connection.has_descriptor() => Err(CloseReason::Refused),
+            Some(_) => abort("content_unavailable"),
+            None => return,
+        };
+        self.push_transition(token, transition);
     }
 
     fn on_content(&mut self, token: u64, _offset: u64, result: Result<Bytes, ContentError>) {

@@ -1,0 +1,249 @@
+//! A connection that an edge opened with `Attach`. It carries a descriptor's records, and has no
+//! input and no way to write any other record.
+
+use std::time::Instant;
+
+use splitkey_admin_api::evidence::{ByteKind, Outcome};
+use splitkey_catalog::FreshState;
+use splitkey_link::frame::{Attach, CloseReason, ConnectionId, OriginFrame};
+use splitkey_tagging::{DescriptorUse, StreamId, TagHandle};
+
+use super::{
+    Context, Ending, InputOffset, Need, RecordOutput, Transition, abort,
+    outcomes::{count_outcome, release_descriptor},
+    output::OutputLengths,
+    transport::ALERT_LENGTH,
+};
+use crate::{
+    access_log::End,
+    admission::{ClientShare, OutageReservePermit},
+    metrics::{METRICS, SentKind},
+};
+
+/// Keeps sums with the edge's `queued_length` from overflowing.
+const MAX_QUEUED_LENGTH: u64 = 1 << 48;
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Opened,
+    /// The barrier shows whether the edge is revoked or the blob taken down.
+    AwaitingBarrier,
+    AwaitingLookup,
+    Tagging(StreamId),
+}
+
+pub(super) struct Attached {
+    /// Its lengths start at the `queued_length` of `request`, as credits do.
+    pub output: RecordOutput,
+    descriptor: DescriptorUse,
+    request: Attach,
+    client: ClientShare,
+    /// Names this connection to the tag handle.
+    token: u64,
+    phase: Phase,
+    /// The part of the output that the edge's evidence includes.
+    counted_lengths: OutputLengths,
+    started_at: Instant,
+    progressed_at: Instant,
+}
+
+impl Attached {
+    pub fn new(
+        id: ConnectionId,
+        mut request: Attach,
+        descriptor: DescriptorUse,
+        client: ClientShare,
+        token: u64,
+        now: Instant,
+    ) -> Self {
+        request.queued_length = request.queued_length.min(MAX_QUEUED_LENGTH);
+        let lengths = OutputLengths {
+            queued: request.queued_length,
+            emitted: request.queued_length,
+            drained: 0,
+        };
+        Self {
+            output: RecordOutput {
+                id,
+                lengths,
+                range_ends: Default::default(),
+            },
+            descriptor,
+            request,
+            client,
+            token,
+            phase: Phase::Opened,
+            counted_lengths: lengths,
+            started_at: now,
+            progressed_at: now,
+        }
+    }
+
+    /// A `state` of `None` is a failed barrier.
+    pub fn complete_barrier(
+        &mut self,
+        state: Option<&FreshState>,
+        context: &mut Context,
+    ) -> Transition {
+        let state = state.ok_or(CloseReason::Refused)?;
+        let blob = self.descriptor.get_descriptor().get_blob();
+        let is_taken_down = state.get_takedowns().contains(&blob);
+        if state.is_revoked(&context.peer.identity.name) {
+            abort("edge_revoked")
+        } else if is_taken_down && !self.request.is_optional {
+            abort("taken_down")
+        } else if is_taken_down || context.environment.is_draining {
+            Err(CloseReason::Refused)
+        } else if context.environment.served_blobs.get(&blob).is_some() {
+            self.start_tagging(context)
+        } else {
+            self.phase = Phase::AwaitingLookup;
+            Ok(())
+        }
+    }
+
+    pub fn complete_lookup(&mut self, is_present: bool, context: &mut Context) -> Transition {
+        if !is_present {
+            return Err(CloseReason::Refused);
+        }
+        let blob = self.descriptor.get_descriptor().get_blob();
+        context.environment.served_blobs.insert(blob, ());
+        self.start_tagging(context)
+    }
+
+    fn start_tagging(&mut self, context: &mut Context) -> Transition {
+        self.check_expiry(context.now)?;
+        let (handle, peer) = (&mut context.environment.handle, &mut *context.peer);
+        let Some(stream) = handle.attach_stream(
+            &self.descriptor,
+            &self.request,
+            peer.tag_link,
+            self.token,
+            self.started_at,
+        ) else {
+            return abort("invalid_record_index");
+        };
+        let permit = OutageReservePermit::new(self.client.clone());
+        handle.limit_outage_reserve(stream.id, Box::new(permit));
+        handle.report_drained(stream.id, self.output.lengths.drained, context.now);
+        self.phase = Phase::Tagging(stream.id);
+        self.output.lengths.queued += stream.length;
+        self.output.range_ends = stream.range_ends;
+        peer.output
+            .push(SentKind::Control, self.output.id, OriginFrame::Attached);
+        METRICS.takeovers.inc();
+        Ok(())
+    }
+
+    pub fn handle_credit(&mut self, drained_length: u64, context: &mut Context) -> Transition {
+        if self.output.lengths.apply_credit(drained_length)? > 0 {
+            self.progressed_at = context.now;
+        }
+        if let Phase::Tagging(stream) = self.phase {
+            (context.environment.handle).report_drained(stream, drained_length, context.now);
+        }
+        Ok(())
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) -> Transition {
+        self.count_bytes(context);
+        if self.is_stalled(context) {
+            return abort("send_timeout");
+        }
+        self.check_expiry(context.now)
+    }
+
+    fn check_expiry(&self, now: Instant) -> Transition {
+        if self.descriptor.has_expired(now) {
+            return abort("descriptor_expired");
+        }
+        Ok(())
+    }
+
+    fn is_stalled(&self, context: &Context) -> bool {
+        let send_timeout = context.environment.site.get_config().send_timeout;
+        context.has_elapsed(self.progressed_at, send_timeout)
+    }
+
+    pub fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {
+        let OutputLengths {
+            queued, emitted, ..
+        } = self.output.lengths;
+        let environment = &mut *context.environment;
+        match self.phase {
+            Phase::Opened => {
+                self.phase = Phase::AwaitingBarrier;
+                Ok(Need::Barrier(InputOffset::default()))
+            }
+            Phase::AwaitingLookup => Ok(Need::Lookup(self.descriptor.get_descriptor().get_blob())),
+            Phase::Tagging(stream)
+                if emitted == queued
+                    && (environment.is_draining
+                        || self.is_content_drained(stream, &mut environment.handle)) =>
+            {
+                Err(CloseReason::Finished)
+            }
+            Phase::AwaitingBarrier | Phase::Tagging(_) => Ok(Need::Event),
+        }
+    }
+
+    fn is_content_drained(&self, stream: StreamId, handle: &mut TagHandle) -> bool {
+        self.output.lengths.drained >= self.request.queued_length
+            && self.output.range_ends.is_empty()
+            && !handle.has_undrained_content(stream)
+    }
+
+    fn count_bytes(&mut self, context: &mut Context) {
+        let lengths = self.output.lengths;
+        let counted_lengths = std::mem::replace(&mut self.counted_lengths, lengths);
+        let bytes = &mut context.peer.recorder.get_observations().counts.bytes;
+        bytes[ByteKind::Released as usize] += lengths.emitted - counted_lengths.emitted;
+        let claimed_bytes = &mut bytes[ByteKind::Claimed as usize];
+        let body_length = self.descriptor.get_descriptor().get_summary().body_length;
+        *claimed_bytes +=
+            lengths.drained.min(body_length) - counted_lengths.drained.min(body_length);
+    }
+
+    /// Logs and counts the part of the response that this connection has tagged.
+    pub fn close(mut self, ending: Ending, context: &mut Context) {
+        let Phase::Tagging(stream) = self.phase else {
+            return;
+        };
+        self.count_bytes(context);
+        let handle = &mut context.environment.handle;
+        let is_drained = self.is_content_drained(stream, handle);
+        handle.close_stream(stream);
+        let OutputLengths {
+            queued,
+            emitted,
+            drained,
+        } = self.output.lengths;
+        let to_body_length = |length: u64| {
+            (length.min(queued - ALERT_LENGTH)).saturating_sub(self.request.queued_length)
+        };
+        let end = End {
+            duration: context.now - self.started_at,
+            released_bytes: to_body_length(emitted),
+            claimed_sent_bytes: to_body_length(drained),
+            outcome: if is_drained {
+                Some(Outcome::ClaimedSent)
+            } else {
+                ending.to_outcome(self.is_stalled(context) && emitted > drained)
+            },
+        };
+        let summary = self.descriptor.get_descriptor().get_summary();
+        let body_offset = summary.body_length.saturating_sub(queued - drained);
+        count_outcome(
+            &end,
+            summary.client_address,
+            summary.body_length,
+            body_offset,
+            context,
+        );
+        context
+            .environment
+            .log
+            .append_end(&summary.log_prefix, &end);
+        release_descriptor(self.descriptor, ending, context);
+    }
+}

@@ -1,0 +1,194 @@
+//! Descriptors: what any origin needs to tag the rest of a long response.
+//!
+//! A descriptor fixes the plaintext of every remaining sequence number of its connection. It has no
+//! mutating method, and only [`Descriptor::resume_at`] reaches its key, so all holders compute the
+//! same tag for a record and no other tag for its sequence number.
+
+mod sharing;
+mod table;
+
+use std::{collections::VecDeque, net::IpAddr, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use splitkey_record::{
+    ContentType, MAX_PLAINTEXT_LENGTH, Reservation, SealedTagger, count_records,
+};
+use splitkey_store::{BlobPin, BlobRef};
+use zeroize::Zeroizing;
+
+pub use self::{
+    sharing::{DescriptorSender, Update, UpdateReply},
+    table::{DescriptorTable, DescriptorUse},
+};
+use crate::stream::Output;
+
+/// Changes with the encoding, and with any rule that divides parts into records.
+const LAYOUT_VERSION: u8 = 1;
+
+/// The plaintext of a descriptor's last record.
+pub(crate) const CLOSE_NOTIFY: &[u8] = &[1, 0];
+
+/// What a holder needs to admit, charge and log a response that another origin started.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ResponseSummary {
+    /// The only edge that may get the tags.
+    pub edge_name: Arc<str>,
+    pub client_address: IpAddr,
+    pub body_length: u64,
+    /// The start of the response's line in the outcome log. Empty if the home has no such log.
+    pub log_prefix: Box<[u8]>,
+}
+
+/// Application data. Each part starts a record.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Part {
+    Literal(Box<[u8]>),
+    Content(Range<u64>),
+}
+
+impl Part {
+    /// Returns the offsets that [`splitkey_record::split_into_records`] divides.
+    fn get_range(&self) -> Range<u64> {
+        match self {
+            Self::Literal(plaintext) => 0..plaintext.len() as u64,
+            Self::Content(range) => range.clone(),
+        }
+    }
+}
+
+/// Returns the number of records of `parts` and of the close_notify that follows them.
+pub(crate) fn count_all_records(parts: &[Part]) -> u64 {
+    (parts.iter()).fold(1, |sum, part| {
+        sum.saturating_add(count_records(part.get_range()))
+    })
+}
+
+/// ```compile_fail
+/// fn print_descriptor(descriptor: splitkey_tagging::Descriptor) { println!("{descriptor:?}"); }
+/// ```
+/// ```compile_fail
+/// fn serialize_descriptor(descriptor: splitkey_tagging::Descriptor) -> impl serde::Serialize { descriptor }
+/// ```
+pub struct Descriptor {
+    summary: ResponseSummary,
+    tagger: SealedTagger,
+    blob: BlobRef,
+    parts: Vec<Part>,
+}
+
+impl Descriptor {
+    /// `tagger` has one sequence number for each record of `parts`, and one for close_notify.
+    pub(crate) fn new(
+        summary: ResponseSummary,
+        tagger: SealedTagger,
+        blob: BlobRef,
+        parts: Vec<Part>,
+    ) -> Option<Self> {
+        let is_in_blob = |part: &Part| match part {
+            Part::Literal(_) => true,
+            Part::Content(range) => range.start <= range.end && range.end <= blob.size,
+        };
+        let is_valid =
+            parts.iter().all(is_in_blob) && tagger.get_record_count() == count_all_records(&parts);
+        is_valid.then_some(Self {
+            summary,
+            tagger,
+            blob,
+            parts,
+        })
+    }
+
+    pub fn get_summary(&self) -> &ResponseSummary {
+        &self.summary
+    }
+
+    pub fn get_blob(&self) -> BlobRef {
+        self.blob
+    }
+
+    pub fn get_record_count(&self) -> u64 {
+        self.tagger.get_record_count()
+    }
+
+    /// Returns the sequence numbers and the plaintext of the records from `record_index` on, or
+    /// `None` if there is no such record. `pin` is that of the descriptor's blob.
+    pub(crate) fn resume_at(
+        &self,
+        record_index: u64,
+        pin: &BlobPin,
+    ) -> Option<(Reservation, VecDeque<Output>)> {
+        assert_eq!(pin.blob(), self.blob, "pin is for another blob");
+        let reservation = self.tagger.reserve_from(record_index)?;
+        let mut outputs = VecDeque::with_capacity(self.parts.len() + 1);
+        let mut skipped_count = record_index;
+        for part in &self.parts {
+            let mut range = part.get_range();
+            if let Some(count) = skipped_count.checked_sub(count_records(range.clone())) {
+                skipped_count = count;
+                continue;
+            }
+            if let count @ 1.. = std::mem::take(&mut skipped_count) {
+                let record_length = MAX_PLAINTEXT_LENGTH as u64;
+                range.start = (range.start / record_length + count) * record_length;
+            }
+            outputs.push_back(match part {
+                Part::Literal(plaintext) => Output::Literal(
+                    ContentType::ApplicationData,
+                    Bytes::copy_from_slice(&plaintext[range.start as usize..]),
+                ),
+                Part::Content(_) => Output::Blob {
+                    pin: pin.clone(),
+                    // An aligned range needs no inline fragment, which would delay a worker that
+                    // gets thousands of attaches at once.
+                    is_started: outputs.is_empty() && range.start.is_multiple_of(crate::CHUNK_SIZE),
+                    range,
+                },
+            });
+        }
+        outputs.push_back(Output::Literal(ContentType::Alert, CLOSE_NOTIFY.into()));
+        Some((reservation, outputs))
+    }
+
+    fn estimate_memory(&self) -> u64 {
+        const ENTRY_OVERHEAD: usize = 384;
+        let part_sizes = self.parts.iter().map(|part| match part {
+            Part::Literal(plaintext) => 2 * size_of::<Part>() + plaintext.len(),
+            Part::Content(_) => size_of::<Part>(),
+        });
+        (ENTRY_OVERHEAD + self.summary.log_prefix.len() + part_sizes.sum::<usize>()) as u64
+    }
+
+    fn encode(&self) -> EncodedDescriptor {
+        EncodedDescriptor {
+            layout_version: LAYOUT_VERSION,
+            layout: postcard::to_vec(&(&self.summary, self.blob, &self.parts))
+                .expect("a layout has a postcard encoding"),
+            secret: self.tagger.export_secret(),
+        }
+    }
+}
+
+/// Holds a MAC key, so it has no `Debug` and travels only in an [`Update`].
+#[derive(Serialize, Deserialize)]
+struct EncodedDescriptor {
+    layout_version: u8,
+    layout: Vec<u8>,
+    secret: Zeroizing<Vec<u8>>,
+}
+
+impl EncodedDescriptor {
+    /// Returns `None` for an unknown layout version, whose records this release might cut differently.
+    fn decode(&self) -> Option<Descriptor> {
+        if self.layout_version != LAYOUT_VERSION {
+            return None;
+        }
+        let (summary, blob, parts) = postcard::from_bytes_exact(&self.layout).ok()?;
+        Descriptor::new(
+            summary,
+            SealedTagger::import_secret(&self.secret)?,
+            blob,
+            parts,
+        )
+    }
+}

@@ -1,0 +1,162 @@
+//! The sans-I/O protocol that copies descriptors from one origin to another.
+//!
+//! A sender offers the IDs of the descriptors that its origin has created or renewed, and sends those
+//! that the receiver reports as missing. After a failure, or to a new process, it offers all that it
+//! holds. Times travel as remaining durations, so no clocks are compared.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use splitkey_link::frame::DescriptorId;
+
+use super::{DescriptorTable, EncodedDescriptor, table::IDLE_TIMEOUT};
+
+/// Bounds the time for which one update locks a table to about 1 ms.
+const MAX_BATCH_SIZE: usize = 4096;
+
+#[derive(Clone, Copy)]
+pub(super) enum Change {
+    Live(DescriptorId),
+    Ended(DescriptorId),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    id: DescriptorId,
+    idle_seconds: u32,
+    /// With the seconds until it expires.
+    descriptor: Option<(EncodedDescriptor, u32)>,
+}
+
+/// Holds MAC keys: send it only to an origin of the cluster, over mutual TLS.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Update {
+    offers: Vec<Offer>,
+    ended_ids: Vec<DescriptorId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UpdateReply {
+    process_id: u64,
+    missing_ids: Vec<DescriptorId>,
+}
+
+/// Keeps one other origin up to date.
+pub struct DescriptorSender {
+    table: DescriptorTable,
+    outbox_index: usize,
+    /// The process that has been offered all but the changes in the outbox.
+    receiver_id: Option<u64>,
+    missing_ids: Vec<DescriptorId>,
+}
+
+impl DescriptorTable {
+    pub fn create_sender(&self) -> DescriptorSender {
+        DescriptorSender {
+            table: self.clone(),
+            outbox_index: self.0.state.lock().outboxes.insert(Vec::new()),
+            receiver_id: None,
+            missing_ids: Vec::new(),
+        }
+    }
+
+    pub fn apply_update(&self, update: Update, now: Instant) -> UpdateReply {
+        let to_time = |seconds: u32| now + Duration::from_secs(seconds.into());
+        let descriptors = Vec::from_iter(update.offers.iter().map(|offer| {
+            let (encoded, seconds) = offer.descriptor.as_ref()?;
+            Some((encoded.decode()?, to_time(*seconds)))
+        }));
+        let mut missing_ids = Vec::new();
+        let mut state = self.0.state.lock();
+        for (offer, descriptor) in update.offers.iter().zip(descriptors) {
+            let idle_deadline = to_time(offer.idle_seconds).min(now + IDLE_TIMEOUT);
+            if let Some(entry) = state.entries.get_mut(&offer.id) {
+                entry.idle_deadline = entry.idle_deadline.max(idle_deadline);
+            } else if let Some((descriptor, expires_at)) = descriptor {
+                let store = &self.0.store;
+                state.insert_descriptor(offer.id, descriptor, expires_at, idle_deadline, store);
+            } else if offer.descriptor.is_none() {
+                missing_ids.push(offer.id);
+            }
+        }
+        for id in update.ended_ids {
+            state.remove_unused(id);
+        }
+        UpdateReply {
+            process_id: self.0.process_id,
+            missing_ids,
+        }
+    }
+}
+
+impl DescriptorSender {
+    /// Returns `None` if there is nothing that even a restarted receiver could lack.
+    /// [`Self::handle_reply`] must follow.
+    pub fn create_update(&mut self, now: Instant) -> Option<Update> {
+        let count_seconds = |time: Instant| (time - now).as_secs().try_into().unwrap_or(u32::MAX);
+        let mut state = self.table.0.state.lock();
+        let outbox = &mut state.outboxes[self.outbox_index];
+        // The order does not matter, because an offer needs an entry and IDs are never reused.
+        let changes = outbox.split_off(outbox.len().saturating_sub(MAX_BATCH_SIZE));
+        if changes.is_empty() && state.entries.is_empty() {
+            self.missing_ids.clear();
+            return None;
+        }
+        let mut update = Update::default();
+        for change in changes {
+            match change {
+                Change::Live(id) => {
+                    update
+                        .offers
+                        .extend(state.entries.get(&id).map(|entry| Offer {
+                            id,
+                            idle_seconds: count_seconds(entry.idle_deadline),
+                            descriptor: None,
+                        }))
+                }
+                Change::Ended(id) => update.ended_ids.push(id),
+            }
+        }
+        let requested = Vec::from_iter(self.missing_ids.drain(..).filter_map(|id| {
+            let entry = state.entries.get(&id)?;
+            Some((
+                id,
+                entry.descriptor.clone(),
+                entry.idle_deadline,
+                entry.expires_at,
+            ))
+        }));
+        drop(state);
+        for (id, descriptor, idle_deadline, expires_at) in requested {
+            update.offers.push(Offer {
+                id,
+                idle_seconds: count_seconds(idle_deadline),
+                descriptor: Some((descriptor.encode(), count_seconds(expires_at))),
+            });
+        }
+        Some(update)
+    }
+
+    /// `reply` is `None` if the update may not have arrived. Returns true if the next update should
+    /// follow at once.
+    pub fn handle_reply(&mut self, reply: Option<UpdateReply>) -> bool {
+        let state = &mut *self.table.0.state.lock();
+        let outbox = &mut state.outboxes[self.outbox_index];
+        let Some(reply) = reply else {
+            // The receiver drops the descriptors whose end it misses after their idle timeout.
+            (*outbox, self.receiver_id) = (Vec::new(), None);
+            return false;
+        };
+        self.missing_ids = reply.missing_ids;
+        if self.receiver_id.replace(reply.process_id) != Some(reply.process_id) {
+            outbox.extend(state.entries.keys().copied().map(Change::Live));
+        }
+        !(outbox.is_empty() && self.missing_ids.is_empty())
+    }
+}
+
+impl Drop for DescriptorSender {
+    fn drop(&mut self) {
+        self.table.0.state.lock().outboxes.remove(self.outbox_index);
+    }
+}
