@@ -262,6 +262,27 @@ mod tests {
     }
 
     #[test]
+    fn claims_of_an_attach_earn_no_lookahead_or_reserve() {
+        let (config, now) = (TaggingConfig::default(), Instant::now());
+        let request = Attach {
+            id: splitkey_link::frame::DescriptorId([0; 16]),
+            record_index: 1 << 16,
+            queued_length: 1 << 30,
+            bytes_per_second: u64::MAX,
+            is_optional: false,
+        };
+        let mut meter = DrainMeter::for_attach(&request, now);
+        for drained in [0, request.queued_length] {
+            meter.record_credit(drained, now);
+            let demand = meter.get_demand(&config);
+            assert_eq!(
+                (demand.limit, demand.outage_reserve),
+                (drained + INITIAL_LOOKAHEAD, 0)
+            );
+        }
+    }
+
+    #[test]
     fn only_a_fast_client_is_owed_its_burst() {
         const BURST_LENGTH: u64 = 8 << 20;
         let config = TaggingConfig {

@@ -4,6 +4,7 @@
 
 mod cache;
 mod client;
+mod lying_edge;
 mod outages;
 mod overload;
 mod pipelines;

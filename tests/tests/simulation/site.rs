@@ -30,6 +30,8 @@ pub const VERSION_COUNT: usize = 4;
 pub struct Site {
     /// Indexed by version.
     pub states: Vec<Arc<FreshState>>,
+    /// The last version, after the edge has been revoked.
+    pub revoked_state: Arc<FreshState>,
     /// Indexed by version and file.
     pub blobs: Vec<Vec<BlobRef>>,
     pub contents: HashMap<BlobRef, Bytes>,
@@ -75,8 +77,11 @@ impl Site {
         let authority = Authority::generate()?;
         let create_credentials =
             |role| authority.issue_parsed_credentials(role, "node", TIMEOUT * 10);
+        let mut states =
+            publish_versions(&blobs, create_credentials(Role::Origin)?, directory.path())?;
         Ok(Self {
-            states: publish_versions(&blobs, create_credentials(Role::Origin)?, directory.path())?,
+            revoked_state: states.remove(VERSION_COUNT),
+            states,
             blobs,
             contents,
             edge_identity: create_credentials(Role::Edge)?.identity(),
@@ -109,7 +114,8 @@ impl Site {
     }
 }
 
-/// Only a read barrier creates a `FreshState`, so a real catalog of one origin commits each version.
+/// Only a read barrier creates a `FreshState`, so a real catalog of one origin commits each version
+/// and then the revocation.
 #[tokio::main(flavor = "current_thread")]
 async fn publish_versions(
     blobs: &[Vec<BlobRef>],
@@ -168,5 +174,11 @@ async fn publish_versions(
             .await??;
         states.push(Arc::new(catalog.read_barrier().await?));
     }
+    catalog
+        .propose(Command::Revoke {
+            edge: "node".into(),
+        })
+        .await??;
+    states.push(Arc::new(catalog.read_barrier().await?));
     Ok(states)
 }

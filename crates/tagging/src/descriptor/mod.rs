@@ -192,3 +192,87 @@ impl EncodedDescriptor {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use splitkey_store::BlobStore;
+
+    use super::*;
+    use crate::tests::create_tagger;
+
+    fn create_descriptor(edge_name: &str, literal_length: usize) -> Descriptor {
+        let parts = vec![
+            Part::Content(1..3),
+            Part::Literal(vec![0; literal_length].into()),
+        ];
+        let (mut tagger, record_count) = (create_tagger(0), count_all_records(&parts));
+        tagger.reserve(record_count);
+        let summary = ResponseSummary {
+            edge_name: edge_name.into(),
+            client_address: [192, 0, 2, 1].into(),
+            body_length: 3,
+            log_prefix: Box::default(),
+        };
+        Descriptor::new(
+            summary,
+            tagger.seal(record_count),
+            BlobRef::from_content(b"abc"),
+            parts,
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn holder_declines_an_unknown_layout_version_and_a_layout_of_another_length() {
+        let encode = || create_descriptor("edge", 5).encode();
+        assert_eq!(encode().decode().unwrap().get_record_count(), 3);
+        let layout_version = LAYOUT_VERSION + 1;
+        assert!(
+            EncodedDescriptor {
+                layout_version,
+                ..encode()
+            }
+            .decode()
+            .is_none()
+        );
+        let layout = create_descriptor("edge", 20_000).encode().layout;
+        assert!(EncodedDescriptor { layout, ..encode() }.decode().is_none());
+    }
+
+    #[test]
+    fn one_edge_cannot_fill_the_table() {
+        let directory = tempfile::tempdir().unwrap();
+        let table = DescriptorTable::new(BlobStore::open(directory.path()).unwrap());
+        let mut descriptors = Vec::new();
+        while table.has_room("flood") {
+            descriptors
+                .push(table.add_descriptor(create_descriptor("flood", 32 << 20), Instant::now()));
+        }
+        assert!(descriptors.len() == 7 && table.has_room("honest"));
+        descriptors
+            .into_iter()
+            .for_each(DescriptorUse::end_download);
+        assert!(table.has_room("flood") && table.list_pinned_blobs().is_empty());
+    }
+
+    #[test]
+    fn receiver_gets_every_descriptor_after_lost_updates() {
+        const COUNT: usize = 10_000;
+        let directory = tempfile::tempdir().unwrap();
+        let (store, now) = (BlobStore::open(directory.path()).unwrap(), Instant::now());
+        let [home, holder] = [(); 2].map(|()| DescriptorTable::new(store.clone()));
+        let mut sender = home.create_sender();
+        for _ in 0..COUNT {
+            home.add_descriptor(create_descriptor("edge", 0), now);
+        }
+        for index in 0..12 {
+            let update = sender
+                .create_update(now)
+                .filter(|_| index != 0 && index != 3);
+            sender.handle_reply(update.map(|update| holder.apply_update(update, now)));
+        }
+        assert_eq!(holder.count_descriptors(), COUNT);
+    }
+}
