@@ -2,6 +2,7 @@
 
 mod admission;
 mod bad_input;
+mod balancing;
 mod choice;
 mod descriptors;
 mod serving;

@@ -181,6 +181,8 @@ pub struct Client {
     pub max_rate: f64,
     next_read_time: Option<Instant>,
     pub received_length: usize,
+    /// The longest wait for a further byte.
+    pub longest_stall: Duration,
 }
 
 impl Client {
@@ -208,6 +210,7 @@ impl Client {
             max_rate: f64::INFINITY,
             next_read_time: None,
             received_length: 0,
+            longest_stall: Duration::ZERO,
         };
         Ok((client, EdgeEnd(pipe)))
     }
@@ -250,6 +253,8 @@ impl Client {
                 Ok(length) => {
                     self.input.extend_from_slice(&buffer[..length]);
                     self.received_length += length;
+                    self.longest_stall =
+                        (now - self.next_read_time.unwrap_or(now)).max(self.longest_stall);
                     self.next_read_time =
                         Some(now + Duration::from_secs_f64(length as f64 / self.max_rate));
                 }

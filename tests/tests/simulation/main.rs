@@ -9,6 +9,7 @@ mod outages;
 mod overload;
 mod pipelines;
 mod site;
+mod takeover;
 mod world;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use rand::{RngExt, rngs::StdRng};
 use rayon::prelude::*;
 use splitkey_edge::relay::{LinkHealth, RelayConfig};
 use splitkey_harness::Mode;
+use splitkey_tagging::TaggingConfig;
 
 use self::{
     client::{Client, Request},
@@ -31,11 +33,19 @@ const MEDIUM_FILE: usize = 5;
 const LARGE_FILE: usize = 6;
 
 fn run_seeds(seed_count: u64, scenario: impl Fn(&Site, u64) -> Result<()> + Sync) -> Result<()> {
+    run_seeds_with(TaggingConfig::default(), seed_count, scenario)
+}
+
+fn run_seeds_with(
+    tagging_config: TaggingConfig,
+    seed_count: u64,
+    scenario: impl Fn(&Site, u64) -> Result<()> + Sync,
+) -> Result<()> {
     let seeds = std::env::var("SIMULATION_SEEDS").unwrap_or(format!("0..{seed_count}"));
     let (start, end) = seeds
         .split_once("..")
         .context("SIMULATION_SEEDS is not START..END")?;
-    let site = Site::create()?;
+    let site = Site::create(tagging_config)?;
     (start.parse::<u64>()?..end.parse()?)
         .into_par_iter()
         .try_for_each(|seed| scenario(&site, seed).with_context(|| format!("seed {seed}")))

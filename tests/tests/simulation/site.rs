@@ -39,12 +39,13 @@ pub struct Site {
     /// Indexed by [`Mode`].
     pub client_contexts: Vec<SslContext>,
     certificates: SiteCertificates,
+    tagging_config: TaggingConfig,
     store: BlobStore,
     _directory: TempDir,
 }
 
 impl Site {
-    pub fn create() -> Result<Self> {
+    pub fn create(tagging_config: TaggingConfig) -> Result<Self> {
         let directory = tempfile::tempdir()?;
         let store = BlobStore::open(directory.path().join("blobs"))?;
         let mut contents = HashMap::new();
@@ -89,6 +90,7 @@ impl Site {
             certificates: SiteCertificates::load(&TlsConfig {
                 certificates: vec![files],
             })?,
+            tagging_config,
             store,
             _directory: directory,
         })
@@ -98,7 +100,7 @@ impl Site {
     pub fn create_dependencies(&self, admission: &AdmissionConfig) -> Result<Dependencies> {
         let tagging = TaggingConfig {
             memory_cache_size: "8 MiB".parse().map_err(anyhow::Error::msg)?,
-            ..TaggingConfig::default()
+            ..self.tagging_config.clone()
         };
         Ok(Dependencies {
             sha256_cache: Sha256Cache::new(self.store.clone()).0,

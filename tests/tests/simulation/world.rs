@@ -3,7 +3,7 @@
 //! The seed decides how far each step advances time, which parties run, and where byte streams are cut.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     hash::{DefaultHasher, Hash, Hasher},
     net::Ipv4Addr,
     rc::Rc,
@@ -20,7 +20,7 @@ use splitkey_origin::{
     admission::AdmissionConfig,
     relay::{self as origin, InputClock, PendingBarrier},
 };
-use splitkey_tagging::Tagging;
+use splitkey_tagging::{DescriptorSender, Tagging};
 
 use crate::{
     cache::{Cache, IndexWaker, Misses},
@@ -48,6 +48,8 @@ pub struct World<'a> {
 pub struct Origin {
     pub engine: origin::Engine,
     tagging: Tagging,
+    /// By the index of the receiving origin.
+    descriptor_senders: HashMap<usize, DescriptorSender>,
     /// Each with the version that was confirmed when it began.
     pub barriers: VecDeque<PendingBarrier>,
     /// None of them finishes while this is set.
@@ -77,6 +79,29 @@ struct Link {
 }
 
 impl Origin {
+    fn start(site: &Site, admission: &AdmissionConfig, now: Instant) -> Result<Self> {
+        let dependencies = site.create_dependencies(admission)?;
+        let mut engine = origin::Engine::new(&dependencies, Waker::noop().clone(), now)?;
+        engine.set_date(SystemTime::UNIX_EPOCH + Duration::from_secs(1_900_000_000));
+        Ok(Origin {
+            engine,
+            descriptor_senders: Default::default(),
+            tagging: dependencies.tagging,
+            barriers: VecDeque::new(),
+            are_barriers_paused: false,
+            input_clock: InputClock::default(),
+            links: Vec::new(),
+            partition_end_time: now,
+            resume_time: now,
+            is_tagging_paused: false,
+            sent_length: 0,
+        })
+    }
+
+    pub fn count_descriptors(&self) -> usize {
+        self.tagging.get_descriptors().count_descriptors()
+    }
+
     /// Makes the links recover toward the origin `delay` later than toward the edge.
     pub fn delay_input(&mut self, delay: Duration) {
         (self.links.iter_mut()).for_each(|link| link.input_delay = delay);
@@ -141,23 +166,9 @@ impl<'a> World<'a> {
         config: edge::RelayConfig,
     ) -> Result<Self> {
         let now = Instant::now();
-        let origins = configs.into_iter().map(|admission| {
-            let dependencies = site.create_dependencies(&admission)?;
-            let mut engine = origin::Engine::new(&dependencies, Waker::noop().clone(), now)?;
-            engine.set_date(SystemTime::UNIX_EPOCH + Duration::from_secs(1_900_000_000));
-            Ok(Origin {
-                engine,
-                tagging: dependencies.tagging,
-                barriers: VecDeque::new(),
-                are_barriers_paused: false,
-                input_clock: InputClock::default(),
-                links: Vec::new(),
-                partition_end_time: now,
-                resume_time: now,
-                is_tagging_paused: false,
-                sent_length: 0,
-            })
-        });
+        let origins = configs
+            .iter()
+            .map(|admission| Origin::start(site, admission, now));
         let misses = Rc::<Misses>::default();
         let mut world = Self {
             site,
@@ -222,6 +233,14 @@ impl<'a> World<'a> {
         for edge_index in Vec::from_iter(links.iter().map(|link| link.edge_index)) {
             self.remove_link(edge_index);
         }
+    }
+
+    /// Replaces the origin with a new process, which starts after `downtime`.
+    pub fn kill_origin(&mut self, origin_index: usize, downtime: Duration) -> Result<()> {
+        self.cut_link(origin_index);
+        self.origins[origin_index] =
+            Origin::start(self.site, &Default::default(), self.now + downtime)?;
+        Ok(())
     }
 
     fn remove_link(&mut self, edge_index: usize) {
@@ -297,7 +316,26 @@ impl<'a> World<'a> {
         (self.now - self.start_time).hash(&mut self.trace);
         self.run_clients()?;
         self.run_edge()?;
+        self.exchange_descriptors();
         (0..self.origins.len()).try_for_each(|index| self.run_origin(index))
+    }
+
+    fn exchange_descriptors(&mut self) {
+        let tables = (self.origins.iter().enumerate())
+            .filter(|(_, origin)| self.now >= origin.resume_time)
+            .map(|(index, origin)| (index, origin.tagging.get_descriptors().clone()));
+        let tables = Vec::from_iter(tables);
+        for (index, table) in &tables {
+            let senders = &mut self.origins[*index].descriptor_senders;
+            for (receiver_index, receiver) in tables.iter().filter(|(other, _)| other != index) {
+                let sender = senders
+                    .entry(*receiver_index)
+                    .or_insert_with(|| table.create_sender());
+                if let Some(update) = sender.create_update(self.now) {
+                    sender.handle_reply(Some(receiver.apply_update(update, self.now)));
+                }
+            }
+        }
     }
 
     fn run_clients(&mut self) -> Result<()> {
@@ -369,6 +407,7 @@ impl<'a> World<'a> {
             resume_time,
             is_tagging_paused,
             sent_length,
+            ..
         } = &mut self.origins[index];
         if now < *resume_time || random.random_bool(0.2) {
             return Ok(());
