@@ -88,3 +88,43 @@ once, as optional work. One look at the tags per connection with the reserve tur
 
 The last attempt had half the edges, and only the near ones, whose burst is smaller, so it does not show the whole gain. Its two busiest origins did admit more downloads in 30 s (34,000) than
 most had at full size. Edges fill equally near origins one after another, so the leader had only 2,446 connections. Not shown: a full-size run to the end, and the cause of the one stall of 5.2 s.
+
+## Runs on separate machines before takeover
+
+Release 0.2.0, one run each, on virtual machines with an overlay network (MTU 60,000). [Takeover](balancing.md) has since replaced the limit on
+TCP's backoff.
+
+### Outages and restarts
+
+`python3 scripts/scale run outages` beside `jobs`, then `events`. 8 origins in three [regions](../docs/replication.md#regions) were 20 to 180 ms from 24 edges.
+2,200 clients downloaded a cached 400 MB image at 10 Mbit/s, beside 500 packages a second; none retried or resumed. Real apt 2.6 and dnf 4.14
+repeated a download of 30 packages with default settings, and a publisher repeated a one-file publish, which normally took 2.6 s.
+
+| Fault | Downloads older than 5 s: lost | Longest wait of a package request | apt and dnf jobs: failed | Longest publish |
+|---|---|---|---|---|
+| All origins cut off for 60 s | 0 of 2,169 | 10.4 s; service returned within about 1 s of the end | Most | Failed |
+| The leader, one of the two busiest origins, cut off for 60 s | 0 of 2,163 | 1.57 s | 0 of 307 | 3.2 s |
+| The other one cut off for 60 s, 55 s after the outage of all | **160 of 2,171** | 1.65 s | 0 of 204 | 3.0 s |
+| The leader paused for 12 s | 0 of 2,178 | 1.82 s | 0 of 55 | 3.3 s |
+| A new binary on all 24 edges at once; each took over in 0.3 to 1.1 s | 0 from this cause; no connection refused | 1.15 s | 0 of 142 | 3.3 s |
+| One origin restarted in place, in 3.3 s | 0 of 2,208 | See below | 0 of 99 | 3.0 s |
+
+- The 160 had all lived through the first outage, and their links were still in TCP's backoff when the second began. That run did not yet
+  limit the backoff. With the limit, the same two outages lost none of 44 downloads between network namespaces on one machine; the run on
+  separate machines has not been repeated. One such cut lost none of 2,174 in an earlier run.
+- A request on a kept-alive connection can get a close instead of an answer: 200 to 340 of 12,000 to 30,000 did in each of the two single cuts and the edges' restart.
+- In the run's last 40 s, with no origin silent, 10 of about 20,000 package requests waited for 2 to 8 s. The cause is not known.
+
+### A region and the leader die at peak
+
+`python3 scripts/scale run peak`: clients arrive within 30 s and read a 4 GB image at 25 to 35 kB/s. 8 origins had 8 cores each and empty memory
+caches. 150 edges with warm caches ran on 75 machines, 20 ms from the origins. That is half of the scenario's full size.
+
+| | Result |
+|---|---|
+| Arrival of 100,000 downloads, up to 34,000 at one origin | No refusal; first byte within 2.1 s |
+| A region of 10 edges dies | All 6,832 downloads resumed, within 2.9 s |
+| The leader dies, with 2,446 connections | Its downloads ran on for 140 s or more. 2,182 had resumed when the run ended 280 s later; the others still had tags |
+| Stalls | p99 1.8 s. One of 100,232 downloads stalled for over 5 s (5.2 s) |
+
+On one machine with 1,000 downloads, all 925 that the leader's death interrupted had resumed 355 s later, and no stall exceeded 0.2 s.

@@ -235,7 +235,10 @@ impl Stream {
     }
 
     pub fn get_commitment(&self, now: Instant) -> Commitment {
-        if !matches!(self.state, State::Scheduled(_)) || self.meter.is_stalled(now) {
+        // An attached stream is scheduled only when the edge's queue needs it.
+        let has_bulk_work = matches!(self.state, State::Scheduled(_))
+            || matches!(self.outputs.front(), Some(Output::Blob { range, .. }) if range.end - range.start > INLINE_LIMIT);
+        if !has_bulk_work || self.meter.is_stalled(now) {
             return Commitment::default();
         }
         Commitment::for_download(self.sequences.get_algorithm(), self.meter.get_mean_rate())

@@ -32,7 +32,7 @@ impl Default for AdmissionConfig {
             handshakes_per_second: 20_000,
             max_connections: 100_000,
             connection_memory: ByteSize::gib(4),
-            outage_reserve_memory: ByteSize::gib(8),
+            outage_reserve_memory: ByteSize::gib(32),
             passthrough_percent: 3,
             passthrough_base_rate: ByteSize::mib(1),
             passthrough_burst: ByteSize::gib(6),

@@ -48,7 +48,7 @@ const MIN_UNREAD_CAPACITY: f64 = (4 << 20) as f64;
 
 /// The time in which [`Resource::OutageReserve`] refills from empty. With the default settings,
 /// wasted tags then take at most 5% of the uplink cap.
-const OUTAGE_RESERVE_REFILL_SECONDS: f64 = 600.0;
+const OUTAGE_RESERVE_REFILL_SECONDS: f64 = 2400.0;
 
 /// Why a connection or a request was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

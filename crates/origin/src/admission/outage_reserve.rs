@@ -105,6 +105,6 @@ mod tests {
         let aborted = [(); 5].map(|()| run_download("192.0.2.1", 0, 1024 * MIB));
         assert_eq!(aborted, [1024, 1024, 1024, 1024, 0]);
         assert_eq!(run_download("198.51.100.1", 0, 0), 240);
-        assert_eq!(run_download("192.0.2.1", 600, 0), 1024);
+        assert_eq!(run_download("192.0.2.1", 2400, 0), 1024);
     }
 }
