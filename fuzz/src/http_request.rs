@@ -40,7 +40,8 @@ pub fn check_input(input: &[u8]) {
         })),
         Body::None | Body::Text(_) => {}
     }
-    let expected_length = (response.status != 304).then(|| response.body.get_length().to_string());
+    let expected_length = (!matches!(response.status.as_u16(), 204 | 304))
+        .then(|| response.body.get_length().to_string());
     let (output, _) = site.finish_response(response, &request, "date");
     let mut headers = [httparse::EMPTY_HEADER; 32];
     let mut head = httparse::Response::new(&mut headers);

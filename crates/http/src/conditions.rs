@@ -80,9 +80,25 @@ impl Validators<'_> {
 
     /// Returns `None` if `value` is not a date.
     fn is_same_date(&self, value: &[u8]) -> Option<bool> {
-        let date: HttpDate = str::from_utf8(value).ok()?.parse().ok()?;
-        Some(self.is_date_unique && date == self.last_modified)
+        parse_date(value).map(|date| self.is_date_unique && date == self.last_modified)
     }
+}
+
+/// Whether a condition ties the ranges of `request` to an entity tag, or to a date from the Unix time
+/// `earliest_date` on.
+pub(super) fn has_range_validator(request: &Request, earliest_date: u64) -> bool {
+    let is_recent = |date| date >= to_http_date(earliest_date);
+    let has_precondition = match request.if_match[..] {
+        [] => (request.if_unmodified_since.and_then(parse_date)).is_some_and(is_recent),
+        [b"*"] => false,
+        _ => true,
+    };
+    has_precondition
+        || (request.if_range).is_some_and(|value| parse_date(value).is_none_or(is_recent))
+}
+
+fn parse_date(value: &[u8]) -> Option<HttpDate> {
+    str::from_utf8(value).ok()?.parse().ok()
 }
 
 fn iterate_etags<'a>(field_lines: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {

@@ -1,6 +1,6 @@
 //! Responses with the content of a file.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use http::StatusCode;
 use splitkey_link::digest::Part;
@@ -8,23 +8,28 @@ use splitkey_store::BlobRef;
 
 use super::{Body, HttpConfig, Response};
 
-pub(super) fn get_content_type<'a>(path: &[u8], config: &'a HttpConfig) -> &'a str {
+pub(super) fn get_content_type<'a>(path: &[u8], config: &'a HttpConfig) -> Cow<'a, str> {
     let separator_index = path.iter().rposition(|byte| matches!(byte, b'.' | b'/'));
     let extension = match &path[separator_index.unwrap_or(0)..] {
         [b'.', extension @ ..] => str::from_utf8(extension).unwrap_or_default(),
         _ => "",
     };
     if let Some(media_type) = config.content_types.get(extension) {
-        return media_type;
+        return media_type.into();
     }
     // Extensions that the library lacks or gives a meaning other than a mirror's.
-    match extension {
+    let media_type = match extension {
         "deb" | "udeb" | "ddeb" => "application/vnd.debian.binary-package",
         "rpm" | "drpm" => "application/x-rpm",
         "iso" => "application/x-iso9660-image",
         "zst" => "application/zstd",
         "dsc" | "changes" | "buildinfo" | "repo" | "diff" | "patch" | "sha256" => "text/plain",
         _ => (mime_guess::from_ext(extension).first_raw()).unwrap_or("application/octet-stream"),
+    };
+    match media_type.strip_prefix("text/") {
+        // The field would override the encoding that these formats declare themselves.
+        None | Some("html" | "xml" | "css") => media_type.into(),
+        Some(_) => format!("{media_type}; charset=utf-8").into(),
     }
 }
 

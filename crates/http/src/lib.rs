@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod accept;
 mod conditions;
 mod file;
 mod framing;
@@ -10,11 +11,13 @@ mod range;
 mod request;
 mod response;
 mod resume_guard;
+mod selection;
 mod settings;
 mod site;
 mod target;
 #[cfg(test)]
 mod tests;
+mod url_history;
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -3,6 +3,8 @@
 //! A listing is rendered twice, a slice at a time: once to measure it and once to send it. It
 //! therefore needs constant memory and never blocks a worker, whatever the directory's size.
 
+use std::borrow::Cow;
+
 use percent_encoding::percent_encode;
 use splitkey_catalog::state::{Listing, ListingEntry};
 
@@ -111,19 +113,50 @@ impl ListingBody {
     }
 
     fn format_heading(&self) -> String {
-        let path = String::from_utf8_lossy(&self.path);
+        let path = to_visible_text(&self.path);
         let path = html_escape::encode_quoted_attribute(&path);
+        let parent_link = if self.path == b"/" {
+            ""
+        } else {
+            "<a href=\"../\">../</a>"
+        };
+        // Without isolation, a name in a right-to-left script would reorder the date after it.
         format!(
-            "<!DOCTYPE html>\n<html>\n<head><meta charset=\"utf-8\"><title>Index of {path}</title></head>\n\
-             <body>\n<h1>Index of {path}</h1><hr><pre><a href=\"../\">../</a>\n"
+            "<!DOCTYPE html>\n<html>\n<head><meta charset=\"utf-8\">\
+             <meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">\
+             <style>a{{unicode-bidi:isolate}}pre{{overflow-x:auto}}h1{{overflow-wrap:anywhere}}</style>\
+             <title>Index of {path}</title></head>\n\
+             <body>\n<h1>Index of {path}</h1><hr><pre>{parent_link}\n"
         )
     }
+}
+
+/// Writes control characters, line separators and bidirectional controls as escapes such as `\n` and
+/// `\u{202e}`, because they would split or reorder a row.
+fn to_visible_text(name: &[u8]) -> Cow<'_, str> {
+    let needs_escape = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    let name = String::from_utf8_lossy(name);
+    if !name.contains(needs_escape) {
+        return name;
+    }
+    let mut text = String::new();
+    for character in name.chars() {
+        if needs_escape(character) {
+            text.extend(character.escape_default());
+        } else {
+            text.push(character);
+        }
+    }
+    text.into()
 }
 
 /// Avoids `write!`, whose padding is written a character at a time.
 fn write_entry(entry: &ListingEntry, date: &str, output: &mut String) {
     let suffix = if entry.size.is_some() { "" } else { "/" };
-    let name = String::from_utf8_lossy(entry.name);
+    let name = to_visible_text(entry.name);
     let name_padding = SPACES
         .get(name.chars().count() + suffix.len()..)
         .unwrap_or_default();

@@ -67,6 +67,7 @@ pub struct Request<'a> {
     /// Set by [`super::GuardExemption`].
     pub(super) inherits_exemption: bool,
     pub(super) want_digest: Option<&'a [u8]>,
+    pub(super) accept: Option<&'a [u8]>,
     pub(super) range: Option<&'a [u8]>,
     pub(super) if_range: Option<&'a [u8]>,
     pub(super) if_match: Vec<&'a [u8]>,
@@ -143,6 +144,7 @@ impl<'a> Request<'a> {
                 b"if-none-match" => request.if_none_match.push(value),
                 b"user-agent" => request.user_agent = Some(value),
                 b"want-digest" if !value.is_empty() => request.want_digest = Some(value),
+                b"accept" => request.accept = Some(value),
                 b"referer" => request.referer = Some(value),
                 b"splitkey-probe" => request.probe_token = Some(value),
                 b"transfer-encoding" => has_body = true,

@@ -15,7 +15,7 @@ use super::{
 const REVALIDATE_CACHE_CONTROL: &str = "no-cache, max-age=0";
 
 pub enum Body {
-    /// A 304 response, which has no `Content-Length` either.
+    /// A 204 or 304 response, which has no `Content-Length` either.
     None,
     Text(Vec<u8>),
     /// Non-empty ranges of one blob, and the multipart text around them.

@@ -66,18 +66,18 @@ pub(super) fn is_aria2(request: &Request) -> bool {
 
 /// Returns the hazard of answering with the satisfiable `ranges` of a file of `size` bytes, whatever
 /// the path's history. No range at all counts as a part, because wget and curl take 416
-/// to mean that their partial file is complete. `has_digest` says that every origin sends `Digest`.
+/// to mean that their partial file is complete. Without `size`, the file is not this site's, so it
+/// may come without `Digest`.
 pub(super) fn find_hazard(
     request: &Request,
     ranges: &[Range<u64>],
-    size: u64,
-    has_digest: bool,
+    size: Option<u64>,
     config: &HttpConfig,
 ) -> Option<Hazard> {
     // `bytes=0-0` asks for the size or for range support; no downloader has so short a segment.
     let is_whole_file_or_probe =
-        matches!(ranges, [range] if *range == (0..size) || *range == (0..1));
-    let is_verified = (is_aria2(request) && has_digest && !ranges.is_empty())
+        matches!(ranges, [range] if *range == (0..size.unwrap_or(u64::MAX)) || *range == (0..1));
+    let is_verified = (is_aria2(request) && size.is_some() && !ranges.is_empty())
         || request.inherits_exemption
         || has_exempt_agent(request, config);
     let is_lftp = request.has_user_agent("lftp/");

@@ -12,6 +12,10 @@ pub(super) const URL_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'~')
     .remove(b'/');
 
+pub(super) const VERSION_PARAMETER: &str = "version";
+/// Set by a redirect whose URL has had other content, to the Unix time of that change.
+pub(super) const CHANGE_DATE_PARAMETER: &str = "redirect-changed";
+
 pub(super) struct Target<'a> {
     /// Decoded and absolute, with no empty, `.` or `..` segment. A trailing slash is kept.
     pub path: Vec<u8>,
@@ -44,9 +48,30 @@ impl<'a> Target<'a> {
 
     /// Returns the decoded `version` query parameter.
     pub fn get_version(&self) -> Option<Cow<'a, [u8]>> {
-        let mut parameters = self.query?.split('&');
-        let version = parameters.find_map(|parameter| parameter.strip_prefix("version="))?;
-        Some(percent_decode_str(version).into())
+        Some(percent_decode_str(self.find_parameter(VERSION_PARAMETER)?).into())
+    }
+
+    pub fn get_change_date(&self) -> Option<u64> {
+        self.find_parameter(CHANGE_DATE_PARAMETER)?.parse().ok()
+    }
+
+    fn find_parameter(&self, name: &str) -> Option<&'a str> {
+        (self.query?.split('&'))
+            .find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+    }
+}
+
+/// Splits `path` before each slash and at its end, shortest prefix first.
+pub(super) fn iterate_prefixes(path: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let lengths = (0..=path.len()).filter(|&index| matches!(path.get(index), None | Some(b'/')));
+    lengths.map(|length| path.split_at(length))
+}
+
+/// Returns the catalog path of the URL path `path` below `root`.
+pub(super) fn join_path<'a>(root: &str, path: &'a [u8]) -> Cow<'a, [u8]> {
+    match root {
+        "" => path.into(),
+        _ => [root.as_bytes(), path].concat().into(),
     }
 }
 

@@ -166,7 +166,10 @@ impl OriginNode {
             .merge(catalog.router())
             .merge(descriptor_exchange.start(&catalog))
             .merge(reporter.start()?)
-            .merge(operations::create_routes(catalog.clone()))
+            .merge(operations::create_routes(
+                catalog.clone(),
+                replicator.clone(),
+            ))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
             .merge(splitkey_replication::create_routes(replicator, prefetch));
         let revocations =

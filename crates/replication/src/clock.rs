@@ -67,6 +67,14 @@ pub(super) async fn read_time_bounds(replicator: &Replicator) -> Option<TimeBoun
     bounds
 }
 
+impl Replicator {
+    /// Returns a Unix time that the clocks of a majority of the voters have reached, or this origin's
+    /// own if no majority answers.
+    pub async fn read_majority_time(&self) -> u64 {
+        (read_time_bounds(self).await).map_or_else(get_unix_time, |bounds| bounds.earliest)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

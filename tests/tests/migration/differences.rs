@@ -81,7 +81,7 @@ fn list_cases(mirror: &Mirror) -> Result<Vec<Case>> {
             .iter()
             .flat_map(|target| ["GET", "HEAD"].map(|method| Case::new(method, target, &[]))),
     );
-    cases.extend(["POST", "PUT", "OPTIONS", "PROPFIND"].map(|method| Case::new(method, FILE, &[])));
+    cases.extend(["POST", "PUT", "PROPFIND"].map(|method| Case::new(method, FILE, &[])));
     for fields in [
         &[("Range", "bytes=100-199")][..],
         &[("Range", "bytes=-100")],
@@ -109,6 +109,7 @@ fn list_cases(mirror: &Mirror) -> Result<Vec<Case>> {
             .with_difference("Date conditions", 200),
         Case::new("GET", FILE, &[("Range", "bytes=9-1")]).with_difference("Ignored ranges", 200),
         Case::new("HEAD", FILE, &[("Range", "bytes=0-9")]).with_difference("Ignored ranges", 200),
+        Case::new("OPTIONS", FILE, &[]).with_difference("`OPTIONS`", 204),
         Case::new("GET", FILE, &lftp_segment).with_difference("Resume guard", 412),
         Case::new("GET", &format!("{FILE}?version=1"), &[])
             .with_difference("`version` parameter", 412),
@@ -176,6 +177,12 @@ fn classify_differences(case: &Case, expected: &Response, actual: &Response) -> 
             ("server", [_, None]) => "`Server`",
             ("cache-control", [None, Some("no-cache, max-age=0")]) => "`Cache-Control`",
             ("etag", [Some(_), Some(_)]) => "`ETag`",
+            ("last-modified", [Some(_), Some(_)]) if case.target.ends_with('/') => {
+                "Date conditions"
+            }
+            ("content-type", [Some("text/plain"), Some("text/plain; charset=utf-8")]) => {
+                "`Content-Type`"
+            }
             ("digest", [None, _]) => "`Digest`",
             ("accept-ranges" | "allow", [None, _]) => "`Accept-Ranges`, `Allow`",
             ("location", [Some(expected), actual])

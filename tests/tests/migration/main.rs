@@ -3,7 +3,9 @@
 mod cutover;
 mod differences;
 mod framing;
+mod repositories;
 mod settings;
+mod url_changes;
 
 use std::{
     fs,
@@ -97,6 +99,12 @@ fn replace_settings(cluster: &Cluster, text: &str) -> Result<CommandOutput> {
         .create_admin_command("settings")
         .arg(file)
         .run_unchecked()
+}
+
+fn apply_settings(cluster: &Cluster, text: &str) -> Result<()> {
+    let output = replace_settings(cluster, text)?;
+    anyhow::ensure!(output.status.success(), "{output:?}");
+    Ok(())
 }
 
 fn write_tree(tree: &Path) -> Result<()> {

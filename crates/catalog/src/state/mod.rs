@@ -111,6 +111,11 @@ impl CatalogState {
         self.site.has_held_content(path.as_ref(), Some(blob)).0
     }
 
+    /// Whether the request path may ever have been a file or a directory.
+    pub fn has_held_content(&self, path: impl AsRef<[u8]>) -> bool {
+        self.site.has_held_content(path.as_ref(), None).0
+    }
+
     pub fn is_revoked(&self, edge: &str) -> bool {
         self.coordination.revoked_edges.contains(edge)
     }

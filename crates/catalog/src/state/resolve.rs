@@ -45,7 +45,8 @@ pub struct ResolvedFile {
 
 #[derive(Clone)]
 pub struct Listing {
-    /// Unix time in seconds. It strictly increases whenever the request path's listing changes.
+    /// Unix time in seconds. It strictly increases whenever the request path's listing or the site's
+    /// settings change.
     pub last_modified: u64,
     site: Arc<Site>,
     path: Box<[u8]>,
@@ -216,7 +217,9 @@ impl Site {
             directory
         };
         Some(Resolution::Directory(Listing {
-            last_modified: (walk.changed_at.max(scope.modified)).max(self.takedowns_changed_at),
+            last_modified: (walk.changed_at.max(scope.modified))
+                .max(self.takedowns_changed_at)
+                .max(self.settings_changed_at),
             site: self.clone(),
             path: path.into(),
             directory: directory.clone(),

@@ -28,6 +28,8 @@ pub(super) struct Site {
     pub takedowns: Arc<BTreeSet<BlobRef>>,
     /// No listing has an earlier date.
     pub takedowns_changed_at: u64,
+    /// A copy of `CatalogState::get_settings_date`. No listing has an earlier date.
+    pub settings_changed_at: u64,
     /// Zero, or after a loss of history a date above all that the lost generations can have had.
     /// No response has an earlier date.
     pub min_date: u64,
@@ -35,7 +37,9 @@ pub(super) struct Site {
 
 impl Site {
     pub fn get_latest_date(&self) -> u64 {
-        (self.tree.0.modified.max(self.min_date)).max(self.takedowns_changed_at)
+        (self.tree.0.modified.max(self.min_date))
+            .max(self.takedowns_changed_at)
+            .max(self.settings_changed_at)
     }
 
     pub fn is_immutable(&self, path: &[u8]) -> bool {

@@ -329,7 +329,10 @@ impl CatalogState {
                 site.takedowns_changed_at = takedowns_changed_at;
             }
             Record::Extensions(extensions) => self.extensions = *extensions,
-            Record::ExtensionsV3(extensions) => self.extensions_v3 = *extensions,
+            Record::ExtensionsV3(extensions) => {
+                self.extensions_v3 = *extensions;
+                Arc::make_mut(&mut self.site).settings_changed_at = self.get_settings_date();
+            }
             Record::RetainedPrefix(prefix) => context.retained_prefix = prefix,
             Record::OpenedInEpoch(epoch) => {
                 context.publication_details.last_mut()?.1.opened_in_epoch = Some(epoch)

@@ -1,4 +1,5 @@
 mod settings;
+mod url_history;
 
 use proptest::prelude::*;
 use splitkey_catalog::state::{
@@ -166,7 +167,7 @@ fn head_has_the_fields_of_get_and_compressed_files_have_no_encoding() {
     );
     assert_eq!(
         send(&create_state(), "PUT", "/file", &[]).get_field("Allow"),
-        Some("GET, HEAD")
+        Some("GET, HEAD, OPTIONS")
     );
 }
 

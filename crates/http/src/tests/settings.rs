@@ -2,10 +2,10 @@ use splitkey_catalog::state::ExtensionCommand;
 
 use super::*;
 
-fn apply_settings(state: &mut CatalogState, text: &str) {
-    let roots = Settings::parse(text).unwrap().get_roots().clone();
-    let text = text.into();
-    let command = ExtensionCommand::SetSiteSettings { text, roots };
+/// The change is half an hour before the site's time.
+pub(super) fn apply_settings(state: &mut CatalogState, text: &str) {
+    let update = Settings::create_update(state, text, PUBLISH_TIME + 5400);
+    let command = ExtensionCommand::UpdateSiteSettings(update.unwrap());
     state.apply(Command::Extension(command)).unwrap();
 }
 
@@ -74,25 +74,89 @@ fn host_name_selects_the_root() {
 }
 
 #[test]
-fn change_of_root_counts_as_a_change_of_content() {
-    let mut state = create_state();
-    publish(&mut state, &["v1/changed"], b"earlier content");
-    publish(&mut state, &["v1/same", "v2/same", "v2/changed"], CONTENT);
-    apply_settings(&mut state, "roots.h = '/v1'");
-    let listing = send(&state, "GET", "/", &[]);
-    apply_settings(&mut state, "roots.h = '/v2'");
-    for (path, expected_statuses) in [("/same", [206, 304]), ("/changed", [412, 200])] {
-        let reply = send(&state, "GET", path, &[]);
-        let condition = format!(
-            "If-Modified-Since: {}",
-            reply.get_field("Last-Modified").unwrap()
+fn accept_selects_the_index_file_and_each_variant_has_its_own_validator() {
+    let mut state = create_state_with(
+        "location = [{ prefix = '/', index = ['absent.txt', 'index.html', 'index.json'] }]",
+    );
+    publish(&mut state, &["site/index.json"], &CONTENT[..9]);
+    let html_etag = send(&state, "GET", "/site/", &[])
+        .get_field("ETag")
+        .unwrap()
+        .to_owned();
+    for (accept, is_html) in [
+        ("*/*", true),
+        ("image/png", true),
+        ("application/json;q=x", true),
+        ("application/json;q=0.2, text/*;q=0.3", true),
+        ("Application/JSON", false),
+        ("*/*, text/html;q=0", false),
+        ("text/html; Q=0.01, application/*;level=1", false),
+    ] {
+        let accept = format!("Accept: {accept}");
+        let send_with = |fields: &[&str]| {
+            let reply = send(&state, "GET", "/site/", &[&[&*accept], fields].concat());
+            assert_eq!(reply.get_field("Vary"), Some("Accept"));
+            reply
+        };
+        let reply = send_with(&[]);
+        assert_eq!(
+            reply.get_field("Content-Type") == Some("text/html"),
+            is_html,
+            "{accept}"
         );
-        let statuses =
-            ["Range: bytes=5-", &condition].map(|field| send(&state, "GET", path, &[field]).status);
-        assert_eq!(statuses, expected_statuses, "{path}");
+        let date = reply.get_field("Last-Modified").unwrap();
+        let statuses = [
+            send_with(&[&format!("If-None-Match: {html_etag}")]),
+            send_with(&["Range: bytes=5-", &format!("If-Range: {html_etag}")]),
+            send_with(&["Range: bytes=5-", &format!("If-Range: {date}")]),
+            send_with(&["Range: bytes=5-"]),
+        ]
+        .map(|reply| reply.status);
+        let expected_statuses = if is_html {
+            [304, 206, 200, 412]
+        } else {
+            [200, 200, 200, 412]
+        };
+        assert_eq!(statuses, expected_statuses, "{accept}");
     }
-    let condition = format!("If-None-Match: {}", listing.get_field("ETag").unwrap());
-    assert_eq!(send(&state, "GET", "/", &[&condition]).status, 200);
+}
+
+#[test]
+fn patterns_win_over_prefixes_and_content_fields_describe_only_files() {
+    let state = create_state_with(
+        "location = [
+            { path = '/replaced', headers.Content-Type = 'a/path' },
+            { pattern = '/*', headers.Content-Type = 'a/top' },
+            { pattern = '/a%20?/{c,d}', headers.Content-Type = 'a/decoded' },
+            { pattern = '/**/*.gz', headers = { content-type = 'text/xml', Content-Encoding = 'gzip' } },
+            { pattern = '/**', host = 'other', headers.Content-Type = 'a/other' },
+            { prefix = '/pool', headers.Content-Type = 'a/prefix' },
+            { path = '/site/', headers.Content-Type = 'a/index' },
+        ]",
+    );
+    for (target, expected_type, expected_encoding) in [
+        ("/file", "a/top", None),
+        ("/replaced", "a/path", None),
+        ("/a%20b/c", "a/decoded", None),
+        ("/pool/a_1+b~rc1.deb", "a/prefix", None),
+        ("/pool/primary.xml.gz", "text/xml", Some("gzip")),
+        ("/pool/absent.gz", "text/plain", None),
+        ("/pool/", "text/html; charset=utf-8", None),
+        ("/site/", "a/index", None),
+    ] {
+        let reply = send(&state, "GET", target, &[]);
+        assert_eq!(reply.head.to_lowercase().matches("content-type").count(), 1);
+        assert_eq!(
+            ["Content-Type", "Content-Encoding"].map(|name| reply.get_field(name)),
+            [Some(expected_type), expected_encoding],
+            "{target}"
+        );
+    }
+    let fields = ["Range: bytes=0-1,5-6", "User-Agent: zsync"];
+    assert_eq!(
+        send(&state, "GET", "/pool/primary.xml.gz", &fields).status,
+        200
+    );
 }
 
 #[test]
@@ -228,6 +292,35 @@ fn invalid_settings_name_the_cause() {
             "location = [{ prefix = 'a' }]",
             "location 1: key `prefix`: \"a\" is not an absolute path",
         ),
+        ("location = [{ pattern = '*.gz' }]", "\"/**/*.gz\""),
+        (
+            "location = [{ pattern = '/[a' }]",
+            "location 1: key `pattern`",
+        ),
+        (
+            "location = [{ pattern = '/*', redirect = '/a' }]",
+            "not `pattern`",
+        ),
+        (
+            "location = [{ prefix = '/', index = ['../a'] }]",
+            "not one file name",
+        ),
+        (
+            "location = [{ prefix = '/', index = 'a b' }]",
+            "not one file name",
+        ),
+        (
+            "location = [{ prefix = '/', index = 1 }]",
+            "a list of file names",
+        ),
+        (
+            "location = [{ path = '/', headers.Content-Type = 'json' }]",
+            "not a media type",
+        ),
+        (
+            "location = [{ path = '/', headers.Content-Encoding = 'a, b' }]",
+            "not one content coding",
+        ),
         ("location = [{ index = true }]", "exactly one of"),
         (
             "location = [{ prefix = '/', header = {} }]",
@@ -262,5 +355,5 @@ fn invalid_settings_name_the_cause() {
         assert!(error.contains(expected), "{text}: {error}");
     }
     let settings = Settings::parse("\u{feff}[roots]\r\na = '/b'\r\n").unwrap();
-    assert_eq!(settings.get_roots()["a"], "/b");
+    assert_eq!(settings.get_root("a"), "/b");
 }

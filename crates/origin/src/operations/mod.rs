@@ -13,6 +13,7 @@ use http::StatusCode;
 use splitkey_admin_api::credentials::ProbeQuorum;
 use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
 use splitkey_link::rpc::{Rejection, RequestId, Routes};
+use splitkey_replication::Replicator;
 
 pub(crate) use self::{
     page::create_page_router,
@@ -21,12 +22,15 @@ pub(crate) use self::{
     revocation::{Revocations, require_revocation_list},
 };
 
-pub(crate) fn create_routes(catalog: Catalog) -> Routes {
+pub(crate) fn create_routes(catalog: Catalog, replicator: Replicator) -> Routes {
     let routes = revocation::create_revocation_routes(catalog.clone());
-    settings::add_routes(routes, catalog.clone()).add_rpc(ProbeQuorum, async move |_, ()| {
-        let result = catalog.read_barrier().await;
-        result.map(drop).map_err(reject_as_unavailable)
-    })
+    settings::add_routes(routes, catalog.clone(), replicator).add_rpc(
+        ProbeQuorum,
+        async move |_, ()| {
+            let result = catalog.read_barrier().await;
+            result.map(drop).map_err(reject_as_unavailable)
+        },
+    )
 }
 
 pub(crate) async fn propose_extension(

@@ -1,17 +1,29 @@
 //! Reads and replaces the site's replicated settings.
 
+use std::time::Duration;
+
 use splitkey_admin_api::settings::{GetSettings, SetSettings};
-use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
+use splitkey_catalog::{
+    Catalog, Command,
+    state::{ExtensionCommand, FormatVersion},
+};
 use splitkey_http::Settings;
 use splitkey_link::rpc::{Rejection, RequestId, Routes};
+use splitkey_replication::Replicator;
 
 use super::{propose_in_order, reject_as_invalid, reject_as_unavailable};
 
-pub(super) fn add_routes(routes: Routes, catalog: Catalog) -> Routes {
+/// Lets the clock gain on the dates once they are as far ahead as they may be. It is bounded, because
+/// a wrong clock must not block the settings.
+const DATE_LEAD_DELAY: Duration = Duration::from_secs(2);
+
+pub(super) fn add_routes(routes: Routes, catalog: Catalog, replicator: Replicator) -> Routes {
     let read_catalog = catalog.clone();
     routes
         .add_rpc(GetSettings, |_, ()| get_settings(read_catalog))
-        .add_rpc_with_id(SetSettings, |_, id, text| set_settings(catalog, id, text))
+        .add_rpc_with_id(SetSettings, |_, id, text| {
+            set_settings(catalog, replicator, id, text)
+        })
 }
 
 async fn get_settings(catalog: Catalog) -> Result<String, Rejection> {
@@ -24,16 +36,35 @@ async fn get_settings(catalog: Catalog) -> Result<String, Rejection> {
 
 async fn set_settings(
     catalog: Catalog,
+    replicator: Replicator,
     id: Option<RequestId>,
     text: String,
 ) -> Result<(), Rejection> {
     let settings = Settings::parse(&text).map_err(reject_as_invalid)?;
-    let roots = settings.get_roots().clone();
-    let command = ExtensionCommand::SetSiteSettings {
-        text: text.into(),
-        roots,
+    let command = match catalog.require_format(FormatVersion::THIRD).await {
+        Ok(()) => create_update(&catalog, &replicator, &text).await?,
+        Err(error) => ExtensionCommand::SetSiteSettings {
+            text: text.into(),
+            roots: (settings.into_second_format_roots())
+                .ok_or_else(|| reject_as_unavailable(error))?,
+        },
     };
     propose_in_order(&catalog, id, "the settings", Command::Extension(command)).await?;
     tracing::info!("replaced the site settings");
     Ok(())
+}
+
+async fn create_update(
+    catalog: &Catalog,
+    replicator: &Replicator,
+    text: &str,
+) -> Result<ExtensionCommand, Rejection> {
+    let (state, time) = tokio::join!(catalog.read_barrier(), replicator.read_majority_time());
+    let state = state.map_err(reject_as_unavailable)?;
+    let mut update = Settings::create_update(&state, text, time).map_err(reject_as_invalid)?;
+    if state.get_latest_date() >= update.max_date {
+        tokio::time::sleep(DATE_LEAD_DELAY).await;
+        update.max_date = state.get_latest_date() + 1;
+    }
+    Ok(ExtensionCommand::UpdateSiteSettings(update))
 }

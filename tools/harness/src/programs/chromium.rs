@@ -1,4 +1,4 @@
-//! Saves a file with headless Chromium's download manager, over the DevTools protocol.
+//! Renders a page or saves a file with headless Chromium.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -11,14 +11,12 @@ use serde_json::{Value, json};
 use super::create_isolated_command;
 use crate::RunCommand;
 
-/// The protocol uses descriptors 3 and 4. The sandbox cannot start as root. The resolver rule keeps
-/// the browser's own update and account requests off the network.
+/// The sandbox cannot start as root. The resolver rule keeps the browser's own update and account
+/// requests off the network.
 const LAUNCH_SCRIPT: &str = "exec chromium --headless --no-sandbox --user-data-dir=\"$HOME/profile\" \
-    --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1' \
-    --remote-debugging-pipe 3<&0 4>&1 >chromium.txt 2>&1";
+    --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1'";
 
-/// Returns whether the download completed, and the message that said so.
-pub fn download_file(url: &str, ca_certificate: &Path, directory: &Path) -> Result<(bool, String)> {
+fn install_ca(ca_certificate: &Path, directory: &Path) -> Result<()> {
     fs::create_dir_all(directory.join(".pki/nssdb"))?;
     create_isolated_command("certutil", directory)
         .args([
@@ -32,9 +30,26 @@ pub fn download_file(url: &str, ca_certificate: &Path, directory: &Path) -> Resu
             "-i",
         ])
         .arg(ca_certificate)
-        .run_checked()?;
+        .run_checked()
+        .map(drop)
+}
+
+/// Returns the document at `url` as HTML, after its scripts and their requests have finished.
+pub fn render_page(url: &str, ca_certificate: &Path, directory: &Path) -> Result<String> {
+    install_ca(ca_certificate, directory)?;
+    let script = format!("{LAUNCH_SCRIPT} --virtual-time-budget=10000 --dump-dom \"$0\"");
+    create_isolated_command("sh", directory)
+        .args(["-c", &script, url])
+        .run_checked()
+}
+
+/// Returns whether the download completed, and the message that said so.
+pub fn download_file(url: &str, ca_certificate: &Path, directory: &Path) -> Result<(bool, String)> {
+    install_ca(ca_certificate, directory)?;
+    // The DevTools protocol uses descriptors 3 and 4.
+    let script = format!("{LAUNCH_SCRIPT} --remote-debugging-pipe 3<&0 4>&1 >chromium.txt 2>&1");
     let mut browser = create_isolated_command("sh", directory)
-        .args(["-c", LAUNCH_SCRIPT])
+        .args(["-c", &script])
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .spawn()?;

@@ -16,6 +16,7 @@ use std::process::Command;
 use crate::http::format_request;
 use anyhow::{Context, Result, ensure};
 pub use apt::{Apt, write_apt_repository};
+pub use chromium::render_page;
 pub use conda::{create_micromamba_command, write_conda_channel};
 pub use dnf::{Dnf, write_dnf_repository};
 pub use nginx::start_nginx;

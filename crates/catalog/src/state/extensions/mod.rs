@@ -21,6 +21,7 @@ use placements::PlacementRecord;
 pub use read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups};
 pub use request_order::OrderedCommand;
 use serde::{Deserialize, Serialize};
+pub use site_settings::{SettingsUpdate, UrlAction, UrlRule, UrlRules};
 use splitkey_link::Placement;
 
 use super::{CatalogState, Command, FormatVersion, Outcome};
@@ -43,6 +44,7 @@ pub(super) struct ExtensionsV3 {
     pub expiry_count: u64,
     /// The nonce and the outcome of the latest commits that changed nothing, for their retries.
     pub unchanged_commits: Arc<VecDeque<(u128, u64)>>,
+    settings_history: Arc<site_settings::SettingsHistory>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
@@ -51,12 +53,13 @@ pub enum ExtensionCommand {
     AssignPlacement(String, Placement),
     PinPlacement(String, Placement),
     ReadGroups(ReadGroupCommand),
-    /// `roots` repeats the text's roots per host name.
+    /// For catalog format 2. `roots` repeats the text's roots per host name.
     SetSiteSettings {
         text: Arc<str>,
         roots: BTreeMap<String, String>,
     },
     Ordered(OrderedCommand),
+    UpdateSiteSettings(SettingsUpdate),
 }
 
 impl ExtensionCommand {
@@ -73,6 +76,7 @@ impl ExtensionCommand {
             | Self::PinPlacement(..)
             | Self::ReadGroups(_)
             | Self::SetSiteSettings { .. } => FormatVersion::SECOND,
+            Self::UpdateSiteSettings(_) => FormatVersion::THIRD,
         }
     }
 
@@ -85,7 +89,7 @@ impl ExtensionCommand {
                 (ordered.command.as_deref()).is_some_and(Command::needs_prepare)
             }
             Self::ReadGroups(command) => matches!(command, ReadGroupCommand::SetLayout(_)),
-            Self::SetSiteSettings { .. } => true,
+            Self::SetSiteSettings { .. } | Self::UpdateSiteSettings(_) => true,
         }
     }
 }
@@ -101,6 +105,7 @@ impl CatalogState {
             }
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
+            ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),
             ExtensionCommand::SetSiteSettings { text, roots } => {
                 self.set_site_settings(text, roots)
             }

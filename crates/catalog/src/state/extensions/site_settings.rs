@@ -1,14 +1,68 @@
-//! The site's HTTP settings. They are no part of a generation, so a rollback leaves them alone.
+//! The site's HTTP settings, and the history of the rules in them that decide a URL's content.
+//! They are no part of a generation, so a rollback leaves them alone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use crate::state::{CatalogState, Outcome};
+use serde::{Deserialize, Serialize};
 
-/// Every root that each host name has had.
+use crate::state::{CatalogState, MAX_CLOCK_TIME, Outcome, Rejection};
+
+/// Every root that each host name had in catalog format 2, which stored no dates.
 pub(super) type RootHistory = BTreeMap<String, BTreeSet<String>>;
+
+/// A setting that decides the content of the URLs at, or at and below, some path.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UrlRule {
+    /// `None` matches every host name.
+    pub host: Option<String>,
+    pub is_exact: bool,
+    pub action: UrlAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum UrlAction {
+    Root(String),
+    Redirect(String),
+    /// May set `Content-Encoding` on paths that end with `suffix`. `definition` differs whenever the
+    /// effect does.
+    Encoding {
+        suffix: Vec<u8>,
+        definition: String,
+    },
+}
+
+/// Rules with their decoded URL paths.
+pub type UrlRules = BTreeSet<(Vec<u8>, UrlRule)>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettingsUpdate {
+    pub text: Arc<str>,
+    /// The rules of `text`.
+    pub rules: UrlRules,
+    /// The rules of the text that this replaces, which format 2 did not record.
+    pub previous_rules: UrlRules,
+    /// Unix time in seconds.
+    pub time: u64,
+    /// The update is refused if its date would exceed this.
+    pub max_date: u64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct RuleStatus {
+    is_active: bool,
+    /// The date at which the rule was last added or removed.
+    changed_at: u64,
+}
+
+/// Every rule that the settings have had. This is never pruned.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(in crate::state) struct SettingsHistory {
+    rules_by_path: BTreeMap<Vec<u8>, BTreeMap<UrlRule, RuleStatus>>,
+    changed_at: u64,
+}
 
 impl CatalogState {
     /// Returns text that only the HTTP layer interprets. It is empty until it is set.
@@ -16,12 +70,26 @@ impl CatalogState {
         &self.extensions.site_settings
     }
 
-    /// Iterates over every root that the settings have given `host`. A URL's history spans them all.
-    pub fn iterate_root_history(&self, host: &str) -> impl Iterator<Item = &str> {
+    /// Returns the date of the settings' last change, which exceeds that of every earlier response. It
+    /// is zero for settings from catalog format 2.
+    pub fn get_settings_date(&self) -> u64 {
+        self.extensions_v3.settings_history.changed_at
+    }
+
+    /// Iterates over the roots that `host` has had, while [`Self::get_settings_date`] is zero.
+    pub fn iterate_undated_roots(&self, host: &str) -> impl Iterator<Item = &str> {
         let roots = self.extensions.root_history.get(host);
         roots.into_iter().flatten().map(String::as_str)
     }
 
+    /// Iterates over the current and former rules with exactly `path`, each with the date at which it
+    /// was last added or removed.
+    pub fn iterate_url_rules(&self, path: &[u8]) -> impl Iterator<Item = (&UrlRule, u64)> {
+        let rules = self.extensions_v3.settings_history.rules_by_path.get(path);
+        (rules.into_iter().flatten()).map(|(rule, status)| (rule, status.changed_at))
+    }
+
+    /// Applies a log entry of catalog format 2.
     pub(super) fn set_site_settings(
         &mut self,
         text: Arc<str>,
@@ -33,5 +101,51 @@ impl CatalogState {
         }
         self.extensions.site_settings = text;
         Ok(self.generation)
+    }
+
+    pub(super) fn update_site_settings(&mut self, update: SettingsUpdate) -> Outcome {
+        if update.text == self.extensions.site_settings && self.get_settings_date() > 0 {
+            return Ok(self.generation);
+        }
+        let date = update
+            .time
+            .min(MAX_CLOCK_TIME)
+            .max(self.get_latest_date() + 1);
+        if date > update.max_date {
+            return Err(Rejection::Refused(
+                "the catalog's dates are too far ahead of the clock".into(),
+            ));
+        }
+        let undated_roots = Arc::unwrap_or_clone(std::mem::take(&mut self.extensions.root_history));
+        let root_rules = undated_roots.into_iter().flat_map(|(host, roots)| {
+            (roots.into_iter()).map(move |root| (Vec::new(), UrlRule::from_root(&host, &root)))
+        });
+        let history = Arc::make_mut(&mut self.extensions_v3.settings_history);
+        for (path, rule) in (root_rules.chain(update.previous_rules)).chain(update.rules.clone()) {
+            let rules = history.rules_by_path.entry(path).or_default();
+            rules.entry(rule).or_default();
+        }
+        for (path, rules) in &mut history.rules_by_path {
+            for (rule, status) in rules {
+                let is_active = update.rules.contains(&(path.clone(), rule.clone()));
+                if status.changed_at == 0 || status.is_active != is_active {
+                    (status.is_active, status.changed_at) = (is_active, date);
+                }
+            }
+        }
+        history.changed_at = date;
+        Arc::make_mut(&mut self.site).settings_changed_at = date;
+        self.extensions.site_settings = update.text;
+        Ok(self.generation)
+    }
+}
+
+impl UrlRule {
+    pub fn from_root(host: &str, root: &str) -> Self {
+        Self {
+            host: Some(host.into()),
+            is_exact: false,
+            action: UrlAction::Root(root.into()),
+        }
     }
 }

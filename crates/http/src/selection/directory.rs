@@ -1,0 +1,101 @@
+//! The choice between a directory's index files and its listing.
+
+use std::{borrow::Cow, cmp::Reverse};
+
+use http::StatusCode;
+use percent_encoding::percent_encode;
+use splitkey_catalog::state::{Listing, Resolution};
+
+use super::{Selection, file::Representation, redirect::create_redirect};
+use crate::{
+    Body, ListingBody, Response,
+    accept::get_weight,
+    conditions::{RangeVersion, Validators, to_http_date},
+    file::get_content_type,
+    resume_guard::Hazard,
+    target::{URL_ESCAPES, join_path},
+};
+
+impl Selection<'_> {
+    pub(super) fn serve_directory(&self, root: &str, listing: Listing) -> Response {
+        if !self.target.path.ends_with(b"/") {
+            let url = format!("{}/", percent_encode(&self.target.path, URL_ESCAPES));
+            return create_redirect(StatusCode::MOVED_PERMANENTLY, &url);
+        }
+        let (names, accept) = (self.rules.get_index_names(), self.request.accept);
+        let index = (names.iter())
+            .filter_map(|name| self.find_index(root, name, listing.last_modified))
+            .min_by_key(|index| {
+                Reverse(get_weight(accept.unwrap_or_default(), &index.content_type))
+            });
+        let mut response = match index {
+            Some(index) => self.serve_representation(index),
+            None if self.rules.listings.unwrap_or(self.config.listings) => {
+                self.serve_listing(root, listing)
+            }
+            None => {
+                Response::with_message(StatusCode::FORBIDDEN, "Directory listings are disabled.")
+            }
+        };
+        if names.len() > 1 {
+            response.add_field("Vary", &[b"Accept"]);
+        }
+        response
+    }
+
+    /// The URL may have served a listing or another index with a later date than the file's, so the
+    /// file gets `directory_date`, which increases with each of those changes.
+    fn find_index(
+        &self,
+        root: &str,
+        name: &str,
+        directory_date: u64,
+    ) -> Option<Representation<'_>> {
+        let path = [&self.target.path, name.as_bytes()].concat();
+        let Resolution::File(mut file) = self.state.resolve(join_path(root, &path)) else {
+            return None;
+        };
+        (file.last_modified, file.changed_at) = (directory_date, directory_date);
+        let rules = self.settings.find_rules(&self.request.host, &path);
+        let rules = if self.rules.has_exact_content_fields {
+            &self.rules
+        } else {
+            &rules
+        };
+        Some(Representation {
+            file,
+            content_type: (rules.content_type)
+                .map_or_else(|| get_content_type(&path, self.config), Cow::from),
+            content_encoding: rules.content_encoding,
+            history_path: None,
+            // All variants share the date.
+            is_date_unique: false,
+        })
+    }
+
+    fn serve_listing(&self, root: &str, listing: Listing) -> Response {
+        let etag = match root {
+            "" => format!("listing-{}", listing.last_modified),
+            root => format!("listing-{}-{}", listing.last_modified, hex::encode(root)),
+        };
+        let validators = Validators {
+            etag: etag.as_bytes(),
+            last_modified: to_http_date(listing.last_modified),
+            // In catalog format 2, a change of the settings advanced no date.
+            is_date_unique: self.state.get_settings_date() > 0
+                || self.state.get_site_settings().is_empty(),
+        };
+        self.respond_conditionally(&validators, |range_version| {
+            // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.
+            let ranges = self.get_ranges(range_version, u64::MAX).unwrap_or_default();
+            if range_version == RangeVersion::Unknown && ranges.iter().any(|range| range.start > 0)
+            {
+                return Hazard::EarlierVersion.create_response();
+            }
+            let body = ListingBody::new(root, self.target.path.clone(), listing);
+            let mut response = Response::new(StatusCode::OK, Body::Listing(Box::new(body)));
+            response.add_field("Content-Type", &[b"text/html; charset=utf-8"]);
+            response
+        })
+    }
+}

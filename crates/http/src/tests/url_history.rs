@@ -1,0 +1,201 @@
+//! Changes of a URL's content other than a publish of its path.
+
+use httpdate::HttpDate;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use splitkey_catalog::state::ExtensionCommand;
+
+use super::{settings::apply_settings, *};
+
+/// Follows redirects with the same `fields`, as clients do.
+fn follow_redirects(state: &CatalogState, target: &str, fields: &[&str]) -> Reply {
+    let mut reply = send(state, "GET", target, fields);
+    for _ in 0..5 {
+        let Some(location) = reply.get_field("Location") else {
+            break;
+        };
+        reply = send(state, "GET", location, fields);
+    }
+    reply
+}
+
+#[test]
+fn no_sequence_of_settings_and_publishes_validates_other_content() {
+    const DIRECTORIES: [&str; 4] = ["", "/a", "/b", "/a/b"];
+    let mut change_count = 0;
+    for seed in 0..150 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut state = create_state();
+        let mut copies: Vec<(&str, Reply)> = Vec::new();
+        for _ in 0..12 {
+            let [first, second, third] =
+                [(); 3].map(|()| DIRECTORIES[random.random_range(..4usize)]);
+            let content = &CONTENT[..random.random_range(10..13)];
+            let redirect = format!("{{ path = '/a/f', redirect = '{first}/f' }}");
+            let text = match random.random_range(0..10) {
+                0 => format!("roots.h = '{first}/'"),
+                1 => format!("location = [{redirect}]"),
+                2 => format!(
+                    "location = [{redirect}, {{ prefix = '/b', redirect = 'https://h{second}/' }}]"
+                ),
+                3 => format!("roots.h = '{second}/'\nlocation = [{redirect}]"),
+                4 => format!("location = [{{ prefix = '{first}/', index = 'f' }}]"),
+                5 => format!(
+                    "location = [{{ pattern = '{first}/*f', headers.Content-Encoding = 'br' }}]"
+                ),
+                _ => String::new(),
+            };
+            if text.is_empty() {
+                publish(
+                    &mut state,
+                    &[format!("{second}/f"), format!("{third}/f")],
+                    content,
+                );
+            } else {
+                apply_settings(&mut state, &text);
+            }
+            for target in ["/f", "/a/f", "/b/f", "/", "/b/"] {
+                let current = follow_redirects(&state, target, &[]);
+                if current.status != 200 {
+                    continue;
+                }
+                for (_, copy) in copies.iter().filter(|(url, _)| *url == target) {
+                    let [old, new] = [copy, &current]
+                        .map(|reply| (&reply.body, reply.get_field("Content-Encoding")));
+                    if old != new {
+                        check_copy_is_invalid(&state, target, copy, seed);
+                        change_count += 1;
+                    }
+                }
+                let dated = follow_redirects(&state, target, &["User-Agent: rclone/1"]);
+                copies.extend([(target, current), (target, dated)]);
+            }
+        }
+    }
+    assert!(change_count > 1000, "{change_count}");
+}
+
+fn check_copy_is_invalid(state: &CatalogState, target: &str, copy: &Reply, seed: u64) {
+    let [etag, date] = ["ETag", "Last-Modified"].map(|name| copy.get_field(name).unwrap());
+    let context = format!("seed {seed}, {target}, {}", state.get_site_settings());
+    for (fields, expected_status) in [
+        ("Range: bytes=5-".into(), 412),
+        (format!("Range: bytes=5-|If-Unmodified-Since: {date}"), 412),
+        (format!("Range: bytes=5-|If-Range: {date}"), 200),
+        (format!("Range: bytes=5-|If-Range: {etag}"), 200),
+        (format!("If-None-Match: {etag}"), 200),
+    ] {
+        let reply = follow_redirects(state, target, &Vec::from_iter(fields.split('|')));
+        assert_eq!(reply.status, expected_status, "{context}: {fields}");
+    }
+    let versioned_target = format!("{target}?version={}", etag.trim_matches('"'));
+    let reply = follow_redirects(state, &versioned_target, &["Range: bytes=5-"]);
+    assert_eq!(reply.status, 412, "{context}");
+    let reply = follow_redirects(state, target, &[&format!("If-Modified-Since: {date}")]);
+    let new_date: HttpDate = reply.get_field("Last-Modified").unwrap().parse().unwrap();
+    assert!(
+        reply.status == 200 && new_date > date.parse().unwrap(),
+        "{context}"
+    );
+}
+
+fn create_releases() -> CatalogState {
+    let mut state = create_state();
+    publish(&mut state, &["v1/same", "v2/same", "v2/changed"], CONTENT);
+    publish(&mut state, &["v1/changed"], &CONTENT[..9]);
+    state
+}
+
+#[test]
+fn urls_with_unchanged_content_keep_their_dates_and_resume() {
+    for (template, prefix) in [
+        ("roots.h = '/VERSION'", ""),
+        (
+            "location = [{ prefix = '/latest', redirect = '/VERSION' }]",
+            "/latest",
+        ),
+    ] {
+        let mut state = create_releases();
+        let [same, changed] = ["same", "changed"].map(|name| format!("{prefix}/{name}"));
+        apply_settings(&mut state, &template.replace("VERSION", "v1"));
+        let expected_head = follow_redirects(&state, &same, &[]).head;
+        let text = template.replace("VERSION", "v2");
+        apply_settings(&mut state, &text);
+        let fields = ["User-Agent: rclone/1"];
+        assert_eq!(follow_redirects(&state, &same, &fields).head, expected_head);
+        assert_eq!(
+            follow_redirects(&state, &same, &["Range: bytes=5-"]).status,
+            206
+        );
+
+        let copy = follow_redirects(&state, &changed, &fields);
+        apply_settings(&mut state, &format!("{text}\nroots.other = '/pool'"));
+        for name in ["Last-Modified", "ETag"] {
+            let condition = format!("If-Range: {}", copy.get_field(name).unwrap());
+            assert_eq!(
+                follow_redirects(&state, &changed, &["Range: bytes=5-", &condition]).status,
+                206
+            );
+        }
+        let target = format!(
+            "{changed}?version={}",
+            copy.get_field("ETag").unwrap().trim_matches('"')
+        );
+        assert_eq!(
+            follow_redirects(&state, &target, &["Range: bytes=5-"]).status,
+            206
+        );
+    }
+}
+
+#[test]
+fn moved_redirect_to_another_server_is_guarded() {
+    const OLD_DATE: &str = "If-Range: Tue, 14 Nov 2023 00:00:00 GMT";
+    let mut state = create_state();
+    for index in 0..100 {
+        let url = format!("https://other.test/{index}");
+        apply_settings(
+            &mut state,
+            &format!("location = [{{ path = '/latest', redirect = '{url}' }}]"),
+        );
+        let statuses = ["A: b", OLD_DATE, "User-Agent: aria2/1", "If-Range: \"tag\""]
+            .map(|field| send(&state, "GET", "/latest", &["Range: bytes=5-", field]).status);
+        assert_eq!(
+            statuses,
+            if index == 0 {
+                [301; 4]
+            } else {
+                [412, 412, 412, 301]
+            }
+        );
+        assert_eq!(
+            send(&state, "GET", "/latest", &[]).get_field("Location"),
+            Some(&*url)
+        );
+    }
+}
+
+#[test]
+fn roots_and_redirects_from_the_second_format_are_part_of_the_history() {
+    const TEXT: &str = "roots.h = '/v2'\nlocation = [{ path = '/latest', redirect = '/changed' }]";
+    let mut state = create_releases();
+    publish(&mut state, &["v2/other"], &CONTENT[..8]);
+    for root in ["/v1", "/v2"] {
+        let command = ExtensionCommand::SetSiteSettings {
+            text: TEXT.replace("/v2", root).into(),
+            roots: [("h".into(), root.into())].into(),
+        };
+        state.apply(Command::Extension(command)).unwrap();
+    }
+    let copy = send(&state, "GET", "/changed", &[]);
+    let condition = format!(
+        "If-Modified-Since: {}",
+        copy.get_field("Last-Modified").unwrap()
+    );
+    for _ in 0..2 {
+        let statuses = ["Range: bytes=5-", &condition]
+            .map(|field| send(&state, "GET", "/changed", &[field]).status);
+        assert_eq!(statuses, [412, 200]);
+        apply_settings(&mut state, &TEXT.replace("/changed", "/other"));
+    }
+    check_copy_is_invalid(&state, "/latest", &copy, 0);
+}
