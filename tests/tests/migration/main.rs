@@ -3,6 +3,7 @@
 mod cutover;
 mod differences;
 mod framing;
+mod plain_http;
 mod repositories;
 mod settings;
 mod url_changes;

@@ -1,12 +1,8 @@
-//! Replicated settings, and the redirect from plain HTTP.
-
-use std::net::{Ipv4Addr, SocketAddr};
+//! Replicated settings.
 
 use anyhow::Result;
 use splitkey_harness::{
-    Cluster, Mode, RunCommand, identify_version,
-    programs::{create_client_command, create_isolated_command},
-    wait_until,
+    Cluster, Mode, RunCommand, identify_version, programs::create_client_command, wait_until,
 };
 
 use crate::replace_settings;
@@ -84,33 +80,5 @@ fn rclone_splits_a_replaced_file_where_the_guard_is_lifted() -> Result<()> {
             );
         }
     }
-    Ok(())
-}
-
-#[test]
-fn plain_http_is_redirected_except_for_acme_challenges() -> Result<()> {
-    const CHALLENGE_PATH: &str = "/.well-known/acme-challenge/token";
-    let cluster = Cluster::start(1, 1)?;
-    cluster.publish_files(&[("/a b", "content"), (CHALLENGE_PATH, "key authorization")])?;
-    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, cluster.group.reserve_ports(1)?));
-    cluster.edges[0].set_config("http_address", address.to_string())?;
-    cluster.edges[0].restart()?;
-    let fetch_path = |path: &str| {
-        create_isolated_command("curl", &cluster.state_directory)
-            .args([
-                "--location",
-                "--write-out",
-                " %{http_code} %{url_effective}",
-                "--cacert",
-            ])
-            .arg(&cluster.ca_certificate)
-            .arg(format!("http://localhost:{}{path}", address.port()))
-            .run_checked()
-    };
-    assert_eq!(
-        fetch_path("/a%20b?c")?,
-        format!("content 200 {}", cluster.get_url(0, "/a%20b?c"))
-    );
-    assert!(fetch_path(CHALLENGE_PATH)?.contains(" 404 http://"));
     Ok(())
 }
