@@ -3,7 +3,8 @@ mod url_history;
 
 use proptest::prelude::*;
 use splitkey_catalog::state::{
-    CatalogPath, CatalogState, Change, Command, Content, FormatVersion, PublicationId,
+    CatalogPath, CatalogState, Change, Command, Content, FileAttributes, FormatVersion, Provenance,
+    PublicationId,
 };
 use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
@@ -14,16 +15,47 @@ const PUBLISH_TIME: u64 = 1_700_000_000;
 const CONTENT: &[u8] = b"0123456789abcdefghij";
 
 fn publish<P: AsRef<[u8]>>(state: &mut CatalogState, paths: &[P], content: &[u8]) {
+    publish_with_date(state, paths, content, None);
+}
+
+fn publish_with_date<P: AsRef<[u8]>>(
+    state: &mut CatalogState,
+    paths: &[P],
+    content: &[u8],
+    modified: Option<u64>,
+) {
+    let attributes = FileAttributes {
+        modified,
+        sha256: None,
+    };
     let id = PublicationId {
         base_generation: state.generation(),
         nonce: 1,
     };
     let file = Content::File(BlobRef::from_content(content));
     let changes = (paths.iter())
-        .map(|path| Change::Put(CatalogPath::parse(path).unwrap(), file.clone().into()))
+        .map(|path| {
+            Change::PutFile(
+                CatalogPath::parse(path).unwrap(),
+                file.clone().into(),
+                attributes,
+            )
+        })
         .collect();
     let time = PUBLISH_TIME;
-    state.apply(Command::Begin { id, time }).unwrap();
+    let provenance = Provenance {
+        author: "test".into(),
+        prefix: Some(CatalogPath::default()),
+        is_archive: false,
+    };
+    state
+        .apply(Command::BeginScoped {
+            id,
+            time,
+            provenance,
+            quota: None,
+        })
+        .unwrap();
     state
         .apply(Command::Stage {
             id,

@@ -45,10 +45,12 @@ fn no_sequence_of_settings_and_publishes_validates_other_content() {
                 _ => String::new(),
             };
             if text.is_empty() {
-                publish(
+                let paths = [format!("{second}/f"), format!("{third}/f")];
+                publish_with_date(
                     &mut state,
-                    &[format!("{second}/f"), format!("{third}/f")],
+                    &paths,
                     content,
+                    Some(random.random_range(1000..1004)),
                 );
             } else {
                 apply_settings(&mut state, &text);
