@@ -1,7 +1,7 @@
 //! Selection of the host name and the mode from a ClientHello's fields.
 
 use splitkey_link::digest::MANIFEST_ALPN;
-use splitkey_record::MacAlgorithm;
+use splitkey_record::{MAX_PLAINTEXT_LENGTH, MacAlgorithm};
 
 use super::{KeyType, Mode, ffi};
 
@@ -43,6 +43,7 @@ const SPLIT_SUITES: [([u8; 2], KeyType, MacAlgorithm); 4] = [
 pub(super) const HTTP_PROTOCOLS: [&[u8]; 2] = [b"http/1.1", b"http/1.0"];
 
 const MAX_FRAGMENT_LENGTH: u32 = 1;
+const RENEGOTIATION_INFO: u32 = 0xff01;
 const TLS_1_2: [u8; 2] = [3, 3];
 
 /// Returns the MAC algorithm of a suite that `split` mode supports.
@@ -75,10 +76,13 @@ fn split_vector<'a, const PREFIX_LENGTH: usize>(input: &mut &'a [u8]) -> Option<
 
 impl<'a> ClientOffer<'a> {
     /// Finds the fields if `input` is exactly one record that holds a whole ClientHello. Returns `None`
-    /// otherwise, and for a client that asks for short records, which only OpenSSL supports.
+    /// otherwise, and where only OpenSSL is right: it supports short records, and refuses an oversized
+    /// record and renegotiation data (RFC 5746, section 3.6).
     pub fn from_record(input: &'a [u8]) -> Option<Self> {
         let mut record = input.strip_prefix(&[22, 3])?.get(1..)?;
-        let mut message = split_vector::<2>(&mut record)?.strip_prefix(&[1])?;
+        let mut message = split_vector::<2>(&mut record)
+            .filter(|fragment| fragment.len() <= MAX_PLAINTEXT_LENGTH)?
+            .strip_prefix(&[1])?;
         // The version and the random precede the session ID.
         let mut body = split_vector::<3>(&mut message)?.get(2 + 32..)?;
         let _session_id = split_vector::<1>(&mut body)?;
@@ -92,6 +96,7 @@ impl<'a> ClientOffer<'a> {
             let extension = Some(split_vector::<2>(&mut extensions)?);
             match u32::from(u16::from_be_bytes([high, low])) {
                 MAX_FRAGMENT_LENGTH => return None,
+                RENEGOTIATION_INFO if extension != Some(&[0]) => return None,
                 ffi::SERVER_NAME => offer.server_name = extension,
                 ffi::ALPN => offer.alpn = extension,
                 ffi::SUPPORTED_VERSIONS => offer.supported_versions = extension,

@@ -422,6 +422,51 @@ fn rustls_answers_only_whole_hellos_that_select_split_mode_with_ecdsa() {
     }
 }
 
+/// Returns a ClientHello record of `length` bytes, without its header, that rustls can answer.
+fn create_client_hello(renegotiation_info: &[u8], length: usize) -> Vec<u8> {
+    let add_length = |bytes: &[u8]| [&(bytes.len() as u16).to_be_bytes(), bytes].concat();
+    let create_message = |padding_length: usize| {
+        let extensions: [(u16, &[u8]); 5] = [
+            (10, &[0, 4, 0, 29, 0, 23]),
+            (11, &[1, 0]),
+            (13, &[0, 2, 4, 3]),
+            (0xff01, renegotiation_info),
+            (21, &vec![0; padding_length]),
+        ];
+        let extensions =
+            extensions.map(|(id, data)| [&id.to_be_bytes()[..], &add_length(data)].concat());
+        let body = [
+            &[3, 3][..],
+            &[0; 33],
+            &[0, 2, 0xc0, 0x23, 1, 0],
+            &add_length(&extensions.concat()),
+        ];
+        [&[1, 0][..], &add_length(&body.concat())].concat()
+    };
+    let message = create_message(length - create_message(0).len());
+    [&[22, 3, 1][..], &add_length(&message)].concat()
+}
+
+#[test]
+fn hello_with_renegotiation_data_or_an_oversized_record_is_refused() {
+    const HANDSHAKE_FAILURE: u8 = 40;
+    const RECORD_OVERFLOW: u8 = 22;
+    let authority = Authority::new();
+    let certificates = load(&[authority.issue("a.test", KeyType::Ecdsa)]).unwrap();
+    let valid_hello = create_client_hello(&[0], 16_384);
+    assert!(certificates.start_rustls_handshake(&valid_hello).is_some());
+    let alerts = [(&[1, 7][..], 500), (&[0], 16_385), (&[0], 17_000)].map(|(data, length)| {
+        match Handshake::new(&certificates).advance(&create_client_hello(data, length)) {
+            (output, HandshakeProgress::Failed(_)) => output.last().copied(),
+            _ => None,
+        }
+    });
+    assert_eq!(
+        alerts,
+        [HANDSHAKE_FAILURE, RECORD_OVERFLOW, RECORD_OVERFLOW].map(Some)
+    );
+}
+
 #[test]
 fn no_key_is_derived_after_any_altered_byte_of_the_second_flight() {
     let authority = Authority::new();
