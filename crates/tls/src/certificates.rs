@@ -15,8 +15,8 @@ use openssl::{
     nid::Nid,
     pkey::{Id, PKey, Private},
     ssl::{
-        AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMode, SslOptions,
-        SslRef, SslSessionCacheMode, SslVersion,
+        AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMethod, SslMode,
+        SslOptions, SslRef, SslSessionCacheMode, SslVersion,
     },
     x509::X509,
 };
@@ -29,7 +29,7 @@ use super::{
     client_hello::{
         CIPHER_LIST, ClientOffer, GROUP_LIST, HTTP_PROTOCOLS, HostKey, iterate_protocols,
     },
-    ffi, provider,
+    ffi,
     rustls_handshake::{self, RustlsHandshake},
 };
 
@@ -303,7 +303,7 @@ fn configure_handshake(ssl: &mut SslRef, hosts: &Hosts) -> Result<(), ErrorStack
 
 fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
     const NO_ENCRYPT_THEN_MAC: SslOptions = SslOptions::from_bits_retain(1 << 19);
-    let mut builder = provider::create_server_context()?;
+    let mut builder = SslContextBuilder::new(SslMethod::tls_server())?;
     builder.set_options(
         SslOptions::NO_RENEGOTIATION
             | SslOptions::NO_COMPRESSION

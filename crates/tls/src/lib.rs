@@ -3,7 +3,6 @@
 mod certificates;
 mod client_hello;
 mod ffi;
-mod provider;
 mod reader;
 mod rustls_handshake;
 mod session;

@@ -321,7 +321,6 @@ fn reader_receives_the_input_that_follows_a_whole_or_fragmented_finished() {
     }
 }
 
-/// The client uses OpenSSL's own X25519 and PRF, so a completed handshake checks the provider's.
 #[test]
 fn every_group_and_prf_digest_completes_a_handshake() {
     let authority = Authority::new();
