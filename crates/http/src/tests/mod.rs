@@ -30,7 +30,7 @@ fn publish_with_date<P: AsRef<[u8]>>(
     };
     let id = PublicationId {
         base_generation: state.generation(),
-        nonce: 1,
+        nonce: rand::random(),
     };
     let file = Content::File(BlobRef::from_content(content));
     let changes = (paths.iter())

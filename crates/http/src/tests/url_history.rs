@@ -54,6 +54,11 @@ fn no_sequence_of_settings_and_publishes_validates_other_content() {
                 );
             } else {
                 apply_settings(&mut state, &text);
+                let mut snapshot = Vec::new();
+                state.write_snapshot(&mut snapshot).unwrap();
+                if seed % 2 == 0 {
+                    state = CatalogState::read_snapshot(&snapshot[..]).unwrap();
+                }
             }
             for target in ["/f", "/a/f", "/b/f", "/", "/b/"] {
                 let current = follow_redirects(&state, target, &[]);
