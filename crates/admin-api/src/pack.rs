@@ -14,7 +14,7 @@ use splitkey_link::{
     Endpoint, Role,
     rpc::{self, Route},
 };
-use splitkey_store::{BlobRef, BlobStore, ReadError};
+use splitkey_store::{BatchWriter, BlobRef, BlobStore, ReadError};
 use tokio::{sync::mpsc, task::JoinHandle};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
@@ -128,16 +128,15 @@ pub fn store_pack(
     store: &BlobStore,
     check_space: impl Fn(u64) -> io::Result<()>,
 ) -> io::Result<Vec<BlobRef>> {
-    let mut staged = Vec::new();
-    let result = decode_pack(body, |blob, content| {
+    let (blobs, mut input) = decode_body::<Vec<BlobRef>>(body)?;
+    let mut batch = BatchWriter::create(store, &blobs)?;
+    let result = blobs.iter().try_for_each(|&blob| {
         check_space(blob.size)?;
-        let mut writer = store.create_writer(blob)?;
-        read_chunks(content, blob.size, |chunk| writer.write_all(chunk))?;
-        staged.push(writer.finish()?);
-        Ok(())
+        batch.write_blob(blob, |output| {
+            read_chunks(&mut input, blob.size, |chunk| output.write_all(chunk))
+        })
     });
-    let blobs = staged.iter().map(|staged| staged.blob()).collect();
-    store.commit(staged).and(result).map(|()| blobs)
+    batch.commit().and(result).map(|()| blobs)
 }
 
 /// Writes the verified content of `blob` to `output`, through `buffer`. Blocks.

@@ -182,6 +182,8 @@ impl Inventory {
         // Origins do not keep reserved blobs replicated, so such a blob may be impossible to fetch.
         missing.retain(|blob| is_retained(*blob));
         missing.extend(unlisted);
+        drop((missing, checked_state));
+        self.store.erase_removed_blobs()?;
         Ok(deleted_count)
     }
 }

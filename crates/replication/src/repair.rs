@@ -195,7 +195,7 @@ pub(super) async fn scrub_periodically(replicator: Replicator) {
             for blob in list_part.await {
                 // An absent file may be collected garbage. Audits find those that are not.
                 let verify = replicator.run_blocking(move |inner| {
-                    if inner.store.get_path(blob).exists() {
+                    if inner.store.has_copy(blob) {
                         inner.store.verify_blob(blob)
                     } else {
                         Ok(())

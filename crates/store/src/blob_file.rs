@@ -6,6 +6,7 @@ use std::{
     io::{self, Write},
     ops::Range,
     path::Path,
+    sync::Arc,
 };
 
 use blake3::hazmat::ChainingValue;
@@ -30,9 +31,9 @@ pub(crate) fn get_file_size(blob: BlobRef) -> u64 {
 }
 
 /// Receives the content of one blob. Dropping it deletes what was written.
-pub struct BlobWriter {
+pub struct BlobWriter<Output = NamedTempFile> {
     blob: BlobRef,
-    file: NamedTempFile,
+    file: Output,
     buffer: Vec<u8>,
     leaves: Vec<ChainingValue>,
     has_failed: bool,
@@ -54,17 +55,31 @@ impl StagedBlob {
 
 impl BlobWriter {
     pub(crate) fn create(directory: &Path, blob: BlobRef) -> io::Result<Self> {
-        Ok(Self {
-            blob,
-            file: NamedTempFile::new_in(directory)?,
-            buffer: Vec::with_capacity(blob.size.min(WRITE_SIZE as u64) as usize),
-            leaves: Vec::new(),
-            has_failed: false,
-        })
+        Ok(Self::new(NamedTempFile::new_in(directory)?, blob))
     }
 
     /// Fails with [`io::ErrorKind::InvalidData`] unless the content has the blob's size and hash.
-    pub fn finish(mut self) -> io::Result<StagedBlob> {
+    pub fn finish(self) -> io::Result<StagedBlob> {
+        Ok(StagedBlob {
+            blob: self.blob,
+            path: self.finish_output()?.into_temp_path(),
+        })
+    }
+}
+
+impl<Output: Write> BlobWriter<Output> {
+    pub(crate) fn new(file: Output, blob: BlobRef) -> Self {
+        Self {
+            blob,
+            file,
+            buffer: Vec::with_capacity(blob.size.min(WRITE_SIZE as u64) as usize),
+            leaves: Vec::new(),
+            has_failed: false,
+        }
+    }
+
+    /// Verifies the content and writes the tree nodes.
+    pub(crate) fn finish_output(mut self) -> io::Result<Output> {
         let blob = self.blob;
         if self.get_received_size() != blob.size {
             return Err(self.describe_mismatch("size"));
@@ -88,10 +103,7 @@ impl BlobWriter {
             self.leaves.extend(segment_nodes);
             self.file.write_all(self.leaves.as_flattened())?;
         }
-        Ok(StagedBlob {
-            blob,
-            path: self.file.into_temp_path(),
-        })
+        Ok(self.file)
     }
 
     fn get_received_size(&self) -> u64 {
@@ -120,7 +132,7 @@ impl BlobWriter {
     }
 }
 
-impl Write for BlobWriter {
+impl<Output: Write> Write for BlobWriter<Output> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         if self.get_received_size() + data.len() as u64 > self.blob.size {
             return Err(self.describe_mismatch("size"));
@@ -141,12 +153,24 @@ impl Write for BlobWriter {
 /// An open blob.
 pub(crate) struct BlobFile {
     blob: BlobRef,
-    file: File,
+    file: Arc<File>,
+    /// Of the blob in `file`.
+    offset: u64,
     /// The tree from the segment nodes upward.
     upper_levels: TreeLevels,
 }
 
 impl BlobFile {
+    /// `blob` must have only one segment.
+    pub fn from_pack(file: Arc<File>, offset: u64, blob: BlobRef) -> Self {
+        Self {
+            blob,
+            file,
+            offset,
+            upper_levels: TreeLevels::default(),
+        }
+    }
+
     /// `path` is relative to `directory`.
     pub fn open(
         directory: &File,
@@ -161,7 +185,8 @@ impl BlobFile {
         }
         let mut opened = Self {
             blob,
-            file,
+            file: Arc::new(file),
+            offset: 0,
             upper_levels: TreeLevels::default(),
         };
         if blob.size > SEGMENT_SIZE {
@@ -209,6 +234,15 @@ impl BlobFile {
             .map_err(|_| ReadError::Corrupt(self.blob))
     }
 
+    /// Reads and verifies the whole content. That needs no stored nodes, and so only one read.
+    pub fn read_all(&self, buffer: &mut [u8], mode: IoMode) -> Result<(), ReadError> {
+        self.read_exact_at(buffer, 0, mode)?;
+        if BlobRef::from_content(buffer) != self.blob {
+            return Err(ReadError::Corrupt(self.blob));
+        }
+        Ok(())
+    }
+
     fn read_nodes(
         &self,
         indexes: Range<u64>,
@@ -224,7 +258,7 @@ impl BlobFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: IoMode) -> Result<(), ReadError> {
-        mode.read_exact_at(&self.file, buffer, offset)
+        mode.read_exact_at(&self.file, buffer, self.offset + offset)
             .map_err(|error| ReadError::from_io(self.blob, error))
     }
 }

@@ -14,7 +14,10 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
-use rustix::io::Errno;
+use rustix::{
+    fs::{AtFlags, statat},
+    io::Errno,
+};
 use tokio::sync::broadcast;
 
 use crate::{
@@ -23,11 +26,15 @@ use crate::{
     blob_file::{BlobFile, get_file_size},
     check_format_version,
     encoder::Encoder,
+    format_version::get_marker_path,
     io_mode::IoMode,
+    pack::{PACK_DIRECTORY, Packs, StagedPack},
     pin::PinTable,
     stream::list_parts,
 };
 
+/// Version 2 has packs. A store has version 1, which earlier releases open, until its first pack.
+const FORMAT_NAME: &str = "splitkey-blob-store";
 const MAX_OPEN_FILES: usize = 512;
 /// A larger batch syncs the whole file system once instead of each file.
 const MAX_INDIVIDUAL_SYNCS: usize = 256;
@@ -61,7 +68,7 @@ impl ReadError {
 #[derive(Default)]
 pub struct ProofCache(Option<(Segment, Proof)>);
 
-/// Blobs in one directory, one file each. Methods block unless they say otherwise.
+/// Blobs in one directory, in a file each or in packs. Methods block unless they say otherwise.
 #[derive(Clone)]
 pub struct BlobStore(Arc<StoreState>);
 
@@ -70,6 +77,9 @@ struct StoreState {
     /// Holds the lock. `syncfs` on it reports write errors since it was opened.
     directory_file: File,
     has_syncfs_failed: Mutex<bool>,
+    /// Held while a pack is added or changed, since a successor reads their tables only once.
+    is_handed_over: Mutex<bool>,
+    packs: Packs,
     pins: PinTable,
     open_files: quick_cache::sync::Cache<BlobRef, Arc<BlobFile>>,
     /// Blobs that have a file which is corrupt or not yet durable.
@@ -78,10 +88,11 @@ struct StoreState {
 }
 
 impl BlobStore {
-    /// Opens or creates the store and deletes unfinished writes, without listing the blobs.
+    /// Opens or creates the store and deletes unfinished writes. Reads the table of every pack.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
-        check_format_version(&directory, "splitkey-blob-store", 1)?;
+        let has_packs = get_marker_path(&directory, FORMAT_NAME, 2).exists();
+        check_format_version(&directory, FORMAT_NAME, if has_packs { 2 } else { 1 })?;
         let directory_file = File::open(&directory)?;
         directory_file.try_lock().map_err(|error| {
             io::Error::other(format!(
@@ -89,7 +100,11 @@ impl BlobStore {
                 directory.display()
             ))
         })?;
+        let pack_directory = directory.join(PACK_DIRECTORY);
+        fs::create_dir_all(&pack_directory)?;
         let store = Self(Arc::new(StoreState {
+            is_handed_over: Mutex::new(false),
+            packs: Packs::open(pack_directory.clone())?,
             directory,
             directory_file,
             has_syncfs_failed: Mutex::new(false),
@@ -106,7 +121,7 @@ impl BlobStore {
         let mut directories: Vec<_> = (0..=u8::MAX)
             .map(|prefix| store.get_shard_directory(prefix))
             .collect();
-        directories.extend([staging_directory, store.0.directory.clone()]);
+        directories.extend([staging_directory, pack_directory, store.0.directory.clone()]);
         directories.iter().try_for_each(fs::create_dir_all)?;
         // The previous process may have died between a rename and the sync of its directory.
         sync_paths(&directories)?;
@@ -148,11 +163,35 @@ impl BlobStore {
                 .map(|prefix| self.get_shard_directory(prefix))
                 .collect::<Vec<_>>(),
         )?;
+        self.0.packs.remove_replaced_blobs(&blobs)?;
+        self.mark_reliable(&blobs);
+        Ok(())
+    }
+
+    pub(crate) fn commit_pack(&self, pack: StagedPack) -> io::Result<()> {
+        let is_handed_over = self.0.is_handed_over.lock();
+        if *is_handed_over {
+            return Err(io::Error::other(
+                "another process has taken over the blob store",
+            ));
+        }
+        let [old_marker, new_marker] =
+            [1, 2].map(|version| get_marker_path(&self.0.directory, FORMAT_NAME, version));
+        if old_marker.exists() {
+            fs::rename(old_marker, new_marker)?;
+            self.0.directory_file.sync_all()?;
+        }
+        let blobs = pack.list_blobs();
+        self.0.packs.commit_pack(pack)?;
+        self.mark_reliable(&blobs);
+        Ok(())
+    }
+
+    fn mark_reliable(&self, blobs: &[BlobRef]) {
         let mut unreliable = self.0.unreliable.write();
-        for blob in &blobs {
+        for blob in blobs {
             unreliable.remove(blob);
         }
-        Ok(())
     }
 
     /// Writes and commits one blob.
@@ -164,36 +203,52 @@ impl BlobStore {
         Ok(blob)
     }
 
-    /// Tells, with one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
+    /// Tells, with at most one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
     pub fn contains(&self, blob: BlobRef) -> bool {
-        fs::metadata(self.get_path(blob))
-            .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
+        (self.0.packs.find_blob(blob).is_some()
+            || self.read_file_size(blob) == Some(get_file_size(blob)))
             && !self.0.unreliable.read().contains(&blob)
+    }
+
+    /// Tells whether `blob` is stored, even if it is corrupt.
+    pub fn has_copy(&self, blob: BlobRef) -> bool {
+        self.0.packs.find_blob(blob).is_some() || self.read_file_size(blob).is_some()
+    }
+
+    fn read_file_size(&self, blob: BlobRef) -> Option<u64> {
+        let path = format_relative_path(blob);
+        let status = statat(&self.0.directory_file, path, AtFlags::empty()).ok()?;
+        status.st_size.try_into().ok()
     }
 
     /// Returns true if [`Self::contains`] would, and the kernel's caches show it. Does not wait for the
     /// disk.
     pub fn is_known_present(&self, blob: BlobRef) -> bool {
-        (IoMode::Nonblocking.open_file(&self.0.directory_file, &format_relative_path(blob)))
-            .and_then(|file| file.metadata())
-            .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
+        let has_file = || {
+            (IoMode::Nonblocking.open_file(&self.0.directory_file, &format_relative_path(blob)))
+                .and_then(|file| file.metadata())
+                .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
+        };
+        (self.0.packs.find_blob(blob).is_some() || has_file())
             && !self.0.unreliable.read().contains(&blob)
     }
 
-    /// Lists every blob that has a file, corrupt ones included, one directory at a time.
+    /// Lists every copy of a blob, corrupt ones included, one directory or pack at a time.
     pub fn list(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
-        (0..=u8::MAX).flat_map(
-            |prefix| match fs::read_dir(self.get_shard_directory(prefix)) {
-                Ok(entries) => entries
-                    .filter_map(|entry| {
-                        entry
-                            .map(|entry| parse_file_name(entry.file_name().to_str()?))
-                            .transpose()
-                    })
-                    .collect(),
-                Err(error) => vec![Err(error)],
-            },
-        )
+        let files =
+            (0..=u8::MAX).flat_map(
+                |prefix| match fs::read_dir(self.get_shard_directory(prefix)) {
+                    Ok(entries) => entries
+                        .filter_map(|entry| {
+                            entry
+                                .map(|entry| parse_file_name(entry.file_name().to_str()?))
+                                .transpose()
+                        })
+                        .collect(),
+                    Err(error) => vec![Err(error)],
+                },
+            );
+        files.chain(self.0.packs.list_blobs())
     }
 
     /// Protects `blob` from removal, whether or not it is present. Makes no system call.
@@ -233,6 +288,7 @@ impl BlobStore {
     /// Lets another process open the store. Until the result is closed, neither removes any blob,
     /// because the other one does not know this one's pins.
     pub fn hand_over(&self) -> io::Result<File> {
+        *self.0.is_handed_over.lock() = true;
         let reader_lock = File::open(self.get_shard_directory(0))?;
         reader_lock.lock_shared()?;
         self.0.directory_file.unlock()?;
@@ -245,13 +301,29 @@ impl BlobStore {
 
     /// Deletes `blob` and returns true, or returns false if it is pinned. The caller decides again
     /// later, because the blob may be published anew before its last pin is dropped.
+    /// [`Self::erase_removed_blobs`] must follow a series of removals.
     pub fn remove(&self, blob: BlobRef) -> io::Result<bool> {
         if self.is_pinned(blob) || self.has_earlier_reader()? {
             return Ok(false);
         }
         ignore_not_found(fs::remove_file(self.get_path(blob)))?;
         self.0.open_files.remove(&blob);
+        self.0.packs.remove_blob(blob);
         Ok(true)
+    }
+
+    /// Erases the removed and replaced blobs in packs, and frees their space.
+    pub fn erase_removed_blobs(&self) -> io::Result<()> {
+        let (mut erasures, mut result) = (self.0.packs.erase_removed_blobs(), Ok(()));
+        // An earlier process may still read a copy that this one has replaced.
+        while let is_handed_over = self.0.is_handed_over.lock()
+            && !*is_handed_over
+            && !self.has_earlier_reader()?
+            && let Some(erasure) = erasures.next()
+        {
+            result = result.and(erasure);
+        }
+        result
     }
 
     /// Fills `buffer` from `offset` and verifies it against the blob's hash. Both ends of the range
@@ -309,6 +381,9 @@ impl BlobStore {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
         }
         self.read_file(blob, mode, |file| {
+            if range == (0..blob.size) {
+                return file.read_all(buffer, mode);
+            }
             list_parts(blob, range.clone()).try_for_each(|part| {
                 let target =
                     &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize];
@@ -377,7 +452,7 @@ impl BlobStore {
         &self.0.directory
     }
 
-    /// Returns the path of the blob's file, which starts with its content.
+    /// Returns the path of the blob's file, which starts with its content. A packed blob has none.
     pub fn get_path(&self, blob: BlobRef) -> PathBuf {
         self.0.directory.join(format_relative_path(blob))
     }
@@ -394,7 +469,7 @@ impl BlobStore {
         self.0.directory.join(format!("{prefix:02x}"))
     }
 
-    fn get_staging_directory(&self) -> PathBuf {
+    pub(crate) fn get_staging_directory(&self) -> PathBuf {
         self.0.directory.join("staging")
     }
 
@@ -404,7 +479,10 @@ impl BlobStore {
         mode: IoMode,
         mut read: impl FnMut(&BlobFile) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
-        if let Some(file) = self.0.open_files.get(&blob) {
+        let location = self.0.packs.find_blob(blob);
+        if location.is_none()
+            && let Some(file) = self.0.open_files.get(&blob)
+        {
             match read(&file) {
                 Ok(value) => return Ok(value),
                 Err(error) if mode == IoMode::Nonblocking => return Err(error),
@@ -412,8 +490,14 @@ impl BlobStore {
                 Err(_) => drop(self.0.open_files.remove(&blob)),
             }
         }
-        let path = format_relative_path(blob);
-        let result = BlobFile::open(&self.0.directory_file, &path, blob, mode).and_then(|file| {
+        let directory = &self.0.directory_file;
+        let file = match location {
+            Some(location) => (self.0.packs.open_pack(directory, location, mode))
+                .map(|pack| BlobFile::from_pack(pack, location.get_offset(), blob))
+                .map_err(|error| ReadError::from_io(blob, error)),
+            None => BlobFile::open(directory, &format_relative_path(blob), blob, mode),
+        };
+        let result = file.and_then(|file| {
             let value = read(&file)?;
             // A small blob is read in one call, so its descriptor would only displace others.
             if blob.size > READ_SIZE {
@@ -424,7 +508,13 @@ impl BlobStore {
         if mode == IoMode::Nonblocking {
             return result;
         }
-        if let Err(ReadError::Corrupt(_)) = result {
+        // The copy was replaced or removed during the read.
+        if result.is_err() && location != self.0.packs.find_blob(blob) {
+            return self.read_file(blob, mode, read);
+        }
+        if let (Err(ReadError::Corrupt(_)), _) | (Err(ReadError::Missing(_)), Some(_)) =
+            (&result, location)
+        {
             self.0.unreliable.write().insert(blob);
         }
         if let Err(ReadError::Corrupt(_) | ReadError::Missing(_)) = result {
@@ -464,7 +554,7 @@ fn sync_paths<P: AsRef<Path> + Sync>(paths: &[P]) -> io::Result<()> {
     })
 }
 
-fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 const MARKER_PREFIX: &str = "FORMAT-";
@@ -13,6 +13,10 @@ const MARKER_PREFIX: &str = "FORMAT-";
 pub fn check_format_version(directory: &Path, name: &str, version: u32) -> io::Result<()> {
     check_or_create_marker(directory, &format!("{name}-{version}"))
         .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", directory.display())))
+}
+
+pub(crate) fn get_marker_path(directory: &Path, name: &str, version: u32) -> PathBuf {
+    directory.join(format!("{MARKER_PREFIX}{name}-{version}"))
 }
 
 fn check_or_create_marker(directory: &Path, expected: &str) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::{
 
 use rustix::{
     fs::{Mode, OFlags, ResolveFlags, openat, openat2},
-    io::{ReadWriteFlags, preadv2},
+    io::{Errno, ReadWriteFlags, preadv2},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -22,17 +22,17 @@ pub(crate) enum IoMode {
 impl IoMode {
     /// Opens `path`, which is relative to `directory`, for reading.
     pub fn open_file(self, directory: &File, path: &str) -> io::Result<File> {
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        // Updating the access time costs a disk write, and could wait for the file system's journal.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
         let descriptor = match self {
-            Self::Blocking => openat(directory, path, flags, Mode::empty()),
-            // Updating the access time could wait for the file system's journal.
-            Self::Nonblocking => openat2(
-                directory,
-                path,
-                flags | OFlags::NOATIME,
-                Mode::empty(),
-                ResolveFlags::CACHED,
-            ),
+            Self::Blocking => match openat(directory, path, flags, Mode::empty()) {
+                // Only a file's owner may use `NOATIME`.
+                Err(Errno::PERM) => openat(directory, path, flags - OFlags::NOATIME, Mode::empty()),
+                result => result,
+            },
+            Self::Nonblocking => {
+                openat2(directory, path, flags, Mode::empty(), ResolveFlags::CACHED)
+            }
         };
         Ok(descriptor?.into())
     }

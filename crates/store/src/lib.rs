@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod batch;
 mod blob;
 mod blob_file;
 mod blob_store;
@@ -9,6 +10,7 @@ mod encoder;
 mod format_version;
 mod io_mode;
 mod lease;
+mod pack;
 mod partial_blob;
 mod pin;
 mod proof;
@@ -16,6 +18,7 @@ mod segment;
 pub mod stream;
 mod tree;
 
+pub use batch::BatchWriter;
 pub use blob::{BlobHash, BlobRef};
 pub use blob_file::{BlobWriter, StagedBlob};
 pub use blob_store::{BlobStore, ProofCache, ReadError};

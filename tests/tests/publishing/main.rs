@@ -6,6 +6,7 @@ mod clocks;
 mod collection;
 mod commands;
 mod durability;
+mod packs;
 mod quotas;
 mod segments;
 mod sources;

@@ -74,6 +74,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             store.remove(blob)?;
         }
     }
+    store.erase_removed_blobs()?;
     print_outcome!(
         "Backed up generation {} to {directory:?}; copied {} of {}.",
         catalog.state.generation(),
@@ -104,5 +105,6 @@ fn remove_damaged_blobs(store: &BlobStore) -> io::Result<()> {
         .try_for_each(|blob| {
             eprintln!("warning: replacing damaged content {}", blob.hash);
             store.remove(blob).map(drop)
-        })
+        })?;
+    store.erase_removed_blobs()
 }
