@@ -197,11 +197,14 @@ unsafe fn run_schedule<H, K, const LANES: usize, const COUNT: usize>(
         #[inline(always)]
         || {
             let mut working = *states;
-            unroll_steps!(step, K::count_steps::<H>(), {
-                for index in 0..COUNT {
-                    K::run_step::<H>(step, &mut working[index], schedule[step]);
-                }
-            });
+            let unroll_count = H::MAX_UNROLLED_STEP_COUNT.min(K::count_steps::<H>());
+            for inputs in black_box(&schedule[..K::count_steps::<H>()]).chunks_exact(unroll_count) {
+                unroll_steps!(step, unroll_count, {
+                    for index in 0..COUNT {
+                        K::run_step::<H>(step, &mut working[index], inputs[step]);
+                    }
+                });
+            }
             for index in 0..COUNT {
                 K::finish_block::<H>(&mut states[index], &working[index]);
             }

@@ -43,6 +43,9 @@ trait HashFunction {
     /// True if AVX2 runs the rounds of a shared schedule faster than SHA-NI does.
     const PREFERS_AVX2: bool;
     const ROUND_COUNT: usize;
+    /// Steps per loop iteration with a shared schedule. The steps must repeat with this period. Fully
+    /// unrolled SHA-256 rounds of three states spill registers and run at half the rate.
+    const MAX_UNROLLED_STEP_COUNT: usize;
     /// The index in a [`State`] of each word of a [`ShaNiState`].
     const SHA_NI_WORD_ORDER: [usize; 8];
     /// The high and low half of the shuffle that turns 16 message bytes into SHA-NI's words.

@@ -17,6 +17,7 @@ impl HashFunction for Sha1 {
     const MIN_AVX512_LANE_COUNT: usize = 7;
     const PREFERS_AVX2: bool = true;
     const ROUND_COUNT: usize = 80;
+    const MAX_UNROLLED_STEP_COUNT: usize = 80;
     const SHA_NI_WORD_ORDER: [usize; 8] = [3, 2, 1, 0, 7, 6, 5, 4];
     const SHA_NI_BYTE_ORDER: [i64; 2] = [0x0001020304050607, 0x08090a0b0c0d0e0f];
 

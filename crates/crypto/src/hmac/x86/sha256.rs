@@ -27,6 +27,7 @@ impl HashFunction for Sha256 {
     const MIN_AVX512_LANE_COUNT: usize = 10;
     const PREFERS_AVX2: bool = false;
     const ROUND_COUNT: usize = 64;
+    const MAX_UNROLLED_STEP_COUNT: usize = 8;
     const SHA_NI_WORD_ORDER: [usize; 8] = [5, 4, 1, 0, 7, 6, 3, 2];
     const SHA_NI_BYTE_ORDER: [i64; 2] = [0x0c0d0e0f08090a0b, 0x0405060700010203];
 

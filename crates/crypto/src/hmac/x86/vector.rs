@@ -47,8 +47,8 @@ impl<V: VectorLanes<LANES>, const LANES: usize> Kernel<LANES> for V {
     }
 
     fn prefers_triples<H: HashFunction>() -> bool {
-        // The rounds' temporaries need the other half of the registers.
-        3 * H::STATE_WORD_COUNT <= V::REGISTER_COUNT / 2
+        // The rounds' temporaries need 8 registers.
+        3 * H::STATE_WORD_COUNT + 8 <= V::REGISTER_COUNT
     }
 
     #[inline(always)]
