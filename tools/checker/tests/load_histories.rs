@@ -8,15 +8,16 @@ const SECOND: u64 = 1_000_000;
 const VICTIM_EDGE: &str = "192.0.2.1:443";
 
 /// A complete download of 100 bytes on a new session. It is requested at `time`.
-fn create_entry(time: u64, version: u32) -> Entry {
-    Entry {
+fn create_entry(time: u64, version: u32) -> HistoryEntry {
+    HistoryEntry {
         download_id: time,
         attempt: 0,
         address: VICTIM_EDGE.parse().unwrap(),
         mode: Mode::Sha1,
         session: Some(Session {
             cipher: "ECDHE-ECDSA-AES128-SHA".into(),
-            server_random: time.to_string(),
+            client_random: [0; 32],
+            server_random: std::array::from_fn(|index| time.to_le_bytes()[index % 8]),
         }),
         request_index: 0,
         path: "/a".into(),
@@ -31,22 +32,24 @@ fn create_entry(time: u64, version: u32) -> Entry {
         verified_bytes: 100,
         outcome: Outcome::Complete,
         error: None,
+        start_time: time,
         request_time: Some(time),
         head_time: Some(time + 1),
         body_time: Some(time + 2),
         end_time: time + 3,
+        stall: None,
     }
 }
 
 /// A download of version 1 that is cut after 40 bytes, and resumed at once, at `retry_time`.
-fn create_resumed_download(time: u64, retry_time: u64) -> [Entry; 2] {
-    let first = Entry {
+fn create_resumed_download(time: u64, retry_time: u64) -> [HistoryEntry; 2] {
+    let first = HistoryEntry {
         verified_bytes: 40,
         outcome: Outcome::Failed,
         end_time: retry_time,
         ..create_entry(time, 1)
     };
-    let retry = Entry {
+    let retry = HistoryEntry {
         download_id: first.download_id,
         attempt: 1,
         offset: 40,
@@ -61,7 +64,7 @@ fn create_resumed_download(time: u64, retry_time: u64) -> [Entry; 2] {
 }
 
 /// Version 1 is published in second 0, and version 2 in seconds 100 to 110.
-fn check_machines(histories: &[&[Entry]], kill_time: Option<u64>) -> Report {
+fn check_machines(histories: &[&[HistoryEntry]], kill_time: Option<u64>) -> Report {
     let summaries = histories.iter().map(|history| {
         let mut summarizer = Summarizer::new(vec![VICTIM_EDGE.parse().unwrap()]);
         history.iter().for_each(|entry| summarizer.add_entry(entry));
@@ -77,18 +80,19 @@ fn check_machines(histories: &[&[Entry]], kill_time: Option<u64>) -> Report {
 }
 
 #[track_caller]
-fn assert_violations(histories: &[&[Entry]], expected: &[Guarantee]) {
+fn assert_violations(histories: &[&[HistoryEntry]], expected: &[Guarantee]) {
     let report = check_machines(histories, None);
     assert!(report.violations.keys().eq(expected), "{report}");
 }
 
 #[test]
 fn each_defect_of_a_resumed_download_is_detected() {
-    let assert_edit_violates = |expected: &[Guarantee], edit: fn(&mut Entry, &mut Entry)| {
-        let [mut first, mut retry] = create_resumed_download(10, 20);
-        edit(&mut first, &mut retry);
-        assert_violations(&[&[first, retry]], expected);
-    };
+    let assert_edit_violates =
+        |expected: &[Guarantee], edit: fn(&mut HistoryEntry, &mut HistoryEntry)| {
+            let [mut first, mut retry] = create_resumed_download(10, 20);
+            edit(&mut first, &mut retry);
+            assert_violations(&[&[first, retry]], expected);
+        };
     assert_edit_violates(&[], |_, _| {});
     assert_edit_violates(&[Integrity], |first, _| first.verified_bytes = 39);
     assert_edit_violates(&[Integrity], |first, _| first.content_length = Some(101));
@@ -130,7 +134,7 @@ fn sessions_and_versions_are_compared_across_machines() {
     assert_violations(&[&read(111, 3)], &[Integrity]);
     assert_violations(&[&[]], &[Completion]);
 
-    let revalidation = Entry {
+    let revalidation = HistoryEntry {
         if_none_match: Some("tag-1".into()),
         status: Some(304),
         content_length: None,

@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use splitkey_harness::tls::Mode;
+pub use splitkey_harness::tls::Mode;
 
 /// How a request ended. A download's outcome is that of its last request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

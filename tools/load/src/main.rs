@@ -10,12 +10,16 @@ use clap::Parser;
 use splitkey_harness::{Target, corpus::Corpus};
 use splitkey_load::benchmark::deployed::{DeployedBenchmarkOptions, run_deployed_benchmark};
 use splitkey_load::benchmark::digest::{DigestBenchmarkOptions, run_digest_benchmark};
-use splitkey_load::benchmark::{BenchmarkOptions, run_benchmark};
+use splitkey_load::benchmark::{BenchmarkOptions, failover, fleet, origin, publish, run_benchmark};
 use splitkey_load::generator::{LoadOptions, LoadProcesses, run_child_process};
 use splitkey_load::report::Report;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Load generator that checks every byte, and the benchmark against nginx.
+/// With glibc's allocator, the generator spends a seventh of its time in allocation.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Load generator that checks every byte, and the benchmarks.
 #[derive(Parser)]
 #[command(name = "splitkey-load")]
 enum Command {
@@ -50,6 +54,16 @@ enum Command {
     BenchDeployed(DeployedBenchmarkOptions),
     /// Runs `splitkey get` against splitkey and curl against nginx alternately
     BenchDigest(DigestBenchmarkOptions),
+    /// Times publishing through the command line, on three origins
+    #[command(subcommand)]
+    BenchPublish(publish::Scenario),
+    /// Measures peer fill and admission on a local fleet. Options override the scenario's defaults
+    #[command(args_override_self = true)]
+    BenchFleet(Box<fleet::Arguments>),
+    /// Measures an origin's latency, or offers five times the capacity of one resource
+    BenchOrigin { scenario: origin::Scenario },
+    /// Measures how long clients and publishers wait when the leader fails
+    BenchFailover(failover::FailoverOptions),
     #[command(hide = true)]
     Child,
 }
@@ -133,6 +147,10 @@ fn main() -> Result<()> {
         Command::Bench(options) => run_benchmark(&options),
         Command::BenchDeployed(options) => run_deployed_benchmark(&options),
         Command::BenchDigest(options) => run_digest_benchmark(&options),
+        Command::BenchPublish(scenario) => publish::run_scenario(scenario),
+        Command::BenchFleet(arguments) => fleet::run_scenario(&arguments),
+        Command::BenchOrigin { scenario } => origin::run_scenario(scenario),
+        Command::BenchFailover(options) => failover::run_trials(&options),
         Command::Child => run_child_process(),
     }
 }

@@ -7,65 +7,13 @@ mod merge;
 mod summarize;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 pub use merge::merge_summaries;
 use serde::{Deserialize, Serialize};
+pub use splitkey_load::history::{HistoryEntry, Mode, Outcome, Session};
 pub use summarize::Summarizer;
 
 use crate::Report;
-
-/// One request, with the fields of `splitkey_load::history::HistoryEntry` that the rules use.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Entry {
-    pub download_id: u64,
-    pub attempt: u32,
-    pub address: SocketAddr,
-    pub mode: Mode,
-    pub session: Option<Session>,
-    pub request_index: u64,
-    pub path: String,
-    pub offset: u64,
-    pub if_range: Option<String>,
-    pub if_none_match: Option<String>,
-    pub status: Option<u16>,
-    pub etag: Option<String>,
-    pub content_length: Option<u64>,
-    pub content_range: Option<String>,
-    pub version: Option<u32>,
-    pub verified_bytes: u64,
-    pub outcome: Outcome,
-    pub error: Option<String>,
-    pub request_time: Option<u64>,
-    pub head_time: Option<u64>,
-    pub body_time: Option<u64>,
-    pub end_time: u64,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Mode {
-    Sha1,
-    Sha256,
-    Tls13,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Outcome {
-    Complete,
-    Aborted,
-    Unfinished,
-    Refused,
-    Failed,
-    Wrong,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-pub struct Session {
-    pub cipher: String,
-    pub server_random: String,
-}
 
 /// A confirmed publish of one version of the whole corpus. Publishes do not overlap.
 #[derive(Clone, Debug, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 
-use super::{Entry, Mode, Outcome, ServedInterval, Summary, Victim};
+use super::{HistoryEntry, Mode, Outcome, ServedInterval, Summary, Victim};
 use crate::Guarantee::{self, *};
 use crate::history::ClientKind;
 
@@ -42,7 +42,7 @@ impl Summarizer {
     }
 
     /// The entries of one download must be added in order.
-    pub fn add_entry(&mut self, entry: &Entry) {
+    pub fn add_entry(&mut self, entry: &HistoryEntry) {
         let report = &mut self.summary.report;
         report.add_count(format!("requests: {:?}", entry.outcome), 1);
         report.add_count("body bytes", entry.verified_bytes);
@@ -66,12 +66,12 @@ impl Summarizer {
         self.check_download(entry);
     }
 
-    fn add_violation(&mut self, guarantee: Guarantee, rule: &str, entry: &Entry) {
+    fn add_violation(&mut self, guarantee: Guarantee, rule: &str, entry: &HistoryEntry) {
         let description = format!("{rule}: {entry:?}");
         self.summary.report.add_violation(guarantee, description);
     }
 
-    fn check_response(&mut self, entry: &Entry) {
+    fn check_response(&mut self, entry: &HistoryEntry) {
         let (Some(etag), Some(last_request_time), Some(first_head_time)) =
             (&entry.etag, entry.request_time, entry.head_time)
         else {
@@ -116,7 +116,7 @@ impl Summarizer {
         }
     }
 
-    fn check_session(&mut self, entry: &Entry) {
+    fn check_session(&mut self, entry: &HistoryEntry) {
         let Some(session) = &entry.session else {
             return;
         };
@@ -130,14 +130,14 @@ impl Summarizer {
         }
         if entry.request_index == 0 {
             // This hasher has fixed keys, so all machines that run one build agree.
-            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&session.server_random);
+            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(session.server_random);
             self.summary.session_hashes.push(hash);
         } else if entry.attempt > 0 {
             self.add_violation(FreshSessions, "a retry used an earlier session", entry);
         }
     }
 
-    fn check_download(&mut self, entry: &Entry) {
+    fn check_download(&mut self, entry: &HistoryEntry) {
         let download = self.downloads.remove(&entry.download_id);
         let mut download = download.unwrap_or_default();
         if entry.attempt != download.attempt_count {
@@ -200,7 +200,7 @@ impl Summarizer {
     }
 }
 
-fn get_body_offset(entry: &Entry) -> u64 {
+fn get_body_offset(entry: &HistoryEntry) -> u64 {
     match entry.status {
         Some(206) => entry.offset,
         _ => 0,

@@ -2,9 +2,14 @@
 
 pub mod deployed;
 pub mod digest;
+pub mod failover;
+pub mod fleet;
+mod isolation;
 mod machine;
 mod measurement;
 mod nginx;
+pub mod origin;
+pub mod publish;
 mod summary;
 mod workloads;
 

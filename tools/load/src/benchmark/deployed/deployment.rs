@@ -14,7 +14,7 @@ use splitkey_harness::{
 };
 
 use super::DeployedBenchmarkOptions;
-use super::isolation::{CpuAllocation, evict_files};
+use crate::benchmark::isolation::{CpuAllocation, evict_files};
 use crate::benchmark::measurement::{Figures, sum_cpu_seconds};
 use crate::benchmark::nginx::{Nginx, NginxContent, NginxSettings};
 use crate::generator::sessions::Site;

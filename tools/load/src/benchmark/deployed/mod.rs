@@ -2,7 +2,6 @@
 //! settings, beside nginx alone and nginx behind nginx caches.
 
 mod deployment;
-mod isolation;
 mod kernel;
 mod phase;
 
@@ -10,11 +9,11 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use super::isolation::{CpuAllocation, drop_kernel_caches, prefault_memory, preload_files};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use deployment::{Deployment, ServerKind};
 use humantime::parse_duration;
-use isolation::{CpuAllocation, drop_kernel_caches, prefault_memory, preload_files};
 use phase::{Phase, PhaseRunner};
 use splitkey_harness::{
     dev_cluster::{ClusterOptions, ProcessGroup, find_binary},

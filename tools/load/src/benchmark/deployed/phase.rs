@@ -17,9 +17,9 @@ use splitkey_harness::{
 };
 
 use super::deployment::Deployment;
-use super::isolation::{CpuAllocation, drop_kernel_caches};
 use super::kernel::measure_hmac_rate;
 use super::{DeployedBenchmarkOptions, get_value_name};
+use crate::benchmark::isolation::{CpuAllocation, drop_kernel_caches};
 use crate::benchmark::measurement::{Figures, SENT_BYTES, sum_cpu_seconds};
 use crate::generator::sessions::{Arrivals, Plan, SessionLoad, SessionReport, Site, Traffic};
 

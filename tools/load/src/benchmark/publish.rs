@@ -1,8 +1,6 @@
 //! Times publishing through the command line, on three origins and one edge. All files are written
 //! under `TMPDIR`.
 
-#![forbid(unsafe_code)]
-
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
@@ -12,15 +10,14 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use clap::Parser;
 use rayon::prelude::*;
 use splitkey_harness::{Cluster, Mode, RunCommand, identify_version, wait_until, write_file};
 
 const RUN_COUNT: u32 = 5;
 const FILES_PER_PREFIX: usize = 100_000;
 
-#[derive(Parser)]
-enum Scenario {
+#[derive(clap::Subcommand)]
+pub enum Scenario {
     /// Publish 100 changed files into a large catalog while a client sends requests
     Incremental {
         #[arg(long, default_value_t = 5_000_000)]
@@ -322,8 +319,8 @@ fn run_upload(file_count: usize, size: u64, version: u32) -> Result<()> {
     Ok(())
 }
 
-fn main() -> Result<()> {
-    match Scenario::parse() {
+pub fn run_scenario(scenario: Scenario) -> Result<()> {
+    match scenario {
         Scenario::Incremental { paths, blobs } => run_incremental(paths, blobs),
         Scenario::Unchanged { files } => run_unchanged(files),
         Scenario::Upload { files, size } => {

@@ -1,8 +1,4 @@
 //! Measures the origin where a closed-loop throughput benchmark cannot.
-//!
-//! `cargo build --release && cargo bench --workspace --bench origin -- SCENARIO...`, where a scenario
-//! is `wide-area`, `handshake-burst`, `listing` or `RESOURCE-overload`. The resources are `uplink`,
-//! `handshake`, `package-tag`, `image-tag`, `passthrough` and `edge`.
 
 use std::{
     fs,
@@ -12,24 +8,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
-use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
-use splitkey_harness::corpus::FileKind;
-use splitkey_harness::{Cluster, ClusterOptions, Mode, Node};
-use splitkey_load::{
+use crate::{
     generator::{Load, LoadOptions},
-    refusals::{RefusalTimes, classify_refusal},
-};
-use splitkey_load::{
     history::read_history,
+    refusals::{RefusalTimes, classify_refusal},
     report::{Histogram, Report},
 };
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use splitkey_harness::corpus::FileKind;
+use splitkey_harness::{Cluster, ClusterOptions, Mode, Node};
 
-/// With glibc's allocator, the generator spends a seventh of its time in allocation.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use super::{isolation::pin_process, measurement::SENT_BYTES};
 
-const SENT_BYTES: &str = "splitkey_origin_sent_bytes_total";
 const PACKAGES: &str = "--packages 200 --indexes 0 --images 0 --package-size 59kB";
 /// The part of an overload that has a thread of its own. The other threads' refusal times include
 /// their wait behind thousands of downloads.
@@ -39,29 +30,35 @@ const PROBE_RATE: u64 = 50;
 const HANDSHAKE_OVERLOAD: &str =
     "--package-size 1kB --new-connections 1 --duration 12s --max-in-flight 18000";
 
-fn main() -> Result<()> {
-    for scenario in std::env::args()
-        .skip(1)
-        .filter(|argument| argument != "--bench")
-    {
-        match scenario.as_str() {
-            "wide-area" => measure_wide_area_latency()?,
-            "uplink-overload" => measure_uplink_overload()?,
-            "handshake-overload" => measure_origin_overload(&scenario, HANDSHAKE_OVERLOAD)?,
-            "package-tag-overload" => {
-                measure_origin_overload(&scenario, "--package-size 1MB --zipf 0")?
-            }
-            "image-tag-overload" => {
-                measure_origin_overload(&scenario, "--packages 40 --package-size 8MB --zipf 0")?
-            }
-            "passthrough-overload" => measure_passthrough_overload()?,
-            "edge-overload" => measure_edge_overload()?,
-            "handshake-burst" => measure_handshake_burst()?,
-            "listing" => measure_listings()?,
-            _ => bail!("unknown scenario {scenario:?}"),
-        }
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Scenario {
+    /// Time to the first byte at a 100 ms round trip, beside cold images
+    WideArea,
+    /// 10,000 clients connect at once
+    HandshakeBurst,
+    /// Listings of up to a million entries, beside packages
+    Listing,
+    UplinkOverload,
+    HandshakeOverload,
+    PackageTagOverload,
+    ImageTagOverload,
+    PassthroughOverload,
+    EdgeOverload,
+}
+
+pub fn run_scenario(scenario: Scenario) -> Result<()> {
+    let overload_origin = |arguments| measure_origin_overload(&format!("{scenario:?}"), arguments);
+    match scenario {
+        Scenario::WideArea => measure_wide_area_latency(),
+        Scenario::HandshakeBurst => measure_handshake_burst(),
+        Scenario::Listing => measure_listings(),
+        Scenario::UplinkOverload => measure_uplink_overload(),
+        Scenario::HandshakeOverload => overload_origin(HANDSHAKE_OVERLOAD),
+        Scenario::PackageTagOverload => overload_origin("--package-size 1MB --zipf 0"),
+        Scenario::ImageTagOverload => overload_origin("--packages 40 --package-size 8MB --zipf 0"),
+        Scenario::PassthroughOverload => measure_passthrough_overload(),
+        Scenario::EdgeOverload => measure_edge_overload(),
     }
-    Ok(())
 }
 
 fn start_load(cluster: &Cluster, arguments: &str) -> Result<Load> {
@@ -313,10 +310,7 @@ fn overload_one_cpu(cluster: &Cluster, node: &Node, name: &str, arguments: &str)
         } else {
             &other_cpus
         };
-        for task in fs::read_dir(format!("/proc/{}/task", other.get_process().pid))? {
-            let thread_id = task?.file_name().to_string_lossy().parse()?;
-            sched_setaffinity(Pid::from_raw(thread_id), cpus)?;
-        }
+        pin_process(&other.get_process(), cpus)?;
     }
     sched_setaffinity(None, &other_cpus)?;
     let closed_loop = format!("--clients 64 --warmup 1s --duration 3s --threads 12 {arguments}");

@@ -1,7 +1,5 @@
 //! Kills or pauses the leader, or blocks or discards all bytes between origins for a second, under load.
 //! Measures how long the origins that keep running make clients and publishers wait.
-//!
-//! `cargo build --release && cargo bench --workspace --bench failover -- RTT_MS TRIAL_COUNT [FAULT]`
 
 use std::{
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -9,14 +7,27 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::generator::{Load, LoadOptions};
 use anyhow::{Context, Result, ensure};
 use splitkey_harness::{Cluster, Direction, Mode, Proxy, wait_until, write_file};
-use splitkey_load::generator::{Load, LoadOptions};
 
 const CONNECTION_COUNT: usize = 24;
 const BLACKOUT_TIME: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(clap::Args)]
+pub struct FailoverOptions {
+    /// Faults, which the trials take in turn
+    #[arg(value_delimiter = ',', default_value = "kill,pause,blackout,discard")]
+    faults: Vec<Fault>,
+    /// Round-trip time between origins
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    round_trip: Duration,
+    /// Number of trials
+    #[arg(long, default_value_t = 6)]
+    trials: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Fault {
     Kill,
     Pause,
@@ -149,23 +160,13 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
     })
 }
 
-fn main() -> Result<()> {
-    let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
-    let (milliseconds, trial_count) = (numbers.next().unwrap_or(0), numbers.next().unwrap_or(6));
-    let mut faults = vec![Fault::Kill, Fault::Pause, Fault::Blackout, Fault::Discard];
-    let is_named = |fault: &Fault| {
-        std::env::args().any(|name| name.eq_ignore_ascii_case(&format!("{fault:?}")))
-    };
-    if faults.iter().any(is_named) {
-        faults.retain(is_named);
-    }
+pub fn run_trials(options: &FailoverOptions) -> Result<()> {
     let cluster = Cluster::start(3, 1)?;
-    let options: LoadOptions = "--packages 100 --images 0 --rate 300 --duration 1h".parse()?;
-    cluster.publish_corpus(&options.corpus, 1)?;
-    let proxies =
-        cluster.delay_paths_to_origins(&cluster.origins, Duration::from_millis(milliseconds))?;
-    let load = Load::start(&cluster.get_target(), &options)?;
-    for fault in faults.iter().cycle().take(trial_count as usize) {
+    let load: LoadOptions = "--packages 100 --images 0 --rate 300 --duration 1h".parse()?;
+    cluster.publish_corpus(&load.corpus, 1)?;
+    let proxies = cluster.delay_paths_to_origins(&cluster.origins, options.round_trip)?;
+    let load = Load::start(&cluster.get_target(), &load)?;
+    for fault in options.faults.iter().cycle().take(options.trials) {
         run_trial(&cluster, &proxies, *fault)?;
     }
     load.stop_and_report()?.ensure_correct()

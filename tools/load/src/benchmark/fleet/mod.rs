@@ -1,18 +1,15 @@
 //! Measures peer fill and admission control on a fleet of local processes.
-//!
-//! Run `cargo build --release --workspace`, then `target/release/fleet-scenario SCENARIO`. Files
-//! go to `TMPDIR`.
+//! Files go to `TMPDIR`.
 
-mod goodput_bound;
 mod origin_share;
 mod overload;
 
 use std::time::Duration;
 
+use crate::generator::LoadOptions;
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
 use splitkey_harness::{Cluster, ClusterOptions, Proxy};
-use splitkey_load::generator::LoadOptions;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Scenario {
@@ -59,7 +56,7 @@ impl Scenario {
 /// Runs a scenario. Options override its defaults, and --duration is that of each phase.
 #[derive(Parser)]
 #[command(args_override_self = true)]
-struct Arguments {
+pub struct Arguments {
     scenario: Scenario,
     /// Round-trip time in milliseconds that proxies add between an edge and any other node
     #[arg(long)]
@@ -76,10 +73,11 @@ struct Arguments {
     load: LoadOptions,
 }
 
-fn main() -> Result<()> {
-    let defaults = Arguments::parse().scenario.get_default_arguments();
+/// Parses the command line again, after the defaults of its scenario.
+pub fn run_scenario(arguments: &Arguments) -> Result<()> {
+    let defaults = arguments.scenario.get_default_arguments();
     let mut words: Vec<_> = std::env::args().collect();
-    words.splice(1..1, defaults.split_whitespace().map(String::from));
+    words.splice(1..2, defaults.split_whitespace().map(String::from));
     let arguments = Arguments::parse_from(words);
     let cluster = Cluster::start_with(arguments.cluster.clone())?;
     cluster.publish_corpus(&arguments.load.corpus, 1)?;

@@ -6,16 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::generator::{Load, LoadOptions};
+use crate::report::Report;
 use anyhow::Result;
 use splitkey_harness::{Cluster, Metrics, write_file};
 use splitkey_harness::{
     Target,
     corpus::{Corpus, FileKind},
 };
-use splitkey_load::generator::{Load, LoadOptions};
-use splitkey_load::report::Report;
 
-use crate::Arguments;
+use super::Arguments;
 
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(10);
 /// Each publish replaces every index and this fraction of the packages.

@@ -36,13 +36,7 @@ impl CpuAllocation {
     pub fn pin_servers(&self, processes: &[Arc<Process>], first_index: usize) -> Result<()> {
         let cpus = self.server_cpus.iter().cycle().skip(first_index);
         for (process, cpu) in processes.iter().zip(cpus).filter(|_| self.is_enforced) {
-            for thread in fs::read_dir(format!("/proc/{}/task", process.pid))? {
-                let thread_id = thread?.file_name().to_string_lossy().parse()?;
-                match sched_setaffinity(Pid::from_raw(thread_id), &create_cpu_set(&[*cpu])) {
-                    Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-                    Err(error) => return Err(error).context("cannot pin a server thread"),
-                }
-            }
+            pin_process(process, &create_cpu_set(&[*cpu]))?;
         }
         Ok(())
     }
@@ -54,6 +48,17 @@ impl CpuAllocation {
         }
         Ok(())
     }
+}
+
+pub fn pin_process(process: &Process, cpus: &CpuSet) -> Result<()> {
+    for thread in fs::read_dir(format!("/proc/{}/task", process.pid))? {
+        let thread_id = thread?.file_name().to_string_lossy().parse()?;
+        match sched_setaffinity(Pid::from_raw(thread_id), cpus) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+            Err(error) => return Err(error).context("cannot pin a server thread"),
+        }
+    }
+    Ok(())
 }
 
 fn create_cpu_set(cpus: &[usize]) -> CpuSet {

@@ -9,21 +9,19 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::Result;
-use splitkey_harness::{Cluster, Node, Signal};
-use splitkey_load::{
+use crate::{
     generator::{Load, LoadOptions},
     history::Outcome,
     refusals::{RefusalTimes, classify_refusal},
 };
-use splitkey_load::{
-    history::{HistoryEntry, get_unix_microseconds, read_history},
-    report::{Merge, Report},
-};
-
 use crate::{
-    Arguments, Scenario, goodput_bound::compute_goodput_bound, origin_share::print_traffic,
+    history::{HistoryEntry, get_unix_microseconds, read_history},
+    report::Merge,
 };
+use anyhow::Result;
+use splitkey_harness::{Cluster, Node, Signal};
+
+use super::{Arguments, Scenario, origin_share::print_traffic};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -133,42 +131,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
     print_fault_egress(&samples, cap, phase_duration);
     let history = read_history(&history_path)?;
     print_history(&history, &exit_times);
-    if scenario == Scenario::RestartEmpty {
-        let fill_rate = cap * cluster.origins.len() as f64;
-        print_goodput_bounds(
-            &history,
-            &report,
-            &options,
-            start_second + phase_seconds,
-            fill_rate,
-        );
-    }
     Ok(())
-}
-
-fn print_goodput_bounds(
-    history: &[HistoryEntry],
-    report: &Report,
-    options: &LoadOptions,
-    kill_second: u64,
-    fill_rate: f64,
-) {
-    let sizes = (0..options.corpus.count_all_files())
-        .map(|index| options.corpus.get_nth_file(index))
-        .map(|file| (file.path, file.size))
-        .collect();
-    for second_count in [1, 2].map(|phase_count| phase_count * options.duration.as_secs()) {
-        let end_second = kill_second + second_count;
-        let seconds = report.timeline.range(kill_second..end_second);
-        let goodput: u64 = seconds.map(|(_, totals)| totals.verified_bytes).sum();
-        let interval = kill_second * 1_000_000..end_second * 1_000_000;
-        let bound = compute_goodput_bound(history, &sizes, interval, fill_rate);
-        println!(
-            "{second_count} s from the kill: goodput {} MB/s, {:.1}% of the upper bound",
-            goodput / second_count / 1_000_000,
-            100.0 * goodput as f64 / bound as f64
-        );
-    }
 }
 
 fn warm_caches_and_cap_uplink(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
