@@ -1,6 +1,7 @@
 //! Edge node: relay, record assembly, cache and peer fill.
 
 pub mod cache;
+mod client_counts;
 pub mod config;
 pub mod control;
 pub mod digest;

@@ -1,12 +1,6 @@
 //! Redirects plain HTTP to HTTPS. It serves no content and never involves an origin.
 
-use std::{
-    collections::HashMap,
-    convert::Infallible,
-    net::{IpAddr, Ipv6Addr},
-    sync::Arc,
-    time::Duration,
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     body::Body,
@@ -20,6 +14,8 @@ use percent_encoding::{CONTROLS, utf8_percent_encode};
 use splitkey_link::Listener;
 use tokio::sync::Semaphore;
 
+use crate::client_counts::ClientCounts;
+
 /// Further clients wait in the backlog, so that this port cannot take the descriptors of HTTPS.
 const MAX_CONNECTION_COUNT: usize = 4096;
 /// A client may hold this many connections for each unused one, so alone it can use 8/9 of them.
@@ -30,20 +26,17 @@ const MAX_HEAD_LENGTH: usize = 32 << 10;
 /// `https_port` is the port at which clients reach this edge's HTTPS listener.
 pub(crate) async fn serve_redirects(listener: Listener, https_port: u16) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    let client_counts = Arc::new(Mutex::new(HashMap::<IpAddr, usize>::new()));
+    let client_counts = Arc::new(Mutex::new(ClientCounts::default()));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         let (socket, address) = tokio::select! {
             connection = listener.accept() => connection,
             () = listener.wait_for_release() => return,
         };
-        let client = match address.ip().to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
-        match client_counts.lock().entry(client).or_default() {
-            count if *count > CLIENT_SHARE_FACTOR * permits.available_permits() => continue,
-            count => *count += 1,
+        let client_count = client_counts.lock().get_count(address.ip());
+        if client_count > CLIENT_SHARE_FACTOR * permits.available_permits() {
+            continue;
         }
+        client_counts.lock().add_connection(address.ip());
         let client_counts = client_counts.clone();
         let service = service_fn(move |request| async move {
             Ok::<_, Infallible>(create_redirect(&request, https_port))
@@ -55,11 +48,7 @@ pub(crate) async fn serve_redirects(listener: Listener, https_port: u16) {
             .serve_connection(TokioIo::new(socket), service);
         tokio::spawn(async move {
             let _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
-            let mut client_counts = client_counts.lock();
-            match client_counts.get_mut(&client) {
-                Some(count @ 2..) => *count -= 1,
-                _ => drop(client_counts.remove(&client)),
-            }
+            client_counts.lock().remove_connection(address.ip());
             drop(permit);
         });
     }

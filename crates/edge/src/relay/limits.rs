@@ -1,8 +1,7 @@
 //! Limits on the number of client connections: in total, per client, and waiting for a worker.
 
 use std::{
-    collections::HashMap,
-    net::{IpAddr, Ipv6Addr},
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -12,7 +11,10 @@ use rustix::process::{Resource, getrlimit};
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::{RelayConfig, engine::INDEX_BITS};
-use crate::metrics::{self, Outcome};
+use crate::{
+    client_counts::ClientCounts,
+    metrics::{self, Outcome},
+};
 
 /// A worker that sends 1.3 GB/s gives this many connections 10 Mbit/s each.
 const MAX_WRITE_BACKLOG: usize = 1024;
@@ -45,7 +47,7 @@ pub(super) struct ConnectionLimits {
     max_connections_per_client: usize,
     /// Holds one token per connection.
     pub tracker: TaskTracker,
-    client_counts: Mutex<HashMap<IpAddr, usize>>,
+    client_counts: Mutex<ClientCounts>,
 }
 
 /// Counts a connection against the limits, and delays the end of a drain, until it is dropped.
@@ -71,21 +73,17 @@ impl ConnectionLimits {
         }
     }
 
-    pub fn acquire_permit(self: &Arc<Self>, address: IpAddr) -> Result<ClientPermit, Outcome> {
-        let client = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+    pub fn acquire_permit(self: &Arc<Self>, client: IpAddr) -> Result<ClientPermit, Outcome> {
         let mut client_counts = self.client_counts.lock();
         if self.tracker.len() >= self.max_connections {
             return Err(Outcome::Refused);
         }
-        let count = client_counts.entry(client).or_default();
+        let count = client_counts.get_count(client);
         let is_scarce = self.tracker.len() >= self.max_connections / 2;
-        if is_scarce && (1..=*count).contains(&self.max_connections_per_client) {
+        if is_scarce && (1..=count).contains(&self.max_connections_per_client) {
             return Err(Outcome::ClientLimit);
         }
-        *count += 1;
+        client_counts.add_connection(client);
         metrics::OPEN_CONNECTIONS.inc();
         Ok(ClientPermit {
             limits: Arc::clone(self),
@@ -98,11 +96,10 @@ impl ConnectionLimits {
 impl Drop for ClientPermit {
     fn drop(&mut self) {
         metrics::OPEN_CONNECTIONS.dec();
-        let mut client_counts = self.limits.client_counts.lock();
-        match client_counts.get_mut(&self.client) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(client_counts.remove(&self.client)),
-        }
+        self.limits
+            .client_counts
+            .lock()
+            .remove_connection(self.client);
     }
 }
 
