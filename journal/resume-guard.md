@@ -60,3 +60,26 @@ resumes at the end, takes 416 as success and leaves zeros. Refusing the segments
 
 A wrong guess: I blamed preallocation and refused lftp's 416, which broke `get -c` of a complete file. The test for it passed on
 the old code too. lftp preallocates only after it has written its status file, and keeps that file after a failure.
+
+## Which clients verify their ranges
+
+Bundler exited 17 and a libtorrent web seed stayed at 0% once a file had changed. From each client's source:
+
+| Client | What it does with a range | Exempt |
+|---|---|---|
+| Bundler 2.3.15 | Compares the joined file's MD5 with the `ETag`, and otherwise fetches it whole | Yes |
+| Bundler 2.5.22 | `CacheFile#append` verifies the response's digest, and without one fetches the file whole | Yes |
+| libtorrent 2.0.8, and on it qBittorrent 4.5 and Deluge 2.0 | Web seeds feed `incoming_piece`, and each piece is hashed | Yes |
+| Transmission 3.00 | Web seeds publish blocks like peers; `tr_torrentCheckPiece` | Yes |
+| KTorrent (libktorrent 22.12) | `Downloader::onChunkReady` checks the hash | Yes |
+| conda | Resumes only with a known size and checksum, which it then checks | Yes |
+| zchunk's `zckdl` 1.2 | Verifies, but sets no `User-Agent` | Cannot be recognized |
+| WebTorrent | Its `User-Agent` also appears in a plain range reader that verifies nothing | No |
+| pip's lazy wheels | Reads metadata from ranges without a hash | No |
+
+A development revision of Bundler between those two accepted a range without a digest. uv, micromamba, casync and RAUC were not read, and stay guarded.
+
+Wrong guess: that a `User-Agent` entry would be enough for libtorrent. It sends the field only in a connection's first request.
+Exempting every request without the field would exempt scripts. Remembering it for the whole connection would exempt a proxy's
+other clients. The exemption therefore passes only to following requests that have nothing but `Host` and `Range`. libtorrent's
+anonymous mode never names itself, and needs `resume_guard`.

@@ -27,6 +27,7 @@ catalog paths.
 Raising the date would lose the upstream modification time, and mirrors would transfer those files again. Instead the date is
 sent but validates nothing, and the resume guard applies. For roots that is limited to paths at which a former root has held
 other content, for which the catalog keeps each host's roots. The `ETag` works throughout; pip, uv and browsers send it.
+That was not enough: see [url-history.md](url-history.md).
 
 ## TLS clients
 
@@ -55,3 +56,17 @@ Of 25 variants of a settings file, such as other line endings, a byte order mark
 | An empty file, as a failed `splitkey settings >FILE` leaves | Removed all settings, which have no history | Refused; a comment alone removes them |
 | A field value that is not ASCII | "failed to parse header value" | The message names the cause |
 | A path in another Unicode normalization form | Matches nothing | Unchanged: names are bytes, and both forms may be published |
+
+## Other kinds of repository
+
+OCI registries, npm and PyPI's JSON index needed two general settings: fields by path pattern, and index names.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Patterns | Globs, with the library that `publish --exclude` uses | Regular expressions, which no case needed |
+| Precedence | Patterns after prefixes, in file order | By literal prefix, where `/**/*.json` would lose to every longer prefix |
+| A variant's type | The rules of its own path, so that one `pattern` serves both the file and its directory | A second table of types inside `index` |
+| No acceptable variant | The first | 406, which would break a client with an unusual `Accept` |
+| Charset | On text types that cannot declare their own | On HTML too, where the field would override `<meta charset>` |
+
+While an origin runs 0.2.0, settings with the new keys are refused: that origin would answer 500 to everything.

@@ -105,3 +105,22 @@ By itself the change took `small-files` from 1.06x nginx (0.92-1.12) to 1.25x (1
 
 Wrong guess: that the order of `kx_groups` is the server's preference. With P-256 in the list, rustls chose it over X25519,
 and three tests failed. The list now has X25519 alone.
+
+rustls accepted two first records that OpenSSL refuses: one over 16 KiB, and one with renegotiation data. Both now go to OpenSSL,
+which sends the proper alert, so no alert is written by hand.
+
+## Fourth pass: the provider alone
+
+The provider's 1.21x was measured on the ECDSA handshake, which rustls now runs. `experiments/tls-library/measure-provider.patch`
+alternates 500 in-memory handshakes with and without it in one process, and prints the medians of the server's time. Five runs on a
+busy EPYC guest, in the development profile with optimized libraries; µs with / without:
+
+| Handshake | Runs | Median saving |
+|---|---|---|
+| `split`, ECDSA, on rustls (a control) | 197/200, 105/103, 173/176, 169/174, 180/182 | 1.5% |
+| `split`, RSA (browsers) | 425/434, 384/401, 448/448, 468/468, 529/526 | 0% |
+| TLS 1.3, X25519 | 241/249, 154/169, 240/243, 260/264, 210/193 | 1.5% |
+| TLS 1.3, X25519MLKEM768 | 261/254, 232/224, 418/400, 381/365, 270/257 | -4% |
+
+No saving exceeds the control's, and the hybrid group, which the provider does not implement, was slower in every run. The provider's
+394 lines, mostly `unsafe`, are now `aws-lc-provider.patch`. A first attempt used one process for each build; the control alone then varied from 100 to 216 µs.

@@ -1,0 +1,48 @@
+# A URL's content changes without a publish
+
+## Problem
+
+Dates and the resume guard belonged to catalog paths. With real clients on 0.2.0 (`tests/tests/migration/url_changes.rs`):
+
+- After a redirect moved from `/release-1` to `/release-2`, `curl -L -C -` and `wget -c` joined both releases. Neither target had ever changed.
+- After a change of root, `Last-Modified` could go backwards. The guess had been that a date which "validates nothing" is
+  safe, since the answer is 200. But `curl -z` and `wget -N` compare the date of a 200 themselves, and keep their file.
+- The same happened when an `index.html` with an old date replaced a listing.
+
+## What to remember
+
+| Option | Result |
+|---|---|
+| One date for the last change of the settings, applied to all files | Every downstream mirror would transfer everything after a new header. It is used for directories only |
+| The last N versions of the text | A request costs N evaluations. A nightly redirect overflows any N, and then every URL counts as changed |
+| **Each root, redirect and encoding rule, with the date at which it was last added or removed** | Chosen. A request looks up its path's prefixes, and only URLs that a rule has matched are affected |
+
+As with symlinks, all former rules count as simultaneous, which errs only toward "changed". A URL is changed if a former
+destination has held other content. It then gets the later of its rules' date and its file's publish time. The settings take their
+date from the same sequence as publishes, so it exceeds all dates served before. After 32 destinations the search stops and the URL counts as changed.
+
+One case is easy to miss. A URL goes from A to B by a root, and back to A by a publish with an old modification time. No former
+destination has held anything but A, yet the date would go backwards. So the current path's history counts too, once a former destination has held anything.
+
+## Redirects
+
+The client repeats its conditions at the target, which does not know where the client came from.
+
+| Option | Result |
+|---|---|
+| Raise the target's own dates | Mirrors of `/release-2` would transfer it again, and its ranges would be guarded for everyone |
+| Answer 412 to date conditions at the redirect | `wget -N` would fail for ever |
+| Serve the file at the redirect's URL | Breaks relative links |
+| Always add the date to the target's query | `wget --trust-server-names` and scripts that read the final URL would name files after it |
+| **Add it for clients that compare dates** | Chosen. A client that first came without it transfers the file once more |
+
+The resume guard needs no parameter: the redirect answers 412 itself. It also checks `?version=`, which it used to drop.
+
+## Limits
+
+Another server evaluates `If-Modified-Since` by its own dates. Redirects that were removed before catalog format 3 left no record.
+
+## Verification
+
+A seeded test applies 150 sequences of settings and publishes. Whenever a URL's content differs from an earlier response's, none of that
+response's validators may match, a bare range must get 412, and the date must have increased.
