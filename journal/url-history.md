@@ -46,3 +46,9 @@ Another server evaluates `If-Modified-Since` by its own dates. Redirects that we
 
 A seeded test applies 150 sequences of settings and publishes. Whenever a URL's content differs from an earlier response's, none of that
 response's validators may match, a bare range must get 412, and the date must have increased.
+
+## Cost
+
+CPU time of three origins per request, for 5,000 sequential requests from curl (development profile, a busy machine, one run each): 260 µs without
+settings, 238 with 1,000 patterns, 268 with 19,000 moved redirects, and 118 for a redirect that had moved 365 times. The differences are
+noise. The largest of those files took 0.7 s to apply.
