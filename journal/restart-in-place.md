@@ -51,3 +51,9 @@ unit under systemd 252 as process 1 of new namespaces.
 
 Choosing an abstract socket was a wrong guess: it checked who connects, but not who listens. Commands still try that name, to upgrade a
 running 8e5b3ee, but only if the listener is root, the caller, or controls the configuration.
+
+The file lock above was not enough: it kept the blobs, but the successor refused to fill those that were neither retained nor pinned, which cut a cold
+download of an expired generation. The old process now writes its pins to a file. They last for `drain_timeout` and not for the life of that
+process, because an edge that has every tag still needs content after it exits. Collection no longer stops during a drain.
+
+SIGTERM never ended a sole origin with traffic, since edges kept sending it clients. A drain now refuses connections after 2 s.

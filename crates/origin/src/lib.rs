@@ -15,3 +15,4 @@ mod metrics;
 pub mod node;
 mod operations;
 pub mod relay;
+mod saved_pins;

@@ -27,6 +27,7 @@ use crate::{
     lease::LeaseFile,
     operations::{self, Reporter, Revocations},
     relay::{self, Relay},
+    saved_pins::SavedPins,
 };
 
 /// Lets the edges learn of a handover, and requests on their open connections get an answer.
@@ -43,7 +44,8 @@ pub struct OriginNode {
     lease_file: Arc<LeaseFile>,
     ledger: Arc<Ledger>,
     store: BlobStore,
-    /// Keeps a successor from deleting blobs.
+    saved_pins: Arc<SavedPins>,
+    /// Keeps a successor that could not be given the pins from deleting any blob.
     reader_lock: OnceLock<File>,
 }
 
@@ -92,6 +94,8 @@ impl OriginNode {
             store.clone(),
             descriptor_exchange.table.clone(),
         );
+        let saved_pins =
+            SavedPins::open(&config.data_directory, store.clone(), config.drain_timeout);
         let catalog = Catalog::start(
             ConsensusConfig {
                 region: config.region.clone(),
@@ -202,6 +206,7 @@ impl OriginNode {
             lease_file,
             ledger,
             store,
+            saved_pins,
             reader_lock: OnceLock::new(),
         })
     }
@@ -230,12 +235,17 @@ impl OriginNode {
     /// Ends this incarnation and frees the data directory for a successor. Responses in progress
     /// continue, since they need only their blobs and their keys.
     pub async fn hand_over(&self) {
+        // A draining connection drops its pin once the edge has every tag.
+        self.saved_pins.add_current_pins();
         self.relay.announce_successor();
         tokio::time::sleep(HANDOVER_DELAY).await;
         self.leave_quorum().await;
         self.catalog.stop().await;
         self.descriptor_exchange.add_successor();
+        let save_result = (self.saved_pins.write_file())
+            .inspect_err(|error| tracing::warn!("cannot save the pins: {error}"));
         match self.store.hand_over() {
+            Ok(_) if save_result.is_ok() => {}
             Ok(lock) => drop(self.reader_lock.set(lock)),
             Err(error) => tracing::error!("cannot hand over the blob store: {error}"),
         }

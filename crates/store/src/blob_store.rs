@@ -281,6 +281,11 @@ impl BlobStore {
         (self.0.pins.lock_leases(lease.blob)).restore_lease(lease, Instant::now());
     }
 
+    /// Returns each pinned blob with its number of pins.
+    pub fn list_pins(&self) -> Vec<(BlobRef, usize)> {
+        self.0.pins.list_pins()
+    }
+
     pub fn is_pinned(&self, blob: BlobRef) -> bool {
         self.0.pins.is_pinned(blob)
     }

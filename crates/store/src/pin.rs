@@ -32,6 +32,10 @@ impl PinTable {
             || self.lock_leases(blob).is_leased(blob, Instant::now())
     }
 
+    pub fn list_pins(&self) -> Vec<(BlobRef, usize)> {
+        Vec::from_iter(self.0.iter().flat_map(|shard| shard.counts.lock().clone()))
+    }
+
     pub fn lock_leases(&self, blob: BlobRef) -> MutexGuard<'_, LeaseTable> {
         self.get_shard(blob).leases.lock()
     }

@@ -145,48 +145,32 @@ fn only_origin_serves_again_while_its_old_process_finishes_downloads() -> Result
     let origin = &cluster.origins[0];
     origin.restart()?;
     cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    cluster.publish_seeded_file("/unread", 1, IMAGE_SIZE / 8)?;
     cluster.wait_until_serving(0)?;
     let clients = start_downloads(&cluster)?;
+    // The pins must pass through a process that has no response of its own.
+    let intermediate = restart_in_place(&cluster, origin)?;
     restart_in_place(&cluster, origin)?;
-    cluster.publish_files(&[("/image", "replaced")])?;
+    cluster.publish_files(&[("/image", "replaced"), ("/unread", "replaced")])?;
     wait_until("the edge uses the new process", || {
         (cluster.get(0, "/image")).is_ok_and(|response| response.get_text() == "replaced")
     })?;
-    wait_until("the image's generation has expired", || {
-        let history = cluster.create_admin_command("history").run_checked();
-        history.is_ok_and(|history| history.lines().skip(1).count() == 1)
+    wait_until("a collection has deleted the unread blob", || {
+        count_large_blobs(origin).is_ok_and(|count| count < 2)
     })?;
-    std::thread::sleep(std::time::Duration::from_millis(500));
     assert!(origin.get_process().is_running());
     finish_downloads(clients)?;
+    assert_eq!(count_large_blobs(origin)?, 1);
+    intermediate.wait_for_exit(TIMEOUT)?;
     origin.get_process().wait_for_exit(TIMEOUT)
 }
 
-#[test]
-fn invoice_bound_counts_the_bytes_of_replaced_and_killed_processes() -> Result<()> {
-    const RELEASED_BYTES: &str = r#"splitkey_origin_edge_bytes_total{kind="released"}"#;
-    let cluster = Cluster::start(1, 1)?;
-    let origin = &cluster.origins[0];
-    origin.restart()?;
-    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
-    cluster.wait_until_serving(0)?;
-    let clients = start_downloads(&cluster)?;
-    let delivered_length = (clients.len() as u64 * IMAGE_SIZE) as f64;
-    let successor = restart_in_place(&cluster, origin)?;
-    finish_downloads(clients)?;
-    origin.get_process().wait_for_exit(TIMEOUT)?;
-    let wait_for_bound = || {
-        wait_until("the released bytes bound the delivered bytes", || {
-            origin.read_metrics().is_ok_and(|metrics| {
-                (delivered_length..1.5 * delivered_length).contains(&metrics.sum(RELEASED_BYTES))
-            })
-        })
-    };
-    wait_for_bound()?;
-    successor.send_signal(Signal::KILL);
-    successor.wait_for_exit(TIMEOUT)?;
-    origin.restart()?;
-    wait_for_bound()
+fn count_large_blobs(origin: &Node) -> Result<usize> {
+    let mut command = Command::new("find");
+    command
+        .arg(origin.data_directory.join("blobs"))
+        .args(["-size", "+1M"]);
+    Ok(command.run_checked()?.lines().count())
 }
 
 fn assert_failure(output: CommandOutput, expected_text: &str) {

@@ -37,6 +37,10 @@ use crate::{
     metrics::{METRICS, SentKind, add_link_overhead},
 };
 
+/// A drain admits connections for this long, until the edges know of it. An edge that has no other
+/// origin would go on sending them, and the drain would never end.
+const DRAIN_ADMISSION_PERIOD: Duration = Duration::from_secs(2);
+
 /// Rounds of one handshake step and one body slice in a call of `run`: at most about 1 ms.
 const TURNS_PER_RUN: u32 = 8;
 
@@ -63,6 +67,8 @@ pub type LinkIndex = usize;
 pub struct Engine {
     environment: Environment,
     admission: Admission,
+    /// Set by the first connection that arrives during a drain.
+    last_admission_time: Option<Instant>,
     links: Slab<Link>,
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     next_batch: Vec<(ConnectionKey, InputOffset)>,
@@ -112,6 +118,7 @@ impl Engine {
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
+            last_admission_time: None,
             links: Slab::new(),
             connections: SlotMap::with_key(),
             next_batch: Vec::new(),
@@ -285,6 +292,12 @@ impl Engine {
     ) -> Result<(), LinkError> {
         let link = &mut self.links[index];
         link.register_id(id)?;
+        if self.environment.is_draining
+            && now >= *(self.last_admission_time).get_or_insert(now + DRAIN_ADMISSION_PERIOD)
+        {
+            link.peer.output.push_refusal(id);
+            return Ok(());
+        }
         let client = link.peer.share.get_client_share(client_address.ip());
         let (prefix, edge) = (client.prefix, link.get_edge_index());
         let controller = &mut link.peer.controller;

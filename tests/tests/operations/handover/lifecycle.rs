@@ -3,10 +3,13 @@
 use std::{fs, os::unix::fs::OpenOptionsExt, process::Command};
 
 use anyhow::Result;
-use splitkey_harness::{Cluster, ClusterOptions, RunCommand, Signal, TIMEOUT, wait_until};
+use splitkey_harness::{
+    Cluster, ClusterOptions, Mode, RunCommand, Signal, TIMEOUT, identify_version, wait_until,
+};
 
 use super::{
-    IMAGE_SIZE, assert_failure, finish_downloads, restart_in_place, send_command, start_downloads,
+    IMAGE_SIZE, assert_failure, count_large_blobs, finish_downloads, restart_in_place,
+    send_command, start_downloads,
 };
 
 #[test]
@@ -58,4 +61,66 @@ fn commands_return_while_the_successor_is_blocked_on_its_disk() -> Result<()> {
     })?;
     origin.get_process().wait_for_exit(TIMEOUT)?;
     cluster.wait_until_serving(0)
+}
+
+fn start_cluster_without_retention() -> Result<Cluster> {
+    let cluster = Cluster::start_with(
+        ClusterOptions::new(1, 1)
+            .with_origin_setting("publishing.max_generations=1")
+            .with_origin_setting("publishing.audit_interval=100ms"),
+    )?;
+    cluster.origins[0].restart()?;
+    cluster.wait_until_serving(0)?;
+    Ok(cluster)
+}
+
+#[test]
+fn cold_download_of_an_expired_generation_survives_a_restart() -> Result<()> {
+    /// More than an edge reads ahead.
+    const SIZE: u64 = 160 << 20;
+    let cluster = start_cluster_without_retention()?;
+    let origin = &cluster.origins[0];
+    cluster.publish_seeded_file("/image", 1, SIZE)?;
+    cluster.publish_seeded_file("/unread", 1, 4 << 20)?;
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    client.send_request("GET", "/image", &[])?;
+    assert_eq!(client.read_head()?.status, 200);
+    cluster.publish_files(&[("/image", "replaced"), ("/unread", "replaced")])?;
+    wait_until("the generation has expired", || {
+        count_large_blobs(origin).is_ok_and(|count| count == 1)
+    })?;
+    restart_in_place(&cluster, origin)?;
+    assert_eq!(identify_version("/image", 0, &client.read_bytes(SIZE)?)?, 1);
+    Ok(())
+}
+
+#[test]
+fn inherited_pins_end_after_drain_timeout() -> Result<()> {
+    let cluster = start_cluster_without_retention()?;
+    let origin = &cluster.origins[0];
+    origin.set_config("drain_timeout", "2s")?;
+    origin.restart()?;
+    cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    cluster.wait_until_serving(0)?;
+    let mut client = cluster.connect(0, Mode::Tls13)?;
+    client.send_request("GET", "/image", &[])?;
+    assert_eq!(client.read_head()?.status, 200);
+    restart_in_place(&cluster, origin)?;
+    cluster.publish_files(&[("/image", "replaced")])?;
+    wait_until("the image is collected", || {
+        count_large_blobs(origin).is_ok_and(|count| count == 0)
+    })
+}
+
+#[test]
+fn sigterm_ends_a_sole_origin_that_keeps_getting_clients() -> Result<()> {
+    let cluster = Cluster::start_with(ClusterOptions::new(1, 1).with_origin_setting("workers=1"))?;
+    cluster.publish_files(&[("/file", "content")])?;
+    let _idle_client = cluster.connect(0, Mode::Sha256)?;
+    let process = cluster.origins[0].get_process();
+    process.send_signal(Signal::TERM);
+    wait_until("the origin has exited", || {
+        let _ = cluster.get(0, "/file");
+        !process.is_running()
+    })
 }
