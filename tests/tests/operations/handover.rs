@@ -12,8 +12,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use splitkey_harness::{
-    Client, Cluster, ClusterOptions, CommandOutput, Mode, Node, Process, RunCommand, Signal,
-    TIMEOUT, identify_version, wait_until,
+    Client, Cluster, CommandOutput, Mode, Node, Process, RunCommand, Signal, TIMEOUT,
+    identify_version, wait_until,
 };
 use splitkey_load::{
     generator::{Load, LoadOptions},
@@ -137,13 +137,8 @@ fn new_binary_serves_from_the_cache_while_the_old_process_finishes_its_downloads
 
 #[test]
 fn only_origin_serves_again_while_its_old_process_finishes_downloads() -> Result<()> {
-    let cluster = Cluster::start_with(
-        ClusterOptions::new(1, 1)
-            .with_origin_setting("publishing.max_generations=1")
-            .with_origin_setting("publishing.audit_interval=100ms"),
-    )?;
+    let cluster = lifecycle::start_cluster_without_retention()?;
     let origin = &cluster.origins[0];
-    origin.restart()?;
     cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
     cluster.publish_seeded_file("/unread", 1, IMAGE_SIZE / 8)?;
     cluster.wait_until_serving(0)?;

@@ -63,7 +63,7 @@ fn commands_return_while_the_successor_is_blocked_on_its_disk() -> Result<()> {
     cluster.wait_until_serving(0)
 }
 
-fn start_cluster_without_retention() -> Result<Cluster> {
+pub fn start_cluster_without_retention() -> Result<Cluster> {
     let cluster = Cluster::start_with(
         ClusterOptions::new(1, 1)
             .with_origin_setting("publishing.max_generations=1")
