@@ -5,14 +5,17 @@ use std::{
     io::{self, IoSlice},
     os::fd::{AsFd, BorrowedFd},
     pin::Pin,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
+use bytes::{Buf, BytesMut};
 use futures::{FutureExt, channel::oneshot};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
 };
+
+const READ_BUFFER_SIZE: usize = 64 << 10;
 
 /// The peer is trusted for as long as the channel's sender exists.
 pub(crate) struct TrustSignal(oneshot::Receiver<Infallible>);
@@ -31,6 +34,8 @@ impl TrustSignal {
 pub struct OutgoingSocket {
     pub(crate) socket: TcpStream,
     pub(crate) trust_signal: TrustSignal,
+    /// Holds no memory while the socket is idle.
+    read_buffer: Option<BytesMut>,
 }
 
 impl OutgoingSocket {
@@ -42,9 +47,15 @@ impl OutgoingSocket {
             Self {
                 socket,
                 trust_signal,
+                read_buffer: None,
             },
             sender,
         )
+    }
+
+    /// rustls reads only 4 to 18 KiB at a time. The plain socket must not be used afterwards.
+    pub(crate) fn enable_read_buffer(&mut self) {
+        self.read_buffer = Some(BytesMut::new());
     }
 
     /// Returns the plain socket, which stays open whatever happens to the peer's credential.
@@ -68,7 +79,29 @@ impl AsyncRead for OutgoingSocket {
         if self.trust_signal.0.poll_unpin(context).is_ready() {
             self.trust_signal.check_trust()?;
         }
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let Self {
+            socket,
+            read_buffer,
+            ..
+        } = &mut *self;
+        let Some(read_buffer) = read_buffer else {
+            return Pin::new(socket).poll_read(context, buffer);
+        };
+        if read_buffer.is_empty() {
+            *read_buffer = BytesMut::new();
+            ready!(socket.poll_read_ready(context))?;
+            let mut received = BytesMut::with_capacity(READ_BUFFER_SIZE);
+            ready!(tokio_util::io::poll_read_buf(
+                Pin::new(socket),
+                context,
+                &mut received
+            ))?;
+            *read_buffer = received;
+        }
+        let length = read_buffer.len().min(buffer.remaining());
+        buffer.put_slice(&read_buffer[..length]);
+        read_buffer.advance(length);
+        Poll::Ready(Ok(()))
     }
 }
 

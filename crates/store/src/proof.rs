@@ -8,7 +8,7 @@ use std::ops::Range;
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
 
-use crate::BlobRef;
+use crate::{BlobHash, BlobRef};
 
 /// Smallest unit of verification, in bytes.
 pub const GROUP_SIZE: u64 = 64 << 10;
@@ -59,6 +59,23 @@ impl Proof {
         } else {
             Err(error)
         }
+    }
+
+    /// Returns the name of `content` and the proof for all of it, with one pass over the bytes.
+    pub fn prove_content(content: &[u8]) -> (BlobRef, Self) {
+        let size = content.len() as u64;
+        if size <= GROUP_SIZE {
+            let (blob, nodes) = (BlobRef::from_content(content), Vec::new());
+            return (blob, Self { blob, nodes });
+        }
+        let nodes: Vec<_> = ((0..).zip(content.chunks(GROUP_SIZE as usize)))
+            .map(|(index, group)| (index..index + 1, hash_group(index * GROUP_SIZE, group)))
+            .collect();
+        let find_leaf =
+            |node: &Node| (node.end - node.start == 1).then(|| nodes[node.start as usize].1);
+        let hash = BlobHash(compute_root(size, &find_leaf).into());
+        let blob = BlobRef { hash, size };
+        (blob, Self { blob, nodes })
     }
 
     /// Encodes the proof for `range`, which must lie within the range that was decoded.
@@ -129,9 +146,13 @@ pub(crate) fn compute_node(
 
 /// Tells whether the nodes that `find` knows hash to `blob`, which must have two or more groups.
 pub(crate) fn matches_root(blob: BlobRef, find: &impl Fn(&Node) -> Option<ChainingValue>) -> bool {
-    let root = 0..blob.size.div_ceil(GROUP_SIZE);
+    compute_root(blob.size, find) == blob.hash.0
+}
+
+fn compute_root(size: u64, find: &impl Fn(&Node) -> Option<ChainingValue>) -> blake3::Hash {
+    let root = 0..size.div_ceil(GROUP_SIZE);
     let [left, right] = split_node(&root).map(|child| compute_node(&child, find));
-    hazmat::merge_subtrees_root(&left, &right, Mode::Hash) == blob.hash.0
+    hazmat::merge_subtrees_root(&left, &right, Mode::Hash)
 }
 
 pub(crate) fn encode_proof(

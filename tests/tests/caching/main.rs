@@ -2,11 +2,11 @@
 
 mod takedowns;
 
-use std::{fs, path::PathBuf, process::Command, time::Duration};
+use std::{fs, io::Write, process::Command, time::Duration};
 
 use anyhow::Result;
 use splitkey_harness::{
-    Cluster, ClusterOptions, Node, RunCommand, identify_version, wait_until, write_file,
+    Cluster, ClusterOptions, Content, Node, RunCommand, identify_version, wait_until, write_file,
 };
 
 const IMAGE_PATH: &str = "/image.iso";
@@ -36,29 +36,22 @@ fn count_origin_copies(cluster: &Cluster) -> Result<f64> {
         / IMAGE_SIZE as f64)
 }
 
-/// Waits until the edge has written every segment of the image, and returns the files.
-fn wait_for_segment_files(edge: &Node) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    wait_until("all segments are on disk", || {
-        let shards = fs::read_dir(edge.data_directory.join("cache"))
-            .unwrap()
-            .flatten();
-        let entries = shards
-            .filter_map(|shard| fs::read_dir(shard.path()).ok())
-            .flatten()
-            .flatten();
-        let is_complete = |entry: &fs::DirEntry| {
-            entry
-                .metadata()
-                .is_ok_and(|metadata| metadata.len() > splitkey_store::SEGMENT_SIZE)
-        };
-        paths = entries
-            .filter(is_complete)
-            .map(|entry| entry.path())
-            .collect();
-        paths.len() == SEGMENT_COUNT
-    })?;
-    Ok(paths)
+/// Applies `damage` to the pack that holds segment `index` of the image, from that segment on.
+fn damage_segment(edge: &Node, index: u64, damage: impl Fn(&mut [u8])) -> Result<()> {
+    let prefix =
+        Content::new(IMAGE_PATH, 1).generate_bytes(index * splitkey_store::SEGMENT_SIZE, 4096);
+    for entry in fs::read_dir(edge.data_directory.join("cache/packs"))? {
+        let path = entry?.path();
+        let mut pack = fs::read(&path)?;
+        if let Some(block_index) = pack.chunks(4096).position(|block| block == prefix) {
+            damage(&mut pack[block_index * 4096..]);
+            fs::File::options()
+                .write(true)
+                .open(path)?
+                .write_all(&pack)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
@@ -82,17 +75,19 @@ fn running_edge_refetches_only_its_damaged_segments() -> Result<()> {
     let edge = &cluster.edges[0];
     cluster.publish_seeded_file(IMAGE_PATH, 1, IMAGE_SIZE)?;
     download_image(&cluster, 0)?;
-    let paths = wait_for_segment_files(edge)?;
+    wait_until("all segments are on disk", || {
+        edge.read_metrics().is_ok_and(|metrics| {
+            metrics.sum("splitkey_edge_cache_disk_used_bytes") > IMAGE_SIZE as f64
+        })
+    })?;
     edge.restart()?;
     cluster.wait_until_serving(0)?;
-    let mut rotted = fs::read(&paths[0])?;
-    rotted[1 << 20] ^= 1;
-    fs::write(&paths[0], rotted)?;
-    fs::File::options()
-        .write(true)
-        .open(&paths[1])?
-        .set_len(4096)?;
-    fs::copy(&paths[3], &paths[2])?;
+    let first_segment = Content::new(IMAGE_PATH, 1).generate_bytes(0, 2 << 20);
+    damage_segment(edge, 1, |record| record[1 << 20] ^= 1)?;
+    damage_segment(edge, 2, |record| record[4096..(2 << 20) + 4096].fill(0))?;
+    damage_segment(edge, 3, |record| {
+        record[..2 << 20].copy_from_slice(&first_segment)
+    })?;
     for _ in 0..2 {
         download_image(&cluster, 0)?;
     }

@@ -1,8 +1,7 @@
 //! The memory tier: verified chunks under a scan-resistant policy.
 //!
-//! A small segment that is on disk leaves with its last reader, until it has proved popular. Its
-//! buffer is then reused, whereas a growing tier makes the kernel zero new pages. Chunks of bulk
-//! segments stay from their first read, because most are read again (journal/edge-efficiency.md).
+//! A chunk that is on disk leaves with its last reader, until it has proved popular. Its buffer is
+//! then reused, whereas a growing tier makes the kernel zero new pages (journal/edge-efficiency.md).
 
 use std::{
     collections::HashSet,
@@ -23,16 +22,19 @@ use rustc_hash::FxBuildHasher;
 use splitkey_link::fill::FillUnit;
 use splitkey_store::{BlobRef, Proof, Segment};
 
-use super::{GHOST_FRACTION, disk_index::FileKey, metrics::Tier};
+use super::{CHUNK_SIZE, metrics::Tier};
 
 /// Bytes charged per chunk for its index entry, its header and its share of a proof.
 const CHUNK_OVERHEAD: u64 = 512;
 /// The rest holds chunks that were read once or that await their reader.
 const HOT_FRACTION: f64 = 0.75;
+/// `quick_cache` admits a recently evicted ("ghost") key to its hot queue at the expense of its cold
+/// queue, which can shrink until new entries are evicted before their first use.
+const GHOST_FRACTION: f64 = 0.0;
 const MIN_SHARD_SIZE: u64 = 256 << 20;
 /// A chunk stays in memory from this many reads on.
 const RETENTION_READ_COUNT: u64 = 8;
-/// A load that had to wait for the disk counts as this many reads.
+/// A fetch that had to wait for the disk counts as this many reads.
 const BLOCKING_READ_WEIGHT: u64 = 3;
 /// Reads are counted for one chunk per this many bytes of capacity.
 const BYTES_PER_READ_COUNTER: u64 = 16 << 10;
@@ -52,10 +54,12 @@ pub(super) struct Chunk {
     pub data: Bytes,
     /// Proof of the whole segment or excerpt.
     pub proof: Arc<Proof>,
-    pub file_key: FileKey,
+    pub segment_id: u64,
     provenance: Provenance,
     /// All readers so far.
     reader_count: AtomicU64,
+    /// The chunk stays in memory, whatever `is_transient` says.
+    is_retained: AtomicBool,
     /// Readers that hold a [`ChunkUse`].
     user_count: AtomicU32,
     /// The chunk is on disk, and not yet known to be popular.
@@ -70,18 +74,19 @@ impl Chunk {
         key: ChunkKey,
         data: Vec<u8>,
         proof: Arc<Proof>,
-        file_key: FileKey,
+        segment_id: u64,
         provenance: Provenance,
     ) -> Arc<Self> {
         Arc::new(Self {
             key,
             data: data.into(),
             proof,
-            file_key,
+            segment_id,
             provenance,
             reader_count: 0.into(),
+            is_retained: false.into(),
             user_count: 0.into(),
-            is_transient: (provenance != Provenance::Fill && !key.is_bulk()).into(),
+            is_transient: (provenance != Provenance::Fill).into(),
         })
     }
 
@@ -95,10 +100,8 @@ impl Chunk {
     }
 
     /// Returns `None` for a chunk that stays in memory anyway.
-    pub fn begin_use(self: &Arc<Self>, earlier_reader_count: u64) -> Option<ChunkUse> {
-        let may_leave = self.provenance == Provenance::Fill && !self.key.is_bulk()
-            || self.is_transient.load(Relaxed);
-        (may_leave && earlier_reader_count < RETENTION_READ_COUNT).then(|| {
+    pub fn begin_use(self: &Arc<Self>) -> Option<ChunkUse> {
+        (!self.is_retained.load(Relaxed)).then(|| {
             self.user_count.fetch_add(1, SeqCst);
             ChunkUse(Arc::downgrade(self))
         })
@@ -140,8 +143,8 @@ pub(super) struct ChunkKey {
 }
 
 impl ChunkKey {
-    fn is_bulk(&self) -> bool {
-        FillUnit::from(Segment::from_offset(self.blob, self.start)).is_bulk()
+    fn is_whole_segment(&self) -> bool {
+        Segment::from_offset(self.blob, self.start).size() <= CHUNK_SIZE
     }
 
     /// Names the chunk of `unit` that starts at the blob offset `start`.
@@ -207,7 +210,11 @@ impl MemoryTier {
 
     /// Records one more reader of `chunk` and returns the number of earlier ones. The first reader
     /// is the one that the chunk was loaded for: counting it as a hit would promote every scan.
-    pub fn record_reader(&self, chunk: &Chunk) -> u64 {
+    pub fn record_reader(&self, chunk: &Chunk, is_client: bool) -> u64 {
+        // Most chunks of larger files that one client reads are read by more.
+        if is_client && !chunk.key.is_whole_segment() {
+            chunk.is_retained.store(true, Relaxed);
+        }
         let earlier_count = chunk.reader_count.fetch_add(1, Relaxed);
         if earlier_count > 0 {
             self.chunks.get(&chunk.key);
@@ -225,14 +232,14 @@ impl MemoryTier {
 
     /// Records that a filled chunk has been written to disk.
     pub fn record_stored(&self, chunk: &Chunk) {
-        chunk.is_transient.store(!chunk.key.is_bulk(), SeqCst);
+        chunk.is_transient.store(true, SeqCst);
         if chunk.user_count.load(SeqCst) == 0 && chunk.reader_count.load(Relaxed) > 0 {
             self.remove_if_transient(chunk);
         }
     }
 
     fn remove_if_transient(&self, chunk: &Chunk) {
-        if !chunk.is_transient.swap(false, SeqCst) {
+        if chunk.is_retained.load(Relaxed) || !chunk.is_transient.swap(false, SeqCst) {
             return;
         }
         let hash = FxBuildHasher.hash_one(chunk.key);
@@ -246,6 +253,7 @@ impl MemoryTier {
             self.read_counts.insert(hash, read_count as u8);
             self.chunks.remove(&chunk.key);
         } else {
+            chunk.is_retained.store(true, Relaxed);
             self.read_counts.remove(&hash);
         }
     }

@@ -5,19 +5,19 @@
 //! and fails no client.
 
 mod disk;
-mod disk_index;
-mod load;
+mod fetch;
 mod memory;
 mod metrics;
-mod pack;
+mod miss;
 mod read_ahead;
 mod reader;
 mod receive;
-mod segment_file;
+mod scheduler;
 mod server;
+mod source;
 mod takedowns;
 
-use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};
+use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use bytesize::ByteSize;
@@ -26,26 +26,24 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::fill::{CHUNK_SIZE, FillUnit};
 use splitkey_store::{BlobRef, Segment, align_to_groups};
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::runtime::Handle;
 
 use self::{
     disk::DiskTier,
     memory::{Chunk, MemoryTier},
     reader::Requester,
+    scheduler::Scheduler,
 };
 pub use self::{
-    load::{FetchError, Load, Source},
+    fetch::Fetch,
     reader::Reader,
     receive::ReceiveError,
+    source::{FetchError, Source},
 };
 
 const MIN_MEMORY_SIZE: ByteSize = ByteSize::mib(4);
 /// Segments whose excerpts are counted. A segment that is forgotten starts again from zero.
 const EXCERPT_COUNTER_COUNT: usize = 1 << 16;
-
-/// `quick_cache` admits a recently evicted ("ghost") key to its hot queue at the expense of its cold
-/// queue, which can shrink until new entries are evicted before their first use.
-const GHOST_FRACTION: f64 = 0.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -87,6 +85,8 @@ pub struct CacheStatistics {
     pub miss_bytes: u64,
     pub disk_used_bytes: u64,
     pub memory_used_bytes: u64,
+    /// Segments and excerpts that are queued, or being read, filled or written.
+    pub fetch_count: usize,
 }
 
 #[derive(Clone)]
@@ -96,23 +96,19 @@ struct Inner {
     memory: Arc<MemoryTier>,
     disk: Arc<DiskTier>,
     source: Arc<dyn Source>,
-    loads: Mutex<HashMap<FillUnit, Arc<Load>>>,
-    finished_loads: Arc<load::FinishedLoads>,
+    /// Is locked after `scheduler`, and before the state of a fetch.
+    fetches: Mutex<HashMap<FillUnit, Arc<Fetch>>>,
+    scheduler: Mutex<Scheduler<miss::Hop, Arc<Fetch>>>,
     takedowns: takedowns::Takedowns,
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
-    /// For small and for bulk fills. One with a waiter takes a permit if it can, and runs anyway.
-    read_ahead_permits: [Semaphore; 2],
     read_ahead_budget: Arc<read_ahead::Budget>,
-    /// Bulk fills verify on at most half of the runtime's threads, one chunk per turn, so that
-    /// small fills and heartbeats never wait behind all of them in the run queue.
-    verification_permits: Arc<Semaphore>,
+    opened_at: Instant,
     runtime: Handle,
 }
 
 impl Cache {
-    /// Opens the cache on the current tokio runtime. Existing segments are served at once, while
-    /// a background thread indexes them for eviction.
+    /// Opens the cache on the current tokio runtime. A background thread indexes the existing segments.
     pub fn open(
         directory: impl Into<PathBuf>,
         config: &CacheConfig,
@@ -134,22 +130,20 @@ impl Cache {
                 "cache.pooled_percent is {pooled_percent}; expected at most 95"
             ));
         }
-        let runtime = Handle::current();
-        let source: Arc<dyn Source> = Arc::new(source);
-        let memory = Arc::new(MemoryTier::new(memory_size.0));
+        let source = Arc::new(source);
+        let owners = source.clone();
+        let is_owned = move |segment_id| owners.is_regional_owner(segment_id);
         Ok(Self(Arc::new(Inner {
-            disk: DiskTier::open(directory.into(), config, source.clone(), memory.clone())?,
-            memory,
+            memory: Arc::new(MemoryTier::new(memory_size.0)),
+            disk: DiskTier::open(directory.into(), config, is_owned)?,
+            fetches: Mutex::default(),
+            scheduler: Scheduler::new(source.get_hop_budget()).into(),
             source,
-            loads: Mutex::default(),
-            finished_loads: Arc::default(),
             takedowns: Default::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
-            read_ahead_permits: load::BUSY_FILL_COUNTS.map(Semaphore::new),
             read_ahead_budget: read_ahead::Budget::new(memory_size.0),
-            verification_permits: Semaphore::new(runtime.metrics().num_workers().div_ceil(2))
-                .into(),
-            runtime,
+            opened_at: Instant::now(),
+            runtime: Handle::current(),
         })))
     }
 
@@ -195,6 +189,7 @@ impl Cache {
             miss_bytes: read_bytes[metrics::Tier::Fill as usize].get(),
             disk_used_bytes: self.0.disk.get_used_bytes(),
             memory_used_bytes: self.0.memory.get_used_bytes(),
+            fetch_count: self.0.fetches.lock().len(),
         }
     }
 

@@ -1,44 +1,44 @@
-//! Non-blocking reads of one blob, with read-ahead that follows the consumer's speed.
+//! Non-blocking reads of one blob, with read-ahead and retries.
 
 use std::{
+    collections::VecDeque,
     ops::Range,
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
 
-use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
 use splitkey_link::fill::FillUnit;
 use splitkey_store::{BlobRef, SEGMENT_SIZE, Segment};
+use tokio::time::Sleep;
 
 use super::{
-    CHUNK_SIZE, Cache, CacheError,
-    disk_index::FileKey,
-    load::{CHUNKS_PER_SEGMENT, ChunkRequest},
-    memory::{Chunk, ChunkUse},
+    CHUNK_SIZE, Cache, CacheError, FetchError,
+    fetch::{CHUNKS_PER_SEGMENT, ChunkRequest, Delivery},
+    memory::{Chunk, ChunkKey, ChunkUse, Provenance},
     metrics::{METRICS, Tier},
-    read_ahead::{Access, Window},
+    read_ahead::Window,
+    scheduler::Priority,
     takedowns::Takedown,
 };
 
-/// Delays between a client's attempts to load a chunk. They outlast an outage of all origins.
-const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
-    .with_min_delay(Duration::from_millis(50))
-    .with_max_delay(Duration::from_secs(2))
-    .with_total_delay(Some(Duration::from_mins(5)))
-    .without_max_times();
+/// The delay before a client's next attempt doubles between these.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// These take 5 minutes, which outlasts an outage of all origins.
+const RETRY_COUNT: u32 = 155;
 /// Retries while every origin lacks the blob. They take 5 s, in which an origin can repair it.
-const MISSING_BLOB_RETRY_COUNT: usize = 7;
+const MISSING_BLOB_RETRY_COUNT: u32 = 7;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Only a client gets retries, and is counted in the hit ratio.
+#[derive(Clone, PartialEq, Eq)]
 pub(super) enum Requester {
     Client,
-    /// Gets no retries, because it has other sources, and is not counted in the hit ratio.
-    Peer {
-        is_marked: bool,
-    },
+    Peer { is_marked: bool },
+    Prefetch { holder_name: Option<Arc<str>> },
 }
 
 /// Reads one blob from any thread, with or without a runtime. An idle reader holds no content.
@@ -47,20 +47,30 @@ pub struct Reader {
     blob: BlobRef,
     range: Range<u64>,
     requester: Requester,
-    /// The chunk that the last call missed.
-    pending: Option<PendingChunk>,
     /// The chunk that was last returned.
     current_index: Option<u64>,
     /// Of the previous chunk and the current one.
     uses: [Option<ChunkUse>; 2],
     /// Absent until the first miss, so that hits do not read the clock.
-    window: Option<Window>,
+    misses: Option<Box<Misses>>,
+}
+
+struct Misses {
+    window: Window,
+    /// The requests of the window, with their chunks' indexes.
+    read_ahead: VecDeque<(u64, Delivery)>,
+    /// The chunk that the last call missed.
+    pending: Option<PendingChunk>,
     takedown: Option<Takedown>,
 }
 
+#[derive(Default)]
 struct PendingChunk {
     index: u64,
-    chunk: BoxFuture<'static, Result<Arc<Chunk>, CacheError>>,
+    delivery: Option<Delivery>,
+    retry_timer: Option<Pin<Box<Sleep>>>,
+    failure_count: u32,
+    missing_count: u32,
 }
 
 impl Reader {
@@ -75,11 +85,9 @@ impl Reader {
             blob,
             range: range.start..range.end.min(blob.size),
             requester,
-            pending: None,
             current_index: None,
             uses: [None, None],
-            window: None,
-            takedown: None,
+            misses: None,
         }
     }
 
@@ -88,7 +96,7 @@ impl Reader {
     }
 
     /// Returns the verified bytes from `offset` to the end of their chunk, which is a multiple of
-    /// 64 KiB or the end of the blob. On a miss, starts a load and wakes `context` when the chunk has arrived.
+    /// 64 KiB or the end of the blob. On a miss, starts a fetch and wakes `context` when the chunk has arrived.
     pub fn poll_read(
         &mut self,
         context: &mut Context<'_>,
@@ -98,25 +106,22 @@ impl Reader {
             .map_ok(|chunk| chunk.slice_from(offset))
     }
 
-    /// Starts the fills that the first read would start, unless the edge is busy. Does not block.
+    /// Queues, as read-ahead, the fills that the first read would start. Does not block.
     pub fn prefetch(&mut self) {
-        if self.range.is_empty() || self.current_index.is_some() || self.window.is_some() {
+        if self.range.is_empty() || self.current_index.is_some() || self.misses.is_some() {
             return;
         }
         let request = self.create_request(self.range.start / CHUNK_SIZE, true);
-        let is_on_disk =
-            || (self.cache.0.disk).contains(&FileKey::from_segment(&request.unit.segment()));
+        let is_on_disk = || (self.cache.0.disk).contains(request.unit.segment().compute_id());
         if self.cache.peek_chunk(request).is_some() || is_on_disk() {
             return;
         }
-        if request.unit.is_excerpt() {
-            // An excerpt is not stored, so it is filled again if it is evicted before its read.
-            if self.open_window(Instant::now()).try_reserve_first_chunk() {
-                self.cache.read_chunk_ahead(request);
-            }
-        } else {
-            self.cache.read_chunk_ahead(request);
-            self.extend_read_ahead(request.index, Access::Absent);
+        if !request.unit.is_excerpt() {
+            self.read_chunk_ahead(request.index);
+            self.advance_window(request.index, false);
+        // An excerpt is not stored, so it is filled again if it is evicted before its read.
+        } else if self.get_misses().window.try_reserve_first_chunk() {
+            self.read_chunk_ahead(request.index);
         }
     }
 
@@ -129,43 +134,84 @@ impl Reader {
         if offset >= blob.size {
             return Poll::Ready(Err(CacheError::OutOfRange { blob, offset }));
         }
-        if self
-            .pending
-            .as_ref()
-            .is_none_or(|pending| pending.index != index)
-        {
-            // A consumer may read outside the range that it announced.
-            let request = self.create_request(index, self.range.contains(&offset));
-            if let Some(chunk) = self.find_chunk(request) {
-                if self.is_new_chunk(index) {
-                    self.pending = None;
-                    self.extend_read_ahead(index, Access::Hit);
-                    self.record_chunk(offset, &chunk);
-                }
-                return Poll::Ready(Ok(chunk));
+        // A consumer may read outside the range that it announced.
+        let request = self.create_request(index, self.range.contains(&offset));
+        let chunk = loop {
+            let delivered = ready!(self.poll_pending(context, index)).map_err(|cause| {
+                let segment = request.unit.segment();
+                CacheError::Unavailable { segment, cause }
+            })?;
+            match delivered.or_else(|| self.find_chunk(request)) {
+                Some(chunk) => break chunk,
+                None => self.request_missed_chunk(request),
             }
-            self.takedown = self.cache.0.takedowns.find_takedown(blob);
-            let is_loading = self.cache.0.loads.lock().contains_key(&request.unit);
-            let access = if is_loading {
-                Access::Loading
-            } else {
-                Access::Absent
-            };
-            self.pending = Some(PendingChunk {
-                index,
-                chunk: self.load_with_retries(request).boxed(),
-            });
-            self.extend_read_ahead(index, access);
+        };
+        let was_missed = (self.misses.as_mut())
+            .and_then(|misses| misses.pending.take_if(|pending| pending.index == index))
+            .is_some();
+        // A consumer returns to the previous chunk after a short write.
+        if (self.current_index).is_none_or(|current| index != current && index + 1 != current) {
+            if self.misses.is_some() && !was_missed {
+                self.advance_window(index, false);
+            }
+            self.record_chunk(offset, &chunk);
         }
-        let result = ready!(
-            self.pending
-                .as_mut()
-                .expect("a miss sets it")
-                .chunk
-                .poll_unpin(context)
-        );
-        self.pending = None;
-        Poll::Ready(result.inspect(|chunk| self.record_chunk(offset, chunk)))
+        Poll::Ready(Ok(chunk))
+    }
+
+    /// Is ready when chunk `index` should be looked up, unless it returns the chunk.
+    fn poll_pending(
+        &mut self,
+        context: &mut Context<'_>,
+        index: u64,
+    ) -> Poll<Result<Option<Arc<Chunk>>, FetchError>> {
+        let pending = (self.misses.as_mut()).and_then(|misses| misses.pending.as_mut());
+        let Some(pending) = pending.filter(|pending| pending.index == index) else {
+            return Poll::Ready(Ok(None));
+        };
+        if let Some(delivery) = &mut pending.delivery {
+            let result = ready!(delivery.poll_unpin(context)).unwrap_or(Ok(None));
+            pending.delivery = None;
+            let Err(error) = &result else {
+                return Poll::Ready(result);
+            };
+            pending.missing_count += u32::from(error.is_missing);
+            if self.requester != Requester::Client
+                || pending.missing_count > MISSING_BLOB_RETRY_COUNT
+                || pending.failure_count >= RETRY_COUNT
+            {
+                return Poll::Ready(result);
+            }
+            let delay = MIN_RETRY_DELAY * 2_u32.saturating_pow(pending.failure_count);
+            pending.failure_count += 1;
+            // The calling thread may have no runtime.
+            let _context = self.cache.0.runtime.enter();
+            pending.retry_timer = Some(Box::pin(tokio::time::sleep(delay.min(MAX_RETRY_DELAY))));
+        }
+        if let Some(timer) = &mut pending.retry_timer {
+            ready!(timer.poll_unpin(context));
+            pending.retry_timer = None;
+        }
+        Poll::Ready(Ok(None))
+    }
+
+    fn request_missed_chunk(&mut self, mut request: ChunkRequest) {
+        let index = request.index;
+        let earlier = (self.get_misses().pending.take()).filter(|pending| pending.index == index);
+        // The chunk may have been evicted between its delivery and this call.
+        request.pins_chunk = earlier.is_some();
+        let holder_name = match &mut self.requester {
+            Requester::Prefetch { holder_name } => holder_name.take(),
+            _ => None,
+        };
+        self.get_misses().pending = Some(PendingChunk {
+            index,
+            delivery: self.cache.request_chunk(request, holder_name),
+            ..earlier.unwrap_or_default()
+        });
+        if !request.pins_chunk {
+            self.advance_window(index, true);
+        }
     }
 
     /// Only a range that is shorter than a segment uses excerpts. The segments of a longer one are
@@ -173,115 +219,89 @@ impl Reader {
     fn create_request(&self, index: u64, allows_excerpt: bool) -> ChunkRequest {
         let segment = Segment::from_offset(self.blob, index * CHUNK_SIZE);
         let is_short = self.range.end.saturating_sub(self.range.start) < SEGMENT_SIZE;
-        let unit = if allows_excerpt && is_short {
-            FillUnit::fit_to_range(segment, &self.range)
-        } else {
-            segment.into()
-        };
-        let is_marked = self.requester == Requester::Peer { is_marked: true };
         ChunkRequest {
-            unit,
+            unit: match allows_excerpt && is_short {
+                true => FillUnit::fit_to_range(segment, &self.range),
+                false => segment.into(),
+            },
             index,
-            is_marked,
+            priority: match self.requester {
+                Requester::Prefetch { .. } => Priority::Prefetch,
+                _ => Priority::Waiter,
+            },
+            is_marked: self.requester == Requester::Peer { is_marked: true },
+            pins_chunk: false,
         }
     }
 
     /// Returns a chunk from the memory tier or the page cache.
     fn find_chunk(&self, request: ChunkRequest) -> Option<Arc<Chunk>> {
         self.cache.peek_chunk(request).or_else(|| {
-            let (cache, index) = (&self.cache.0, (request.index % CHUNKS_PER_SEGMENT) as usize);
-            let chunk = cache
-                .disk
-                .read_resident_chunk(request.unit.segment(), index)?;
+            let (cache, segment) = (&self.cache.0, request.unit.segment());
+            let (segment_id, index) = (segment.compute_id(), request.index % CHUNKS_PER_SEGMENT);
+            let (data, proof) =
+                (cache.disk).read_chunk((segment, segment_id), index as _, false)?;
+            let key = ChunkKey::new(segment.into(), request.index * CHUNK_SIZE);
+            let chunk = Chunk::new(key, data, proof, segment_id, Provenance::PageCache);
             cache.memory.insert_chunk(chunk.clone());
+            cache.takedowns.record_insertion(self.blob);
             Some(chunk)
         })
     }
 
-    /// A consumer returns to the previous chunk after a short write.
-    fn is_new_chunk(&self, index: u64) -> bool {
-        self.current_index
-            .is_none_or(|current| index != current && index + 1 != current)
-    }
-
-    fn load_with_retries(
-        &self,
-        request: ChunkRequest,
-    ) -> impl Future<Output = Result<Arc<Chunk>, CacheError>> + use<> {
-        let (cache, requester) = (self.cache.clone(), self.requester);
-        let mut first_attempt = Some(cache.load_chunk(request));
-        let runtime = cache.0.runtime.clone();
-        let mut missing_count = 0;
-        let is_retryable = move |error: &CacheError| {
-            let is_missing =
-                matches!(error, CacheError::Unavailable { cause, .. } if cause.is_missing);
-            missing_count += usize::from(is_missing);
-            requester == Requester::Client && missing_count <= MISSING_BLOB_RETRY_COUNT
-        };
-        (move || {
-            first_attempt
-                .take()
-                .unwrap_or_else(|| cache.load_chunk(request))
-        })
-        .retry(RETRY_BACKOFF)
-        // The calling thread may have no runtime.
-        .sleep(move |delay| {
-            let _context = runtime.enter();
-            tokio::time::sleep(delay)
-        })
-        .when(is_retryable)
-    }
-
-    fn open_window(&mut self, now: Instant) -> &mut Window {
-        self.window.get_or_insert_with(|| {
-            let end_index = self.range.end.div_ceil(CHUNK_SIZE);
-            Window::new(self.cache.0.read_ahead_budget.clone(), end_index, now)
+    fn get_misses(&mut self) -> &mut Misses {
+        self.misses.get_or_insert_with(|| {
+            let budget = self.cache.0.read_ahead_budget.clone();
+            Box::new(Misses {
+                window: Window::new(budget, self.range.end.div_ceil(CHUNK_SIZE), Instant::now()),
+                read_ahead: VecDeque::new(),
+                pending: None,
+                takedown: None,
+            })
         })
     }
 
-    fn extend_read_ahead(&mut self, index: u64, access: Access) {
-        if access == Access::Hit && self.window.is_none() {
-            return;
+    fn advance_window(&mut self, index: u64, is_waiting: bool) {
+        let takedown = self.cache.0.takedowns.find_takedown(self.blob);
+        let misses = self.get_misses();
+        misses.takedown = takedown;
+        let passed_count = (misses.read_ahead).partition_point(|(ahead, _)| *ahead < index);
+        misses.read_ahead.drain(..passed_count);
+        for index in misses.window.advance_to(index, is_waiting, Instant::now()) {
+            self.read_chunk_ahead(index);
         }
-        let now = Instant::now();
-        let is_first_read = self.current_index.is_none();
-        let window = self.open_window(now);
-        if is_first_read {
-            // The time between a prefetch and the first read says nothing about the consumer.
-            window.received_at = now;
-        }
-        for index in window.advance_to(index, access, now) {
-            self.cache
-                .read_chunk_ahead(self.create_request(index, true));
+    }
+
+    fn read_chunk_ahead(&mut self, index: u64) {
+        let mut request = self.create_request(index, true);
+        request.priority = request.priority.max(Priority::ReadAhead);
+        if let Some(delivery) = self.cache.request_chunk(request, None) {
+            self.get_misses().read_ahead.push_back((index, delivery));
         }
     }
 
     /// Updates the hit counters and the eviction policies.
     fn record_chunk(&mut self, offset: u64, chunk: &Arc<Chunk>) {
-        let index = offset / CHUNK_SIZE;
+        let (cache, index) = (&self.cache.0, offset / CHUNK_SIZE);
         let previous_index = self.current_index.replace(index);
-        if let Some(window) = &mut self.window {
-            window.received_at = Instant::now();
+        if let Some(misses) = &mut self.misses {
+            misses.window.received_at = Some(Instant::now());
         }
-        if index + 1 >= self.range.end.div_ceil(CHUNK_SIZE) {
-            self.window = None;
-        }
-        let earlier_reader_count = self.cache.0.memory.record_reader(chunk);
+        let is_client = self.requester == Requester::Client;
+        let earlier_reader_count = cache.memory.record_reader(chunk, is_client);
         let tier = chunk.get_tier(earlier_reader_count);
         self.uses.rotate_left(1);
-        if let Some(chunk_use) =
-            std::mem::replace(&mut self.uses[1], chunk.begin_use(earlier_reader_count))
-        {
-            self.cache.0.memory.end_use(chunk_use);
+        if let Some(chunk_use) = std::mem::replace(&mut self.uses[1], chunk.begin_use()) {
+            cache.memory.end_use(chunk_use);
         }
         let is_new_segment = previous_index
             .is_none_or(|previous| previous / CHUNKS_PER_SEGMENT != index / CHUNKS_PER_SEGMENT);
-        // The disk index has one lock, so hits on a hot chunk are sampled.
+        // Hits on a hot chunk are sampled, because they all take the same lock.
         let is_sampled = earlier_reader_count < 64 || earlier_reader_count.is_multiple_of(16);
         if tier != Tier::Fill && is_new_segment && is_sampled {
-            self.cache.0.disk.record_hit(&chunk.file_key);
+            cache.disk.record_hit(chunk.segment_id);
         }
-        if self.requester == Requester::Client {
+        if is_client {
             let length = chunk.get_end() - offset;
             METRICS.read_bytes[tier as usize]
                 .inc_by(length.min(self.range.end.saturating_sub(offset)));

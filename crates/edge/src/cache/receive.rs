@@ -1,4 +1,4 @@
-//! Verifies a fill's stream, and passes its chunks to the load.
+//! Verifies a fill's stream, and passes its chunks to the fetch.
 
 use std::{fmt::Display, pin::pin, sync::Arc};
 
@@ -7,9 +7,7 @@ use futures::{Stream, StreamExt};
 use splitkey_link::fill::Layout;
 use splitkey_store::{Proof, VerifyError};
 
-use super::{Load, memory::Provenance};
-
-const MAX_PIECE_COUNT: usize = 4;
+use super::{Fetch, memory::Provenance};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReceiveError {
@@ -21,7 +19,7 @@ pub enum ReceiveError {
     UnexpectedRange,
 }
 
-impl Load {
+impl Fetch {
     /// Verifies and publishes a verified stream with `layout`, and calls `report_chunk` after each
     /// chunk. Calls may overlap.
     pub async fn receive_stream(
@@ -30,43 +28,20 @@ impl Load {
         layout: Layout,
         mut report_chunk: impl FnMut(),
     ) -> Result<(), ReceiveError> {
-        let (unit, segment) = (self.layout().unit, self.layout().unit.segment());
-        if layout.unit != unit && layout.unit != segment.into() {
+        if layout.unit != self.unit() {
             return Err(ReceiveError::UnexpectedRange);
         }
-        let (blob, range) = (segment.blob, layout.unit.range());
+        let (blob, range) = (self.segment().blob, layout.unit.range());
         let (mut stream, mut piece) = (pin!(stream), Bytes::new());
         let proof_size = Proof::get_encoded_size(blob, &range);
         let encoded = read_exact(&mut stream, &mut piece, proof_size).await?;
-        let proof = Arc::new(Proof::decode(blob, &range, &encoded.concat())?);
-        // Filled only if the node does not implement excerpts and sends the whole segment.
-        let mut excerpt = Vec::new();
+        let proof = Arc::new(Proof::decode(blob, &range, &encoded)?);
         for chunk_range in layout.list_chunks() {
             let length = (chunk_range.end - chunk_range.start) as usize;
-            let pieces = read_exact(&mut stream, &mut piece, length).await?;
-            let _permit = if layout.unit.is_bulk() {
-                let permit = self.verification_permits.acquire().await;
-                tokio::task::yield_now().await;
-                Some(permit)
-            } else {
-                None
-            };
-            let data = pieces.concat();
+            let data = read_exact(&mut stream, &mut piece, length).await?;
             proof.verify_data(chunk_range.start, &data)?;
-            if layout.unit == unit {
-                self.publish_chunk(chunk_range.start, data, &proof, Provenance::Fill);
-            } else {
-                let [start, end] = [unit.range().start, unit.range().end].map(|offset| {
-                    (offset.clamp(chunk_range.start, chunk_range.end) - chunk_range.start) as usize
-                });
-                excerpt.push((chunk_range.start, data[start..end].to_vec()));
-            }
+            self.publish_chunk(chunk_range.start, data, &proof, Provenance::Fill);
             report_chunk();
-        }
-        if !excerpt.is_empty() {
-            excerpt.sort_unstable();
-            let data = excerpt.into_iter().flat_map(|(_, data)| data).collect();
-            self.publish_chunk(unit.range().start, data, &proof, Provenance::Fill);
         }
         Ok(())
     }
@@ -76,26 +51,22 @@ impl Load {
 async fn read_exact(
     stream: &mut (impl Stream<Item = Result<Bytes, impl Display>> + Unpin),
     piece: &mut Bytes,
-    mut length: usize,
-) -> Result<Vec<Bytes>, ReceiveError> {
-    let (mut pieces, mut copied_tail) = (Vec::new(), Vec::new());
-    while length > 0 {
+    length: usize,
+) -> Result<Vec<u8>, ReceiveError> {
+    let mut data = Vec::new();
+    while data.len() < length {
         if piece.is_empty() {
+            // An empty piece would keep the connection from reusing its receive buffer.
+            *piece = Bytes::new();
             *piece = match stream.next().await {
                 Some(Ok(piece)) => piece,
                 Some(Err(error)) => return Err(ReceiveError::Interrupted(error.to_string())),
                 None => return Err(ReceiveError::Interrupted("it ended early".into())),
             };
         }
-        let taken = piece.split_to(piece.len().min(length));
-        length -= taken.len();
-        // Each piece keeps a receive buffer alive, so a peer must not be able to send many.
-        if pieces.len() < MAX_PIECE_COUNT {
-            pieces.push(taken);
-        } else {
-            copied_tail.extend_from_slice(&taken);
-        }
+        let missing_length = length - data.len();
+        data.reserve_exact(missing_length);
+        data.extend_from_slice(&piece.split_to(piece.len().min(missing_length)));
     }
-    pieces.push(copied_tail.into());
-    Ok(pieces)
+    Ok(data)
 }

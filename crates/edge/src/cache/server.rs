@@ -1,6 +1,6 @@
-//! The cache's handlers on the link port: segments and padding for peers, and prefetch for origins.
+//! The cache's handlers on the link port: segments, offers and padding for peers, and prefetch for origins.
 
-use std::{collections::HashMap, convert::Infallible, ops::Range, sync::Arc};
+use std::{collections::HashMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use axum::{
     Extension,
@@ -17,36 +17,62 @@ use splitkey_link::{
     PeerIdentity,
     fill::distance::{MAX_PADDING_LENGTH, PADDING_ROUTE},
     fill::{
-        FillUnit, GATEWAY_HEADER, Layout, PrefetchSegments, SEGMENT_ROUTE, SegmentPath,
+        GATEWAY_HEADER, HOLDER_HEADER, Layout, PrefetchSegments, SEGMENT_ROUTE, SegmentPath,
         hold_until_sent,
     },
     rpc::Routes,
 };
 use splitkey_store::{Segment, stream::get_encoded_size};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
-use super::{CHUNK_SIZE, Cache, CacheError, reader::Requester};
+use super::{
+    CHUNK_SIZE, Cache, CacheError, memory::ChunkKey, reader::Requester, scheduler::get_charge,
+};
 
-/// Concurrent prefetches use a fraction of the fill permits, so that clients keep theirs.
-const BULK_PREFETCH_CONCURRENCY: usize = 8;
-const SMALL_PREFETCH_CONCURRENCY: usize = 64;
-/// Small and bulk requests of one peer that are served at once, from the fill until the last byte is
-/// in the socket. This bounds what a peer can queue ahead of other fills, and what its unread
-/// responses hold: one chunk for a small one, and two for a bulk one.
-const PEER_TRANSFER_LIMITS: [usize; 2] = [128, 16];
+/// Segments of one prefetch request that are in the scheduler's queue at once.
+const PREFETCH_CONCURRENCY: usize = 128;
+/// The default budget of a hop, as its other end enforces it, until the last byte is in the socket.
+/// This bounds what a peer can queue ahead of other fills, and what its unread responses hold.
+const PEER_BUDGET: usize = 32 << 20;
+/// An origin may name this edge as a holder while the blob is still on its way here.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(250);
+const PUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-type PeerPermits = Arc<Mutex<HashMap<Arc<str>, [Arc<Semaphore>; 2]>>>;
+/// By the peer's name, whether the request is marked, and whether the transfer is a bulk one.
+type PeerBudgets = Arc<Mutex<HashMap<(Arc<str>, bool, bool), Arc<Semaphore>>>>;
 
 impl Cache {
     pub fn create_routes(&self) -> Routes {
         let cache = self.clone();
-        let state = (self.clone(), PeerPermits::default());
+        let state = (self.clone(), PeerBudgets::default());
         Routes::default()
-            .add_route(SEGMENT_ROUTE, get(serve_segment).with_state(state))
+            .add_route(
+                SEGMENT_ROUTE,
+                get(serve_segment).put(accept_offer).with_state(state),
+            )
             .add_route(PADDING_ROUTE, get(serve_padding))
             .add_rpc(PrefetchSegments, async move |_, segments| {
-                Ok(prefetch_segments(cache, segments).await)
+                let results = stream::iter(segments)
+                    .map(|segment| prefetch_segment(cache.clone(), segment, None))
+                    .buffer_unordered(PREFETCH_CONCURRENCY);
+                Ok(results
+                    .filter(|&is_cached| future::ready(is_cached))
+                    .count()
+                    .await as u64)
             })
+    }
+
+    /// Returns whether the segment is cached by [`PUSH_TIMEOUT`].
+    async fn wait_for_push(&self, segment: Segment) -> bool {
+        let (deadline, segment_id) = (Instant::now() + PUSH_TIMEOUT, segment.compute_id());
+        let key = ChunkKey::new(segment.into(), segment.range().start);
+        while self.0.memory.peek_chunk(&key).is_none() && !self.0.disk.contains(segment_id) {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            tokio::time::sleep(PUSH_POLL_INTERVAL).await;
+        }
+        true
     }
 }
 
@@ -56,8 +82,22 @@ async fn serve_padding(Path(length): Path<usize>) -> Body {
     Body::from_stream(stream::repeat(Ok::<_, Infallible>(&ZEROS[..])).take(piece_count))
 }
 
+async fn accept_offer(
+    State((cache, _)): State<(Cache, PeerBudgets)>,
+    Extension(peer): Extension<PeerIdentity>,
+    Path(path): Path<SegmentPath>,
+) -> StatusCode {
+    let Some(segment) = path.to_segment() else {
+        return StatusCode::NOT_FOUND;
+    };
+    match prefetch_segment(cache, segment, Some(peer.name)).await {
+        true => StatusCode::OK,
+        false => StatusCode::BAD_GATEWAY,
+    }
+}
+
 async fn serve_segment(
-    State((cache, peer_permits)): State<(Cache, PeerPermits)>,
+    State((cache, peer_budgets)): State<(Cache, PeerBudgets)>,
     Extension(peer): Extension<PeerIdentity>,
     Path(path): Path<SegmentPath>,
     headers: HeaderMap,
@@ -65,16 +105,18 @@ async fn serve_segment(
     let segment = path
         .to_segment()
         .ok_or_else(|| (StatusCode::NOT_FOUND, "no such segment".to_owned()))?;
+    if headers.contains_key(HOLDER_HEADER) && !cache.wait_for_push(segment).await {
+        return Err((StatusCode::NOT_FOUND, "the segment is not cached".into()));
+    }
     let layout = Layout::from_headers(segment, &headers);
-    let create_permits = || PEER_TRANSFER_LIMITS.map(|limit| Arc::new(Semaphore::new(limit)));
-    let size_class = usize::from(layout.unit.is_bulk());
-    let permits = peer_permits
-        .lock()
-        .entry(peer.name)
-        .or_insert_with(create_permits)[size_class]
+    let is_marked = headers.contains_key(GATEWAY_HEADER);
+    let budget = (peer_budgets.lock())
+        .entry((peer.name, is_marked, layout.unit.uses_bulk_connection()))
+        .or_insert_with(|| Arc::new(Semaphore::new(PEER_BUDGET)))
         .clone();
-    let permit = Arc::new(permits.acquire_owned().await);
-    let mut pieces = encode_unit(cache, layout, headers.contains_key(GATEWAY_HEADER))
+    let charge = get_charge(layout.unit.size()) as u32;
+    let permit = Arc::new(budget.acquire_many_owned(charge).await);
+    let mut pieces = encode_unit(cache, layout, Requester::Peer { is_marked })
         .map_ok(move |piece| hold_until_sent(piece, permit.clone()))
         .boxed();
     let first_piece = pieces
@@ -95,40 +137,22 @@ async fn serve_segment(
 fn encode_unit(
     cache: Cache,
     layout: Layout,
-    is_marked: bool,
+    requester: Requester,
 ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send {
     let (blob, Range { start, end }) = (layout.unit.segment().blob, layout.unit.range());
     let first_offset = start + u64::from(layout.first_chunk_index) * CHUNK_SIZE;
     let mut unproved_range = Some(start..end);
     stream::iter([first_offset..end, start..first_offset])
-        .flat_map(move |range| {
-            cache.read_chunks(blob, start..end, range, Requester::Peer { is_marked })
-        })
+        .flat_map(move |range| cache.read_chunks(blob, start..end, range, requester.clone()))
         .map_ok(move |(range, chunk)| {
             stream::iter(chunk.encode(unproved_range.take(), range).map(Ok))
         })
         .try_flatten()
 }
 
-async fn prefetch_segments(cache: Cache, segments: Vec<Segment>) -> u64 {
-    let count_loaded = |segments: Vec<Segment>, concurrency| {
-        stream::iter(segments)
-            .map(|segment| {
-                encode_unit(cache.clone(), Layout::in_order(segment), false)
-                    .try_for_each(|_| future::ok(()))
-            })
-            .buffer_unordered(concurrency)
-            .fold(0, |count, result| {
-                future::ready(count + u64::from(result.is_ok()))
-            })
-    };
-    let (bulk, small) = segments
-        .into_iter()
-        .filter(|segment| segment.size() > 0)
-        .partition(|&segment| FillUnit::from(segment).is_bulk());
-    let counts = tokio::join!(
-        count_loaded(bulk, BULK_PREFETCH_CONCURRENCY),
-        count_loaded(small, SMALL_PREFETCH_CONCURRENCY)
-    );
-    counts.0 + counts.1
+/// Returns whether the segment is cached.
+async fn prefetch_segment(cache: Cache, segment: Segment, holder_name: Option<Arc<str>>) -> bool {
+    let requester = Requester::Prefetch { holder_name };
+    let pieces = encode_unit(cache, Layout::in_order(segment), requester);
+    segment.size() > 0 && pieces.try_for_each(|_| future::ok(())).await.is_ok()
 }

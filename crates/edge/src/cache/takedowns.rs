@@ -7,12 +7,16 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use parking_lot::RwLock;
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, Segment};
 
 use super::Cache;
+
+/// In a restart in place, the previous process stops writing within this time.
+const MAX_RESTART_TIME: Duration = Duration::from_mins(2);
 
 /// A reader that holds one defers the next removal of its blob from memory.
 #[derive(Clone, Default)]
@@ -63,14 +67,15 @@ impl Cache {
             let takedowns = &cache.takedowns;
             let mut blobs = new_list.map_or_else(HashSet::new, |list| takedowns.replace_list(list));
             blobs.extend(takedowns.take_reinserted_blobs());
-            for unit in cache.loads.lock().keys() {
-                takedowns.record_insertion(unit.segment().blob);
-            }
-            if cache.disk.index_predecessor_packs() {
+            let has_other_writer =
+                cache.opened_at.elapsed() < MAX_RESTART_TIME || cache.disk.is_read_only();
+            if (has_other_writer || !blobs.is_empty()) && cache.disk.index_foreign_records() {
                 blobs.extend(takedowns.0.read().keys());
             }
             if !blobs.is_empty() {
-                blobs.iter().for_each(|&blob| cache.disk.remove_blob(blob));
+                for segment in blobs.iter().copied().flat_map(Segment::list) {
+                    cache.disk.remove_segment(segment.compute_id());
+                }
                 cache.memory.remove_blobs(&blobs);
             }
         };

@@ -1,7 +1,7 @@
 //! The state machine of one fill: which node to ask, when to ask the next, and which to avoid
 //! afterwards. Does no I/O and reads no clock.
 //!
-//! There is one deadline rule: the next node is asked when no chunk has arrived for
+//! There is one deadline rule: the next node is asked when a fill has made no progress for
 //! `timeout × 2^level`. The timeout comes from the edge's [`RoundTripEstimator`]. Every expired
 //! deadline and every late timer is a sample too, so general congestion or a lack of CPU lengthens
 //! the deadlines of all fills before most of them hedge.
@@ -62,6 +62,8 @@ pub(super) enum Failure {
     Unreachable,
     /// Status 429, with which an origin says that its own uplink delays the earlier request.
     Deferred,
+    /// An origin has named a holder instead.
+    Redirected,
     /// Status 404.
     Missing,
     /// Another error status.
@@ -76,8 +78,10 @@ enum AttemptState {
     Failed,
     /// The node delivered, or is an origin that may refuse.
     Closed,
-    /// The node will be asked again.
+    /// The node will be asked again after a wait.
     Deferred,
+    /// The node may be asked again at once.
+    Redirected,
 }
 
 struct AttemptRecord {
@@ -87,6 +91,15 @@ struct AttemptRecord {
     is_hedge: bool,
     has_delivered_chunk: bool,
     state: AttemptState,
+}
+
+impl AttemptRecord {
+    fn may_be_repeated(&self) -> bool {
+        matches!(
+            self.state,
+            AttemptState::Deferred | AttemptState::Redirected
+        )
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -113,6 +126,7 @@ pub(super) struct Hedging {
     min_timeout: Duration,
     attempts: Vec<AttemptRecord>,
     phase: Phase,
+    holder: Option<Arc<Node>>,
     /// Time of the last request or chunk.
     progress_at: Instant,
     /// Time of the last [`Action::Wait`], until the next poll.
@@ -139,6 +153,7 @@ impl Hedging {
             min_timeout,
             attempts: Vec::new(),
             phase: Phase::Fetching,
+            holder: None,
             progress_at: now,
             timer_at: None,
             grace_period: min_timeout,
@@ -147,15 +162,22 @@ impl Hedging {
         }
     }
 
-    /// `has_waiter` tells whether a client or peer waits for a chunk of this fill.
-    pub fn poll_action(&mut self, health: &mut Health, has_waiter: bool, now: Instant) -> Action {
+    /// `wait_start` is when the longest current wait of a client or peer for a chunk began.
+    pub fn poll_action(
+        &mut self,
+        health: &mut Health,
+        wait_start: Option<Instant>,
+        now: Instant,
+    ) -> Action {
         if let Some((node, fault)) = self.newly_avoided.pop() {
             return Action::ReportAvoided(node, fault);
         }
         match self.phase {
-            Phase::Fetching => self.poll_fetch(health, has_waiter, now),
+            Phase::Fetching => self.poll_fetch(health, wait_start, now),
             Phase::Complete { winner_index } => {
-                self.attempts.truncate(winner_index);
+                // A holder is asked before any deadline has expired.
+                let is_holder = self.attempts[winner_index].step == Step::Holder;
+                (self.attempts).truncate(if is_holder { 0 } else { winner_index });
                 let until = now + self.grace_period.min(MAX_GRACE_PERIOD);
                 self.phase = Phase::Grace { until };
                 Action::Deliver
@@ -172,7 +194,7 @@ impl Hedging {
                 }
                 let until = now + LATE_DELIVERY_TIMEOUT;
                 self.phase = Phase::AwaitingLateDelivery { until };
-                self.poll_action(health, has_waiter, now)
+                self.poll_action(health, wait_start, now)
             }
             Phase::AwaitingLateDelivery { .. } => Action::Finish,
         }
@@ -181,6 +203,11 @@ impl Hedging {
     /// Records that a peer has joined the fill with a marked request.
     pub fn mark_target(&mut self) {
         self.target.is_marked = true;
+    }
+
+    /// Makes the fill ask `node` next, and without waiting.
+    pub fn set_holder(&mut self, node: Arc<Node>) {
+        self.holder = Some(node);
     }
 
     /// Records that attempt `index` has delivered one more verified chunk.
@@ -213,10 +240,12 @@ impl Hedging {
             Err(Failure::Deferred | Failure::Missing | Failure::Refused) if is_origin => {
                 AttemptState::Closed
             }
+            Err(Failure::Redirected) if is_origin => AttemptState::Redirected,
+            Err(Failure::Missing) if attempt.step == Step::Holder => AttemptState::Redirected,
             Err(_) => AttemptState::Failed,
             Ok(()) => AttemptState::Closed,
         };
-        if is_origin && attempt.state != AttemptState::Deferred {
+        if is_origin && !attempt.may_be_repeated() {
             *self.is_missing.get_or_insert(true) &= result == Err(Failure::Missing);
         }
         match (result, self.phase) {
@@ -243,9 +272,9 @@ impl Hedging {
     }
 
     /// Returns the node to ask next.
-    pub fn choose_node(&self, health: &Health, now: Instant) -> Option<(Arc<Node>, Step)> {
+    fn choose_node(&self, health: &Health, now: Instant) -> Option<(Arc<Node>, Step)> {
         let asked: Vec<_> = (self.attempts.iter())
-            .filter(|attempt| attempt.state != AttemptState::Deferred)
+            .filter(|attempt| !attempt.may_be_repeated())
             .map(|attempt| attempt.node.clone())
             .collect();
         let is_avoided = |node: &Node| health.is_avoided(&node.endpoint, now);
@@ -253,8 +282,18 @@ impl Hedging {
         Some((node.clone(), step))
     }
 
-    fn poll_fetch(&mut self, health: &mut Health, has_waiter: bool, now: Instant) -> Action {
+    fn poll_fetch(
+        &mut self,
+        health: &mut Health,
+        wait_start: Option<Instant>,
+        now: Instant,
+    ) -> Action {
         let timer_at = self.timer_at.take();
+        if let Some(holder) = self.holder.take()
+            && !health.is_avoided(&holder.endpoint, now)
+        {
+            return self.start_attempt(holder, Step::Holder, now);
+        }
         let next_node = self.choose_node(health, now);
         // Waiting is pointless for a peer that another fill has found to be at fault, or that may
         // be waiting for this edge.
@@ -281,7 +320,7 @@ impl Hedging {
             let round_trip = health.get_round_trip(distance, self.is_bulk);
             let timer_lag = timer_at.map_or(Duration::ZERO, |time| now - (time + TIMER_RESOLUTION));
             round_trip.record_lower_bound(timer_lag * WAKE_UPS_PER_ROUND_TRIP);
-            let deadline = self.compute_deadline(round_trip, &node, has_waiter);
+            let deadline = self.compute_deadline(round_trip, &node, wait_start);
             if now < deadline {
                 return Action::Wait(*self.timer_at.insert(deadline.min(now + POLL_INTERVAL)));
             }
@@ -293,12 +332,12 @@ impl Hedging {
 
     /// The level rises with each open hedge, and for a hedge to an origin, so that the edge nearest
     /// to a fault bypasses it before the edges behind it do. It also rises for a transfer that is
-    /// ahead of all its readers, which still must not hold its permit indefinitely.
+    /// ahead of all its readers, which still must not hold its budget indefinitely.
     fn compute_deadline(
         &self,
         round_trip: &RoundTripEstimator,
         next_node: &Node,
-        has_waiter: bool,
+        wait_start: Option<Instant>,
     ) -> Instant {
         let has_begun = self
             .attempts
@@ -306,9 +345,16 @@ impl Hedging {
             .any(|attempt| attempt.has_delivered_chunk);
         let level = self.list_open_attempts().count().clamp(1, 3) as u32 - 1
             + u32::from(next_node.distance == Distance::Origin)
-            + 2 * u32::from(has_begun && !has_waiter);
+            + 2 * u32::from(has_begun && wait_start.is_none());
         let wait = (round_trip.get_timeout() * (1 << level)).min(MAX_WAIT);
-        self.progress_at + wait.max(self.min_timeout * (1 << level))
+        // A peer chooses the order of its chunks, so only the awaited one is progress.
+        let progress_at = match (self.attempts.last(), wait_start) {
+            (Some(last), Some(time)) if last.step != Step::Origin => {
+                time.clamp(last.asked_at, self.progress_at)
+            }
+            _ => self.progress_at,
+        };
+        progress_at + wait.max(self.min_timeout * (1 << level))
     }
 
     fn start_attempt(&mut self, node: Arc<Node>, step: Step, now: Instant) -> Action {

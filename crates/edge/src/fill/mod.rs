@@ -24,12 +24,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint,
-    fill::{GATEWAY_HEADER, Layout, format_segment_uri},
+    fill::{GATEWAY_HEADER, HOLDER_HEADER, Layout, format_segment_uri},
     fleet::Member,
     rpc, spawn_supervised,
 };
-use splitkey_store::Segment;
-use tokio::sync::{Semaphore, watch};
+use splitkey_store::{SEGMENT_SIZE, Segment};
+use tokio::sync::watch;
 
 use self::{
     connections::Clients,
@@ -39,7 +39,7 @@ use self::{
     metrics::METRICS,
     route::{Step, Target, View},
 };
-use crate::cache::{FetchError, Load, ReceiveError, Source};
+use crate::cache::{Fetch, FetchError, ReceiveError, Source};
 
 /// Limit of one request. Hedging, not this timeout, bounds the latency of a fill.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -49,8 +49,6 @@ const RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// distant ones. It is at most this long, and this fraction of the file.
 const MAX_HEAD_SIZE: u64 = 16 << 20;
 const HEAD_FRACTION_DIVISOR: u64 = 16;
-/// A small segment is at most an eighth of a full one.
-const SMALL_PERMIT_FACTOR: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -60,7 +58,7 @@ pub struct FillConfig {
     /// Shortest wait for a node before another is asked too. The wait grows with measured latency.
     #[serde(with = "humantime_serde")]
     pub hedge_delay: Duration,
-    /// Concurrent fills of 2 MiB from each of the regional owners, the gateways and the origins.
+    /// Bytes in flight from one peer or origin, in units of 2 MiB.
     pub concurrency: std::num::NonZeroU16,
     /// Files up to this size are filled from the nearest origins, so that each site of origins may
     /// send a copy. Larger ones leave the origins once, except for their start unless this is 0. Must be the same on every edge.
@@ -72,7 +70,7 @@ impl Default for FillConfig {
         Self {
             topology: Topology::Rendezvous,
             hedge_delay: Duration::from_millis(300),
-            concurrency: const { std::num::NonZeroU16::new(48).unwrap() },
+            concurrency: const { std::num::NonZeroU16::new(16).unwrap() },
             nearest_site_limit: ByteSize::mib(1),
         }
     }
@@ -109,9 +107,7 @@ struct Inner {
     membership: Mutex<Membership>,
     health: Mutex<Health>,
     clients: Clients,
-    /// For small and for bulk units, by the [`Step`] of the first request. With one semaphore, two
-    /// edges could each use all permits to wait for the other.
-    permits: [[Semaphore; 3]; 2],
+    runtime: tokio::runtime::Handle,
 }
 
 struct Membership {
@@ -129,6 +125,8 @@ enum RequestError {
     Receive(#[from] ReceiveError),
     #[error("incomplete after {REQUEST_TIMEOUT:?}")]
     Timeout,
+    #[error("edge {0} has received the blob with its tags")]
+    Redirected(Arc<str>),
 }
 
 impl RequestError {
@@ -147,6 +145,7 @@ impl RequestError {
                 ..
             }) => Failure::Missing,
             Self::Rpc(rpc::Error::Status { .. }) => Failure::Refused,
+            Self::Redirected(_) => Failure::Redirected,
             _ => Failure::Interrupted,
         }
     }
@@ -155,10 +154,12 @@ impl RequestError {
 /// The I/O of one fill, as its [`Hedging`] directs it.
 struct Fill {
     upstream: Upstream,
-    load: Arc<Load>,
+    fetch: Arc<Fetch>,
     hedging: Arc<Mutex<Hedging>>,
     requests: FuturesUnordered<BoxFuture<'static, (Attempt, Result<(), RequestError>)>>,
     last_error: Option<String>,
+    /// A fill asks at most one holder.
+    accepts_holder: bool,
 }
 
 impl Upstream {
@@ -191,9 +192,7 @@ impl Upstream {
             }),
             health: Mutex::default(),
             clients,
-            permits: [SMALL_PERMIT_FACTOR, 1].map(|factor| {
-                [(); 3].map(|()| Semaphore::new(factor * usize::from(config.concurrency.get())))
-            }),
+            runtime: tokio::runtime::Handle::current(),
         });
         spawn_supervised(maintain_connections(Arc::downgrade(&inner), locality));
         Self(inner)
@@ -228,14 +227,12 @@ impl Upstream {
         .clone()
     }
 
-    fn create_hedging(&self, load: &Load) -> Hedging {
-        let (is_bulk, min_delay) = (load.layout().unit.is_bulk(), self.0.config.hedge_delay);
-        let target = Target {
-            segment_id: load.segment_id(),
-            uses_nearest_site: self.0.config.uses_nearest_site(&load.segment()),
-            is_marked: load.is_marked(),
-        };
-        Hedging::new(self.get_view(), target, is_bulk, min_delay, Instant::now())
+    fn create_target(&self, fetch: &Fetch) -> Target {
+        Target {
+            segment_id: fetch.segment_id(),
+            uses_nearest_site: self.0.config.uses_nearest_site(&fetch.segment()),
+            is_marked: fetch.is_marked(),
+        }
     }
 }
 
@@ -256,12 +253,15 @@ impl Fill {
     /// Returns at [`Action::Deliver`], [`Action::Fail`] or [`Action::Finish`].
     async fn run_actions(&mut self) -> Action {
         loop {
-            if self.load.is_marked() {
+            if self.fetch.is_marked() {
                 self.hedging.lock().mark_target();
+            }
+            if let Some(name) = self.fetch.take_holder_name() {
+                self.set_holder(&name);
             }
             let action = (self.hedging.lock()).poll_action(
                 &mut self.upstream.0.health.lock(),
-                self.load.has_waiter(),
+                self.fetch.get_wait_start(),
                 Instant::now(),
             );
             match action {
@@ -278,6 +278,7 @@ impl Fill {
                 Action::Wait(deadline) => tokio::select! {
                     biased;
                     Some((attempt, result)) = self.requests.next() => self.handle_result(&attempt, result),
+                    () = self.fetch.wait_for_route_change() => {}
                     () = tokio::time::sleep_until(deadline.into()) => {}
                 },
                 Action::Deliver | Action::Fail { .. } | Action::Finish => return action,
@@ -285,7 +286,22 @@ impl Fill {
         }
     }
 
+    fn set_holder(&mut self, name: &str) {
+        if std::mem::take(&mut self.accepts_holder)
+            && let Some(node) = self.upstream.get_view().find_peer(name)
+        {
+            self.hedging.lock().set_holder(node.clone());
+        }
+    }
+
     fn handle_result(&mut self, attempt: &Attempt, result: Result<(), RequestError>) {
+        if let Err(RequestError::Redirected(name)) = &result {
+            // A distant holder has offered the blob, and its new connection would take seconds.
+            if self.upstream.get_view().is_at_nearest_site(name) {
+                self.set_holder(name);
+            }
+            self.accepts_holder = false;
+        }
         let result = result.map_err(|error| {
             self.last_error = Some(format!("{}: {error}", attempt.node.endpoint.name));
             error.classify()
@@ -299,28 +315,34 @@ impl Fill {
         &self,
         attempt: Attempt,
     ) -> impl Future<Output = (Attempt, Result<(), RequestError>)> + use<> {
-        let (upstream, load, hedging) = (
+        let (upstream, fetch, hedging) = (
             self.upstream.0.clone(),
-            self.load.clone(),
+            self.fetch.clone(),
             self.hedging.clone(),
         );
+        let allows_redirect = self.accepts_holder && attempt.step == Step::Origin;
         async move {
-            let (node, layout) = (&attempt.node, load.layout());
+            let (node, layout) = (&attempt.node, fetch.get_layout());
             let transfer = async {
-                let uri = format_segment_uri(&load.segment(), attempt.hedge);
+                let uri = format_segment_uri(&fetch.segment(), attempt.hedge);
                 let mut request = Request::get(uri)
                     .body(Body::empty())
                     .expect("the URI is valid");
                 *request.headers_mut() = layout.to_headers();
                 if attempt.step == Step::Gateway {
-                    request
-                        .headers_mut()
-                        .insert(GATEWAY_HEADER, HeaderValue::from_static("1"));
+                    (request.headers_mut()).insert(GATEWAY_HEADER, HeaderValue::from_static("1"));
+                } else if attempt.step == Step::Holder || allows_redirect {
+                    (request.headers_mut()).insert(HOLDER_HEADER, HeaderValue::from_static("?"));
                 }
-                let (client, _reservation) =
-                    upstream.clients.choose_client(node, layout.unit.is_bulk());
+                let (client, _reservation) = upstream
+                    .clients
+                    .choose_client(node, layout.unit.uses_bulk_connection());
                 let response = client.send(&node.endpoint, node.role(), request).await?;
-                let layout = Layout::from_headers(load.segment(), response.headers());
+                if allows_redirect && let Some(name) = response.headers().get(HOLDER_HEADER) {
+                    let name = String::from_utf8_lossy(name.as_bytes());
+                    return Err(RequestError::Redirected(name.into()));
+                }
+                let layout = Layout::from_headers(fetch.segment(), response.headers());
                 let received_bytes = &METRICS.received_bytes[node.distance as usize];
                 let pieces = (response.into_body().into_data_stream())
                     .inspect_ok(|piece| received_bytes.inc_by(piece.len() as u64));
@@ -331,7 +353,7 @@ impl Fill {
                         Instant::now(),
                     );
                 };
-                Ok(load.receive_stream(pieces, layout, report_chunk).await?)
+                Ok(fetch.receive_stream(pieces, layout, report_chunk).await?)
             };
             let result = tokio::time::timeout(REQUEST_TIMEOUT, transfer).await;
             (attempt, result.unwrap_or(Err(RequestError::Timeout)))
@@ -340,11 +362,19 @@ impl Fill {
 }
 
 impl Source for Upstream {
-    fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, Result<(), FetchError>> {
+    fn fill_unit(&self, fetch: Arc<Fetch>) -> BoxFuture<'_, Result<(), FetchError>> {
+        let hedging = Hedging::new(
+            self.get_view(),
+            self.create_target(&fetch),
+            fetch.unit().uses_bulk_connection(),
+            self.0.config.hedge_delay,
+            Instant::now(),
+        );
         let mut fill = Fill {
             upstream: self.clone(),
-            hedging: Arc::new(Mutex::new(self.create_hedging(&load))),
-            load,
+            hedging: Arc::new(Mutex::new(hedging)),
+            accepts_holder: fetch.segment().blob.size <= SEGMENT_SIZE,
+            fetch,
             requests: FuturesUnordered::new(),
             last_error: None,
         };
@@ -366,11 +396,29 @@ impl Source for Upstream {
         .boxed()
     }
 
-    fn get_fill_permits(&self, load: &Load) -> &Semaphore {
-        let hedging = self.create_hedging(load);
-        let first_node = hedging.choose_node(&self.0.health.lock(), Instant::now());
-        let step = first_node.map_or(Step::Origin, |(_, step)| step);
-        &self.0.permits[usize::from(load.layout().unit.is_bulk())][step as usize]
+    fn get_hop_budget(&self) -> u64 {
+        u64::from(self.0.config.concurrency.get()) * SEGMENT_SIZE
+    }
+
+    fn get_next_hop(&self, fetch: &Fetch) -> u64 {
+        let (view, target, now) = (self.get_view(), self.create_target(fetch), Instant::now());
+        let health = self.0.health.lock();
+        let first = view.choose_node(target, &[], |node| health.is_avoided(&node.endpoint, now));
+        first.map_or(0, |(node, step)| node.get_hop_id(step))
+    }
+
+    fn handle_push(&self, fetch: &Fetch) {
+        let view = self.get_view();
+        for owner in view.list_offer_recipients(self.create_target(fetch)) {
+            let (client, owner) = (self.0.clients.small.clone(), owner.clone());
+            let request = Request::put(format_segment_uri(&fetch.segment(), None))
+                .body(Body::empty())
+                .expect("the URI is valid");
+            self.0.runtime.spawn(async move {
+                let offer = client.send(&owner.endpoint, owner.role(), request);
+                let _ = tokio::time::timeout(REQUEST_TIMEOUT, offer).await;
+            });
+        }
     }
 
     fn is_regional_owner(&self, segment_id: u64) -> bool {

@@ -43,6 +43,11 @@ pub(super) struct Node {
 }
 
 impl Node {
+    /// Two edges that shared a budget between steps could each spend it waiting for the other.
+    pub fn get_hop_id(&self, step: Step) -> u64 {
+        self.seed.compute_score(step as u64)
+    }
+
     pub fn role(&self) -> Role {
         match self.distance {
             Distance::Origin => Role::Origin,
@@ -64,6 +69,8 @@ pub(super) struct Target {
 /// The capacity in which a node is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
+    /// The node has received the segment with its tags, and answers only from its cache.
+    Holder,
     RegionalOwner,
     /// The request is marked.
     Gateway,
@@ -185,6 +192,32 @@ impl View {
         !(self.regional_peers.iter()).any(|peer| self.outranks_self(peer, segment_id))
     }
 
+    pub fn find_peer(&self, name: &str) -> Option<&Arc<Node>> {
+        (self.gateway_sets[2].peers.iter()).find(|peer| peer.endpoint.name == name)
+    }
+
+    /// Whether the peer `name` is as near to this edge's nearest origins as any edge is.
+    pub fn is_at_nearest_site(&self, name: &str) -> bool {
+        let mut gateways = self.gateway_sets[0].peers.iter();
+        self.count_gateways() == 0 || gateways.any(|peer| peer.endpoint.name == name)
+    }
+
+    /// Lists the owners to which this edge offers a segment that it has received with its tags. A
+    /// gateway offers nothing: an origin names it to the owner that asks, which is next to both.
+    pub fn list_offer_recipients(&self, target: Target) -> Vec<&Arc<Node>> {
+        if self.count_gateways() == 0 || self.gateway_sets[0].includes_self {
+            return Vec::new();
+        }
+        let find_owner = |peers, min_score| {
+            self.find_best_peers(peers, target.segment_id, min_score, |_| false)[0]
+        };
+        let gateways = &self.gateway_sets[usize::from(!target.uses_nearest_site)].peers;
+        let own_score = self.score_peer(self.own_seed, target.segment_id);
+        let mut owners = Vec::from_iter(find_owner(&self.regional_peers, own_score));
+        owners.extend(find_owner(gateways, 0));
+        owners
+    }
+
     pub fn count_edges(&self) -> usize {
         self.gateway_sets[2].peers.len() + 1
     }
@@ -233,7 +266,7 @@ impl View {
         match step {
             Step::RegionalOwner => !target.is_marked,
             Step::Gateway => !target.is_marked || self.outranks_self(node, target.segment_id),
-            Step::Origin => true,
+            Step::Holder | Step::Origin => true,
         }
     }
 

@@ -228,7 +228,10 @@ impl Simulation {
     fn run_action(&mut self, edge_index: usize, segment_id: u64) -> bool {
         let edge = &mut self.edges[edge_index];
         let fill = edge.fills.get_mut(&segment_id).unwrap();
-        match fill.hedging.poll_action(&mut edge.health, true, self.now) {
+        match fill
+            .hedging
+            .poll_action(&mut edge.health, Some(fill.started_at), self.now)
+        {
             Action::Request(attempt) => {
                 let requester = Requester {
                     edge_index,
@@ -297,5 +300,56 @@ fn faulty_peer_is_bypassed_in_time_and_costs_no_extra_copy() {
                 "{outcome:?}"
             );
         }
+    }
+}
+
+/// Returns the time until the origin is asked, while a peer sends a chunk at each of `chunk_seconds`.
+fn measure_hedge_delay(has_waiter: bool, chunk_seconds: &[u64]) -> Duration {
+    let create_endpoint = |name: &str| Endpoint {
+        name: name.into(),
+        address: String::new(),
+    };
+    let members = [Member {
+        endpoint: create_endpoint("peer"),
+        region: "region".into(),
+    }];
+    let (origins, locality) = ([create_endpoint("origin")], Default::default());
+    let view = View::new(
+        Topology::Rendezvous,
+        "edge",
+        "region",
+        &members,
+        &origins,
+        &locality,
+    );
+    let target = Target {
+        segment_id: (0..).find(|&id| !view.is_regional_owner(id)).unwrap(),
+        uses_nearest_site: false,
+        is_marked: false,
+    };
+    let (start, mut health) = (Instant::now(), Health::default());
+    let mut hedging = Hedging::new(view.into(), target, true, Duration::from_secs(1), start);
+    let mut delays = (0..).map(Duration::from_millis);
+    let is_hedged = |delay: &Duration| {
+        let now = start + *delay;
+        let action = hedging.poll_action(&mut health, has_waiter.then_some(start), now);
+        if (chunk_seconds.iter()).any(|&seconds| Duration::from_secs(seconds) == *delay) {
+            hedging.handle_chunk(0, &mut health, now);
+        }
+        matches!(action, Action::Request(attempt) if attempt.step == Step::Origin)
+    };
+    delays.find(is_hedged).unwrap()
+}
+
+#[test]
+fn other_chunks_than_the_awaited_one_defer_a_hedge_only_if_nobody_waits() {
+    for (has_waiter, chunk_seconds, expected_seconds) in [
+        (true, &[0][..], 2),
+        (true, &[0, 1, 2, 3, 4, 5, 6], 2),
+        (false, &[0], 8),
+        (false, &[0, 1, 2, 3, 4, 5, 6], 14),
+    ] {
+        let delay = measure_hedge_delay(has_waiter, chunk_seconds);
+        assert_eq!(delay.as_secs(), expected_seconds);
     }
 }

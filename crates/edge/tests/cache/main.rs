@@ -42,6 +42,14 @@ async fn read_range(
     Ok(content)
 }
 
+async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let start_time = std::time::Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed().as_secs() < 120, "timed out");
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    }
+}
+
 async fn assert_serves(cache: &Cache, content: &[u8]) {
     let blob = BlobRef::from_content(content);
     assert!(read_range(cache, blob, 0..blob.size).await.unwrap() == content);

@@ -26,7 +26,9 @@ use splitkey_edge::{
 };
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, Role,
-    fill::{CHUNK_SIZE, FillUnit, Layout, SEGMENT_ROUTE, SegmentPath, format_segment_uri},
+    fill::{
+        CHUNK_SIZE, FillUnit, HOLDER_HEADER, Layout, SEGMENT_ROUTE, SegmentPath, format_segment_uri,
+    },
     fleet::Member,
     rpc,
 };
@@ -45,7 +47,10 @@ enum Behavior {
     UnresponsiveToBulk,
     Trickling,
     StallingAfterFirstChunk,
+    SendingAwaitedChunkLast,
     SlowToRefuseUnknownBlobs,
+    /// Has sent every blob to the edge `holder` with its tags.
+    NamingHolder,
 }
 
 struct Fleet {
@@ -116,15 +121,13 @@ impl Fleet {
         let (_, listener, endpoint) = self.bind_node(role, name);
         let request_count = Arc::new(AtomicU64::new(0));
         let (store, counter) = (self.store.clone(), request_count.clone());
-        let handler = move |Path(path): Path<SegmentPath>, headers: http::HeaderMap| {
+        let handler = async move |Path(path): Path<SegmentPath>, headers: http::HeaderMap| {
+            if behavior == Behavior::NamingHolder && headers.contains_key(HOLDER_HEADER) {
+                return [(HOLDER_HEADER, "holder")].into_response();
+            }
             counter.fetch_add(1, SeqCst);
-            let segment = path.to_segment().unwrap();
-            create_response(
-                store,
-                segment,
-                Layout::from_headers(segment, &headers).first_chunk_index,
-                behavior,
-            )
+            let layout = Layout::from_headers(path.to_segment().unwrap(), &headers);
+            create_response(store, layout, behavior).await
         };
         tokio::spawn(listener.serve(
             rpc::Routes::default().add_route(SEGMENT_ROUTE, get(handler)),
@@ -146,7 +149,7 @@ impl Fleet {
     ) -> impl Iterator<Item = Vec<u8>> {
         let [preferred, other] = [preferred, other].map(RendezvousSeed::from_name);
         (0..)
-            .map(|seed| generate_content(seed, 600_000))
+            .map(|seed| generate_content(seed, SEGMENT_SIZE))
             .filter(move |content| {
                 let segment_id =
                     Segment::from_offset(BlobRef::from_content(content), 0).compute_id();
@@ -156,12 +159,8 @@ impl Fleet {
     }
 }
 
-async fn create_response(
-    store: BlobStore,
-    segment: Segment,
-    first_chunk_index: u8,
-    behavior: Behavior,
-) -> Response {
+async fn create_response(store: BlobStore, layout: Layout, behavior: Behavior) -> Response {
+    let segment = layout.unit.segment();
     if behavior == Behavior::Unresponsive
         || behavior == Behavior::UnresponsiveToBulk && FillUnit::from(segment).is_bulk()
     {
@@ -172,7 +171,7 @@ async fn create_response(
         return StatusCode::NOT_FOUND.into_response();
     }
     let mut encoded = store
-        .encode_range(segment.blob, segment.range())
+        .encode_range(segment.blob, layout.unit.range())
         .map(Result::unwrap)
         .collect::<Vec<_>>()
         .concat();
@@ -187,25 +186,27 @@ async fn create_response(
             };
             return Body::from_stream(stream::iter(encoded).then(send_slowly)).into_response();
         }
-        Behavior::StallingAfterFirstChunk => {
+        Behavior::StallingAfterFirstChunk | Behavior::SendingAwaitedChunkLast => {
+            let (mut layout, mut delay) = (layout, Duration::from_hours(1));
+            if behavior == Behavior::SendingAwaitedChunkLast {
+                layout.first_chunk_index += 1;
+                delay = Duration::from_secs(1);
+            }
             let (proof, data) = encoded.split_at(encoded.len() - segment.size() as usize);
-            let chunk = data
-                .chunks(CHUNK_SIZE as usize)
-                .nth(first_chunk_index.into());
-            let pieces = stream::iter([io::Result::Ok([proof, chunk.unwrap()].concat())]);
-            return (
-                Layout {
-                    unit: segment.into(),
-                    first_chunk_index,
-                }
-                .to_headers(),
-                Body::from_stream(pieces.chain(stream::pending())),
-            )
-                .into_response();
+            let chunks = (layout.list_chunks())
+                .map(|range| data[range.start as usize..range.end as usize].to_vec());
+            let pieces = Vec::from_iter([proof.to_vec()].into_iter().chain(chunks));
+            let pieces = stream::iter(pieces)
+                .enumerate()
+                .then(move |(index, piece)| async move {
+                    tokio::time::sleep(delay * u32::from(index > 1)).await;
+                    io::Result::Ok(piece)
+                });
+            return (layout.to_headers(), Body::from_stream(pieces)).into_response();
         }
         _ => {}
     }
-    encoded.into_response()
+    (Layout::in_order(layout.unit).to_headers(), encoded).into_response()
 }
 
 /// A busy test machine must not trigger hedges.
@@ -417,40 +418,79 @@ async fn fill_that_starts_at_any_chunk_caches_the_whole_segment() {
 }
 
 #[tokio::test]
-async fn reader_gets_its_chunk_first_and_the_unawaited_rest_is_hedged_later() {
+async fn reader_gets_its_chunk_first() {
     let fleet = Fleet::new();
     let origin_request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
     fleet.start_mock(Role::Edge, "peer", Behavior::StallingAfterFirstChunk);
-    let config = FillConfig {
-        hedge_delay: Duration::from_secs(1),
-        ..Default::default()
-    };
-    let edge = fleet.start_edge("edge", "region", &config);
+    let edge = fleet.start_edge("edge", "region", &create_config_without_hedging());
     let content = fleet
         .generate_owned_contents("peer", "edge")
         .next()
         .unwrap();
-    let start_time = std::time::Instant::now();
-    let chunk = read_range(
-        &edge,
-        BlobRef::from_content(&content),
-        CHUNK_SIZE..2 * CHUNK_SIZE,
-    )
-    .await;
+    let mut reader = edge.open_reader(BlobRef::from_content(&content), 0..SEGMENT_SIZE);
+    let chunk = poll_fn(|context| reader.poll_read(context, CHUNK_SIZE)).await;
     assert!(chunk.unwrap() == content.chunks(CHUNK_SIZE as usize).nth(1).unwrap());
-    while origin_request_count.load(SeqCst) == 0 {
-        assert!(start_time.elapsed() < 50 * config.hedge_delay);
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-    // With a waiter, the hedge to the origin would be due after two delays.
-    assert!(start_time.elapsed() >= 6 * config.hedge_delay);
+    assert_eq!(origin_request_count.load(SeqCst), 0);
+}
+
+/// Each chunk arrives within the initial deadline of 2 s, and the awaited one after 7 s.
+#[tokio::test]
+async fn peer_that_sends_the_awaited_chunk_last_is_bypassed() {
+    let fleet = Fleet::new();
+    let origin_request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+    fleet.start_mock(Role::Edge, "peer", Behavior::SendingAwaitedChunkLast);
+    let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+    let content = fleet
+        .generate_owned_contents("peer", "edge")
+        .next()
+        .unwrap();
     assert_serves(&edge, &content).await;
     assert_eq!(origin_request_count.load(SeqCst), 1);
 }
 
-/// The mock ignores the excerpt header, as version 0.1 does.
 #[tokio::test]
-async fn excerpt_is_taken_from_a_node_that_sends_the_whole_segment() {
+async fn owner_fills_from_the_named_holder_or_else_from_the_origin() {
+    let (fleet, config) = (Fleet::new(), create_config_without_hedging());
+    let copy_count = fleet.start_mock(Role::Origin, "origin", Behavior::NamingHolder);
+    let edges = [("holder", "1"), ("a", "1"), ("b", "2"), ("c", "2")]
+        .map(|(name, region)| fleet.start_edge(name, region, &config));
+    for seed in 0..24 {
+        let content = generate_content(seed, 300_000);
+        fleet.store.insert(&content).unwrap();
+        // The holder has lost the first blobs.
+        if seed >= 4 {
+            edges[0].insert_pushed_blob(&content);
+        }
+        join_all(edges.iter().map(|edge| assert_serves(edge, &content))).await;
+    }
+    assert_eq!(copy_count.load(SeqCst), 4);
+}
+
+#[tokio::test]
+async fn owner_fills_an_offered_segment_from_its_sender() {
+    let (fleet, config) = (Fleet::new(), create_config_without_hedging());
+    let copy_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+    let [owner, holder] = ["owner", "holder"].map(|name| fleet.start_edge(name, name, &config));
+    let content = fleet
+        .generate_owned_contents("owner", "holder")
+        .next()
+        .unwrap();
+    holder.insert_pushed_blob(&content);
+    let client = rpc::Client::new(fleet.bind_node(Role::Edge, "holder").0);
+    let endpoint = fleet.members.borrow()[0].endpoint.clone();
+    for (index, is_cached) in [(0, true), (1, false), (u64::MAX, false)] {
+        let blob = BlobRef::from_content(&content);
+        let segment = Segment { blob, index };
+        let request = http::Request::put(format_segment_uri(&segment, None)).body(Body::empty());
+        let offer = client.send(&endpoint, Role::Edge, request.unwrap());
+        assert_eq!(offer.await.is_ok(), is_cached);
+    }
+    assert_serves(&owner, &content).await;
+    assert_eq!(copy_count.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn excerpt_leaves_the_origin_once() {
     let (fleet, config) = (Fleet::new(), create_config_without_hedging());
     let request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
     let edges = ["a", "b", "c"].map(|name| fleet.start_edge(name, "region", &config));

@@ -5,12 +5,12 @@ use std::{
     future::poll_fn,
     io::{IoSliceMut, Write},
     num::NonZeroU64,
+    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::Duration,
 };
 
 use bytesize::ByteSize;
@@ -22,14 +22,14 @@ use rustix::{
     fs::{Advice, fadvise},
     io::{ReadWriteFlags, preadv2},
 };
-use splitkey_edge::cache::{Cache, CacheConfig, CacheError, FetchError, Load, Source};
+use splitkey_edge::cache::{Cache, CacheConfig, CacheError, Fetch, FetchError, Source};
 use splitkey_link::fill::{CHUNK_SIZE, Layout};
 use splitkey_store::{BlobRef, BlobStore, GROUP_SIZE, SEGMENT_SIZE};
 use tokio::sync::Semaphore;
 
-use crate::{assert_serves, create_directory, generate_content, read_range};
+use crate::{assert_serves, create_directory, generate_content, read_range, wait_until};
 
-const FILL_PERMIT_COUNT: u32 = 3;
+const CONCURRENT_FILL_COUNT: u64 = 4;
 
 struct Fixture {
     directory: PathBuf,
@@ -38,26 +38,27 @@ struct Fixture {
     fetched_bytes: AtomicU64,
     /// Each piece of a fill consumes one permit.
     piece_permits: Semaphore,
-    fill_permits: Semaphore,
+    filled_indexes: parking_lot::Mutex<Vec<u64>>,
 }
 
 struct CountingSource(Arc<Fixture>);
 
 impl Source for CountingSource {
-    fn fetch_segment(&self, load: Arc<Load>) -> BoxFuture<'_, Result<(), FetchError>> {
+    fn fill_unit(&self, fetch: Arc<Fetch>) -> BoxFuture<'_, Result<(), FetchError>> {
         self.0.fetch_count.fetch_add(1, SeqCst);
-        (self.0.fetched_bytes).fetch_add(load.layout().unit.size(), SeqCst);
+        self.0.filled_indexes.lock().push(fetch.segment().index);
+        (self.0.fetched_bytes).fetch_add(fetch.unit().size(), SeqCst);
         let pieces = self
             .0
             .store
-            .stream_range(load.segment().blob, load.layout().unit.range());
+            .stream_range(fetch.segment().blob, fetch.unit().range());
         let pieces = pieces.then(move |piece| async move {
             self.0.piece_permits.acquire().await.unwrap().forget();
             piece
         });
-        let layout = Layout::in_order(load.layout().unit);
+        let layout = Layout::in_order(fetch.unit());
         async move {
-            let result = load.receive_stream(pieces, layout, || ()).await;
+            let result = fetch.receive_stream(pieces, layout, || ()).await;
             result.map_err(|error| FetchError {
                 cause: error.to_string().into(),
                 is_missing: true,
@@ -66,9 +67,13 @@ impl Source for CountingSource {
         .boxed()
     }
 
-    fn get_fill_permits(&self, _: &Load) -> &Semaphore {
-        &self.0.fill_permits
+    fn get_hop_budget(&self) -> u64 {
+        CONCURRENT_FILL_COUNT * SEGMENT_SIZE
     }
+}
+
+async fn wait_until_idle(cache: &Cache) {
+    wait_until(|| cache.get_statistics().fetch_count == 0).await;
 }
 
 impl Fixture {
@@ -80,7 +85,7 @@ impl Fixture {
             fetch_count: 0.into(),
             fetched_bytes: 0.into(),
             piece_permits: Semaphore::new(1 << 20),
-            fill_permits: Semaphore::new(FILL_PERMIT_COUNT as usize),
+            filled_indexes: Default::default(),
         })
     }
 
@@ -107,9 +112,29 @@ impl Fixture {
         self.directory.join("cache")
     }
 
-    /// Waits until no fill is running, and lists the segment files.
-    async fn list_files(&self) -> Vec<PathBuf> {
-        let _permits = self.fill_permits.acquire_many(FILL_PERMIT_COUNT).await;
+    /// Lists the pack and the offset of each record, once `cache` is idle.
+    async fn list_records(&self, cache: &Cache) -> Vec<(PathBuf, u64)> {
+        wait_until_idle(cache).await;
+        let mut records = Vec::new();
+        for path in self.list_files() {
+            let (mut slots, file) = ([[0; 16]; 1024], fs::File::open(&path).unwrap());
+            file.read_exact_at(slots.as_flattened_mut(), 0).unwrap();
+            let offsets = slots.map(|slot| u64::from((u128::from_le_bytes(slot) >> 64) as u32));
+            let offsets = offsets.into_iter().filter(|&offset| offset > 0);
+            records.extend(offsets.map(|offset| (path.clone(), offset)));
+        }
+        records
+    }
+
+    fn sum_allocated_bytes(&self) -> u64 {
+        let files = self.list_files().into_iter();
+        files
+            .flat_map(fs::metadata)
+            .map(|metadata| 512 * metadata.blocks())
+            .sum()
+    }
+
+    fn list_files(&self) -> Vec<PathBuf> {
         let shards = fs::read_dir(self.get_cache_directory()).unwrap();
         let entries = shards
             .filter_map(|shard| fs::read_dir(shard.unwrap().path()).ok())
@@ -155,21 +180,14 @@ async fn restart_keeps_content_and_applies_a_smaller_limit() {
         .await;
         assert_eq!(
             (
-                fixture.list_files().await.len(),
+                fixture.list_records(&cache).await.len(),
                 fixture.fetch_count.load(SeqCst)
             ),
             (6, 6)
         );
     }
     let _cache = fixture.open_cache(5, 64);
-    let wait_for_eviction = async {
-        while fixture.list_files().await.len() > 4 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(30), wait_for_eviction)
-        .await
-        .unwrap();
+    wait_until(|| fixture.sum_allocated_bytes() <= 5 << 20).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -184,13 +202,13 @@ async fn blob_larger_than_both_tiers_is_served_within_their_limits() {
         for (start, output) in starts.into_iter().zip(outputs) {
             assert!(output.unwrap() == content[start as usize..]);
         }
-        let file_bytes: u64 = fixture
-            .list_files()
-            .await
-            .iter()
-            .map(|path| path.metadata().unwrap().len())
-            .sum();
-        assert!(file_bytes <= disk_mebibytes << 20, "{file_bytes}");
+        wait_until_idle(&cache).await;
+        let file_bytes = fixture.sum_allocated_bytes();
+        // The tables of the packs are not charged.
+        assert!(
+            file_bytes <= (disk_mebibytes << 20) + (64 << 10),
+            "{file_bytes}"
+        );
         assert!(cache.get_statistics().memory_used_bytes <= 4 << 20);
     }
 }
@@ -199,8 +217,12 @@ async fn blob_larger_than_both_tiers_is_served_within_their_limits() {
 async fn segment_is_read_at_once_from_the_page_cache_and_without_a_fill_from_disk() {
     let fixture = Fixture::new();
     let (_, content) = fixture.insert_content(SEGMENT_SIZE);
-    assert_serves(&fixture.open_cache(64, 64), &content).await;
-    let file = fs::File::open(&fixture.list_files().await[0]).unwrap();
+    let contents = [content];
+    (fixture.count_fills(&fixture.open_cache(64, 64), &contents)).await;
+    let (content, file) = (
+        &contents[0],
+        fs::File::open(&fixture.list_files()[0]).unwrap(),
+    );
     // tmpfs, for example, rejects the flag.
     let supports_nowait = preadv2(
         &file,
@@ -209,53 +231,83 @@ async fn segment_is_read_at_once_from_the_page_cache_and_without_a_fill_from_dis
         ReadWriteFlags::NOWAIT,
     )
     .is_ok();
-    let first_poll = assert_serves(&fixture.open_cache(64, 64), &content).now_or_never();
+    let cache = fixture.open_cache(64, 64);
+    wait_until(|| cache.get_statistics().disk_used_bytes > 0).await;
+    let first_poll = assert_serves(&cache, content).now_or_never();
     assert_eq!(first_poll.is_some(), supports_nowait);
 
     file.sync_all().unwrap();
     for length in [NonZeroU64::new(SEGMENT_SIZE / 2), None] {
         fadvise(&file, 0, length, Advice::DontNeed).unwrap();
-        assert_serves(&fixture.open_cache(64, 64), &content).await;
+        assert_serves(&fixture.open_cache(64, 64), content).await;
     }
     assert_eq!(fixture.fetch_count.load(SeqCst), 1);
 }
 
+/// Releases 0.1 and 0.2 wrote the same bytes for the segment with a file of its own.
 #[tokio::test]
-async fn segment_file_of_format_version_1_is_served() {
+async fn files_of_earlier_releases_are_served_taken_down_and_evicted() {
     let fixture = Fixture::new();
-    let content: Vec<u8> = (0..251).cycle().take(300_000).collect();
+    let contents =
+        [1000, 3000, 66_000, 300_000].map(|size| Vec::from_iter((0..251).cycle().take(size)));
     let trailer = include_bytes!("data/version-1-trailer.bin");
-    let path = fixture
-        .get_cache_directory()
-        .join("61/6174bc16235f9e6b-300176");
-    fs::create_dir_all(path.parent().unwrap()).unwrap();
-    fs::write(path, [&content[..], trailer].concat()).unwrap();
-    assert_serves(&fixture.open_cache(1024, 64), &content).await;
+    for (name, bytes) in [
+        (
+            "61/6174bc16235f9e6b-300176",
+            [&contents[3][..], trailer].concat(),
+        ),
+        (
+            "packs/00000001.pack",
+            include_bytes!("data/release-0.2.pack").into(),
+        ),
+        ("FORMAT-splitkey-edge-cache-1", Vec::new()),
+    ] {
+        let path = fixture.get_cache_directory().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    let cache = fixture.open_cache(1024, 64);
+    assert_eq!(fixture.count_fills(&cache, &contents).await, 0);
+    (cache.enforce_takedowns(Some(vec![BlobRef::from_content(&contents[0])]))).await;
+    let pack = fs::read(fixture.get_cache_directory().join("packs/00000001.pack")).unwrap();
+    assert_eq!(pack[16 << 10..][..1000], [0; 1000]);
+    let cache = fixture.open_cache(1024, 64);
+    assert_eq!(fixture.count_fills(&cache, &contents[1..]).await, 0);
+    let _cache = fixture.open_cache(0, 64);
+    wait_until(|| fixture.list_files().is_empty()).await;
 }
 
 #[tokio::test]
 async fn damaged_segment_is_refetched_once_and_no_read_fails() {
     let fixture = Fixture::new();
-    let (_, content) = fixture.insert_content(SEGMENT_SIZE);
-    assert_serves(&fixture.open_cache(64, 64), &content).await;
-    let damages: [fn(&mut Vec<u8>); 6] = [
-        |file| file.clear(),
-        |file| file.truncate(file.len() - 1),
-        |file| file[0] ^= 1,
-        |file| file[SEGMENT_SIZE as usize - 1] ^= 1,
-        |file| *file.last_mut().unwrap() ^= 1,
-        |file| file[1 << 20..][..4096].fill(0),
+    let contents = [fixture.insert_content(SEGMENT_SIZE).1];
+    let damages: [fn(&fs::File, u64) -> std::io::Result<()>; 6] = [
+        |file, _| file.set_len(0),
+        |file, offset| file.set_len(offset + SEGMENT_SIZE + 1),
+        |file, offset| file.write_all_at(b"damage", offset),
+        |file, offset| file.write_all_at(b"damage", offset + SEGMENT_SIZE - 6),
+        |file, offset| file.write_all_at(b"damage", offset + SEGMENT_SIZE + 1000),
+        |file, offset| file.write_all_at(&[0; 4096], offset + (1 << 20)),
     ];
-    for (index, apply_damage) in damages.into_iter().enumerate() {
-        let path = fixture.list_files().await.pop().unwrap();
-        let cache = fixture.open_cache(64, 64);
-        let intact_file = fs::read(&path).unwrap();
-        let mut file = intact_file.clone();
-        apply_damage(&mut file);
-        fs::write(&path, file).unwrap();
-        assert_serves(&cache, &content).await;
-        assert_eq!(fixture.fetch_count.load(SeqCst), index as u64 + 2);
-        assert!(fs::read(&fixture.list_files().await[0]).unwrap() == intact_file);
+    let mut cache = fixture.open_cache(64, 64);
+    fixture.count_fills(&cache, &contents).await;
+    for apply_damage in damages {
+        let records = fixture.list_records(&cache).await;
+        let [(path, offset)] = &records[..] else {
+            panic!("expected one record: {records:?}");
+        };
+        apply_damage(
+            &fs::File::options().write(true).open(path).unwrap(),
+            *offset,
+        )
+        .unwrap();
+        for expected_fill_count in [1, 0] {
+            cache = fixture.open_cache(64, 64);
+            assert_eq!(
+                fixture.count_fills(&cache, &contents).await,
+                expected_fill_count
+            );
+        }
     }
 }
 
@@ -265,7 +317,7 @@ async fn content_is_served_when_the_directory_is_deleted_or_unwritable() {
     let cache = fixture.open_cache(64, 4);
     fs::remove_dir_all(fixture.get_cache_directory()).unwrap();
     assert_serves(&cache, &fixture.insert_content(1000).1).await;
-    assert_eq!(fixture.list_files().await.len(), 1);
+    assert_eq!(fixture.list_records(&cache).await.len(), 1);
     fs::remove_dir_all(fixture.get_cache_directory()).unwrap();
     fs::write(fixture.get_cache_directory(), "not a directory").unwrap();
     assert_serves(&cache, &fixture.insert_content(5 * SEGMENT_SIZE).1).await;
@@ -337,10 +389,10 @@ async fn short_ranges_fill_their_groups_until_a_quarter_of_the_segment_is_reache
         assert!(read_range(&cache, blob, range).await.unwrap() == expected);
         assert_eq!(fixture.fetched_bytes.load(SeqCst), group_count * GROUP_SIZE);
     }
-    assert_eq!(fixture.list_files().await.len(), 1);
-    read_range(&fixture.open_cache(64, 64), blob, 5..6)
-        .await
-        .unwrap();
+    assert_eq!(fixture.list_records(&cache).await.len(), 1);
+    let cache = fixture.open_cache(64, 64);
+    wait_until(|| cache.get_statistics().disk_used_bytes > 0).await;
+    read_range(&cache, blob, 5..6).await.unwrap();
     assert_eq!(fixture.fetch_count.load(SeqCst), 6);
 }
 
@@ -353,14 +405,14 @@ async fn removed_blob_leaves_memory_and_disk() {
         read_range(&cache, blob, start..blob.size).await.unwrap();
     }
     read_range(&cache, blobs[1], 0..1).await.unwrap();
-    assert_eq!(fixture.list_files().await.len(), 3);
+    assert_eq!(fixture.list_records(&cache).await.len(), 3);
     cache.enforce_takedowns(Some(blobs.into())).await;
-    assert_eq!(fixture.list_files().await.len(), 0);
+    assert_eq!(fixture.list_records(&cache).await.len(), 0);
     assert_eq!(cache.get_statistics().memory_used_bytes, 0);
 
     let mut reader = cache.open_reader(blobs[1], 0..blobs[1].size);
     let result = poll_fn(|context| reader.poll_read(context, 0)).await;
-    assert!(result.is_ok() && fixture.list_files().await.is_empty());
+    assert!(result.is_ok() && fixture.list_records(&cache).await.is_empty());
     cache.enforce_takedowns(None).await;
     assert!(cache.get_statistics().memory_used_bytes > 0);
     drop(reader);
@@ -380,7 +432,7 @@ async fn takedown_erases_what_a_predecessor_packed_after_its_successor_started()
     predecessor.stop_writing();
     let blobs = contents.iter().map(|data| BlobRef::from_content(data));
     successor.enforce_takedowns(Some(blobs.collect())).await;
-    for path in fixture.list_files().await {
+    for path in fixture.list_files() {
         assert!(fs::read(path).unwrap().iter().all(|&byte| byte == 0));
     }
 }
@@ -392,9 +444,11 @@ async fn cache_that_stopped_writing_reads_the_files_of_its_successor() {
     let old_cache = fixture.open_cache(64, 64);
     old_cache.stop_writing();
     assert_serves(&old_cache, &first).await;
-    assert_eq!(fixture.list_files().await.len(), 0);
-    assert_serves(&fixture.open_cache(64, 64), &second).await;
-    assert_eq!(fixture.list_files().await.len(), 1);
+    assert_eq!(fixture.list_records(&old_cache).await.len(), 0);
+    let cache = fixture.open_cache(64, 64);
+    assert_serves(&cache, &second).await;
+    assert_eq!(fixture.list_records(&cache).await.len(), 1);
+    old_cache.enforce_takedowns(None).await;
     assert_serves(&old_cache, &second).await;
     assert_eq!(fixture.fetch_count.load(SeqCst), 2);
 }
@@ -407,10 +461,7 @@ async fn prefetch_fills_the_range_without_a_read() {
     let mut reader = cache.open_reader(blob, 0..2 * SEGMENT_SIZE);
     reader.prefetch();
     reader.prefetch();
-    tokio::task::yield_now().await;
-    while fixture.list_files().await.len() < 2 {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
+    assert_eq!(fixture.list_records(&cache).await.len(), 2);
     assert_eq!(fixture.fetch_count.load(SeqCst), 2);
     assert_serves(&cache, &content).await;
     assert_eq!(fixture.fetch_count.load(SeqCst), 3);
@@ -442,38 +493,27 @@ impl Fixture {
         for content in contents {
             assert_serves(cache, content).await;
         }
-        self.list_files().await;
-        // A removal first writes the queued segments.
-        for blobs in [vec![BlobRef::from_content(b"absent")], vec![]] {
-            cache.enforce_takedowns(Some(blobs)).await;
-        }
+        wait_until_idle(cache).await;
         self.fetch_count.load(SeqCst) - earlier_count
     }
 }
 
 #[tokio::test]
-async fn small_segments_share_packs_beside_files_of_their_own_and_survive_restarts() {
+async fn small_segments_share_packs_and_survive_restarts() {
     let fixture = Fixture::new();
     let contents = [
         fixture.insert_contents(1100, 1),
         fixture.insert_contents(50, 200_000),
     ]
     .concat();
-    // A small disk stores each segment as version 0.1 does.
-    assert_eq!(
-        fixture
-            .count_fills(&fixture.open_cache(64, 64), &contents[..10])
-            .await,
-        10
-    );
-    for (count, expected_fill_count) in [(20, 10), (1150, 1130), (1150, 0)] {
+    for (count, expected_fill_count) in [(20, 20), (1150, 1130), (1150, 0)] {
         let cache = fixture.open_cache(1024, 64);
         assert_eq!(
             fixture.count_fills(&cache, &contents[..count]).await,
             expected_fill_count
         );
     }
-    assert_eq!(fixture.list_files().await.len(), 10 + 4);
+    assert!(fixture.list_files().len() < 10);
 }
 
 #[tokio::test]
@@ -486,7 +526,7 @@ async fn damaged_or_removed_record_of_a_pack_is_refetched_once() {
             .await
     };
     assert_eq!(count_fills().await, 10);
-    let path = fixture.list_files().await.pop().unwrap();
+    let path = fixture.list_files().pop().unwrap();
     let find_content = |pack: &[u8], index: usize| {
         pack.windows(32)
             .position(|window| *window == contents[index][..32])
@@ -500,11 +540,11 @@ async fn damaged_or_removed_record_of_a_pack_is_refetched_once() {
     assert_eq!(find_content(&pack, 0), None);
     let offset = find_content(&pack, 1).unwrap();
     pack[offset + 5] ^= 1;
-    // The offset in the third slot.
+    // The offset in the third slot, whose record then overlaps the fourth.
     pack[2 * 16 + 8] ^= 1;
-    pack.truncate(pack.len() - 1);
+    pack.truncate(pack.len() - 4096);
     fs::write(&path, pack).unwrap();
-    assert_eq!((count_fills().await, count_fills().await), (4, 0));
+    assert_eq!((count_fills().await, count_fills().await), (5, 0));
 
     let cache = fixture.open_cache(1024, 64);
     assert_eq!(fixture.count_fills(&cache, &contents[..1]).await, 0);
@@ -521,26 +561,71 @@ async fn damaged_or_removed_record_of_a_pack_is_refetched_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn scan_of_small_segments_stays_within_the_disk_and_spares_those_with_hits() {
+async fn hot_quarter_of_the_disk_survives_a_scan_of_three_times_the_disk() {
     let fixture = Fixture::new();
-    let contents = fixture.insert_contents(1300, 250_000);
-    let (popular, scanned) = contents.split_at(20);
-    let cache = fixture.open_cache(256, 4);
-    assert_eq!(fixture.count_fills(&cache, popular).await, 20);
-    for part in scanned.chunks(320) {
-        assert_eq!(fixture.count_fills(&cache, part).await, 320);
-        assert_eq!(fixture.count_fills(&cache, popular).await, 0);
+    let contents = fixture.insert_contents(13 * 64, 250_000);
+    let (popular, scanned) = contents.split_at(64);
+    let cache = fixture.open_cache(62, 4);
+    for expected_fill_count in [64, 0] {
+        assert_eq!(
+            fixture.count_fills(&cache, popular).await,
+            expected_fill_count
+        );
     }
-    let files = fixture.list_files().await;
-    assert!(
-        files
-            .iter()
-            .map(|path| path.metadata().unwrap().len())
-            .sum::<u64>()
-            <= 256 << 20
-    );
-    assert_eq!(fixture.count_fills(&cache, &scanned[400..]).await, 0);
+    for part in scanned.chunks(64) {
+        assert_eq!(fixture.count_fills(&cache, part).await, 64);
+        assert!(fixture.sum_allocated_bytes() < 63 << 20);
+    }
+    assert_eq!(fixture.count_fills(&cache, popular).await, 0);
+    assert_eq!(fixture.count_fills(&cache, &scanned[600..]).await, 0);
     assert_eq!(fixture.count_fills(&cache, &scanned[..100]).await, 100);
+}
+
+#[tokio::test]
+async fn waiters_start_before_queued_read_ahead_and_abandoned_fills_never() {
+    let fixture = Fixture::new();
+    let (blob, _) = fixture.insert_content(12 * SEGMENT_SIZE);
+    let cache = fixture.open_cache(64, 1024);
+    // This returns once the index is complete, after which a miss is queued at once.
+    (cache.enforce_takedowns(Some(vec![BlobRef::from_content(b"absent")]))).await;
+    fixture.piece_permits.forget_permits(1 << 20);
+    let start_reader = |index| {
+        let mut reader = cache.open_reader(blob, index * SEGMENT_SIZE..blob.size);
+        let read = poll_fn(|context| reader.poll_read(context, index * SEGMENT_SIZE));
+        assert!(read.now_or_never().is_none());
+        reader
+    };
+    let [_first, _second, abandoned, _fourth, _raising] = [0, 9, 10, 11, 7].map(start_reader);
+    drop(abandoned);
+    fixture.piece_permits.add_permits(1 << 20);
+    wait_until_idle(&cache).await;
+    assert_eq!(
+        *fixture.filled_indexes.lock(),
+        [0, 1, 2, 9, 11, 7, 3, 4, 5, 6, 8]
+    );
+}
+
+#[tokio::test]
+async fn pushed_blob_is_read_at_once_ends_its_fill_and_is_stored() {
+    let fixture = Fixture::new();
+    let contents = [1, 65_536, 65_537, 1 << 20].map(|size| fixture.insert_content(size).1);
+    let cache = fixture.open_cache(64, 64);
+    fixture.piece_permits.forget_permits(1 << 20);
+    let push_contents = async {
+        wait_until(|| fixture.fetch_count.load(SeqCst) == 1).await;
+        for content in &contents {
+            cache.insert_pushed_blob(content);
+            assert!(assert_serves(&cache, content).now_or_never().is_some());
+        }
+    };
+    tokio::join!(assert_serves(&cache, &contents[3]), push_contents);
+    assert_eq!(fixture.list_records(&cache).await.len(), 4);
+    assert_eq!(
+        fixture
+            .count_fills(&fixture.open_cache(64, 64), &contents)
+            .await,
+        0
+    );
 }
 
 #[tokio::test]

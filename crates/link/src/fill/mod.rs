@@ -15,7 +15,8 @@ use crate::{
     rpc::{Limits, Route, Rpc},
 };
 
-/// `GET` with [`SegmentPath`] and [`SegmentQuery`] returns the segment's verified stream.
+/// `GET` with [`SegmentPath`] and [`SegmentQuery`] returns the segment's verified stream. `PUT` at an
+/// edge *offers* the segment, which the sender has received with its tags: the edge fills it from there.
 pub const SEGMENT_ROUTE: Route = Route {
     path: "/edge/segments/{hash}/{size}/{index}",
     roles: &[Role::Edge],
@@ -27,6 +28,12 @@ pub const CHUNK_SIZE: u64 = 256 << 10;
 /// Its presence asks the receiver to act as a gateway: to wait only for origins, and for gateways with
 /// a higher score that it asks in the same way.
 pub const GATEWAY_HEADER: &str = "splitkey-gateway";
+
+/// In a request to an origin, it allows an empty response with this header, which names the edge that
+/// received the blob with its tags. In a request to that edge, it forbids a fill.
+pub const HOLDER_HEADER: &str = "splitkey-holder";
+/// Most packages are at most this long, and must not queue behind images.
+const MAX_SMALL_SIZE: u64 = 1 << 20;
 
 const FIRST_CHUNK_HEADER: &str = "splitkey-first-block";
 const EXCERPT_HEADER: &str = "splitkey-excerpt";
@@ -66,11 +73,11 @@ impl From<Segment> for FillUnit {
 
 impl FillUnit {
     /// Returns the groups of `segment` that overlap `range`, if they are at most one chunk and a
-    /// quarter of a bulk segment. Otherwise returns the whole segment.
+    /// quarter of a segment of several chunks. Otherwise returns the whole segment.
     pub fn fit_to_range(segment: Segment, range: &Range<u64>) -> Self {
         let whole = Self::from(segment);
         let overlap = range.start.max(whole.start)..range.end.min(whole.end);
-        if overlap.is_empty() || !whole.is_bulk() {
+        if overlap.is_empty() || whole.size() <= CHUNK_SIZE {
             return whole;
         }
         let Range { start, end } = align_to_groups(segment.blob, &overlap);
@@ -101,9 +108,14 @@ impl FillUnit {
         self.size() < self.segment.size()
     }
 
-    /// Whether it uses the connections and queues for bulk transfers, which small ones bypass.
+    /// Whether it uses an origin's uplink queue for bulk transfers, which small ones bypass.
     pub fn is_bulk(&self) -> bool {
         self.size() > CHUNK_SIZE
+    }
+
+    /// Whether it uses an edge's connections and budgets for bulk transfers.
+    pub fn uses_bulk_connection(&self) -> bool {
+        self.size() > MAX_SMALL_SIZE
     }
 }
 

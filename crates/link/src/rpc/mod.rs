@@ -228,6 +228,7 @@ async fn open_connection(
     impl Future<Output = hyper::Result<()>> + use<>,
 )> {
     let mut stream = credentials.connect(endpoint, role, Protocol::Http).await?;
+    stream.get_mut().0.enable_read_buffer();
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
     Ok(http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())

@@ -1,192 +1,253 @@
-//! The disk tier: one file per bulk segment, and packs of small ones.
+//! The disk tier: an [`Index`] decides which segments are kept, and a [`Storage`] holds their records.
 //!
 //! Files are never synced. A read verifies what it returns, so a segment that is torn by a power
-//! loss, truncated or rotted is deleted and counts as a miss.
+//! loss, truncated or rotted is erased and counts as a miss.
 
-mod read;
+mod index;
+mod record;
+mod storage;
 mod write;
 
 use std::{
-    fs, io,
+    io::{self, ErrorKind},
     path::PathBuf,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, SystemTime},
 };
 
 use parking_lot::{Mutex, RwLock};
-use splitkey_store::{BlobRef, Segment, check_format_version};
-use tokio::sync::{Semaphore, SetOnce};
+use splitkey_store::{Proof, Segment, check_format_version};
+use tokio::runtime::Handle;
 
-use self::{read::OpenFile, write::PackQueue};
-use super::{
-    CacheConfig, Source,
-    disk_index::{DiskIndex, FileKey},
-    memory::MemoryTier,
-    metrics::METRICS,
-    pack::{PACK_SIZE, Packs},
+pub(super) use self::write::Write;
+use self::{
+    index::Index,
+    record::{StoredSegment, Trailer},
+    storage::{Location, Storage},
+    write::WriteQueue,
 };
+use super::{CHUNK_SIZE, CacheConfig, metrics::METRICS};
 
-const MAX_CONCURRENT_READS: usize = 32;
-const MAX_CONCURRENT_WRITES: usize = 4;
-const OPEN_FILE_COUNT: usize = 192;
-/// On a smaller disk, a pack would be too coarse a unit of eviction.
-const MIN_PACKED_DISK_SIZE: u64 = 32 * PACK_SIZE as u64;
+/// Shards keep the growth of an index of millions of segments from blocking lookups.
+const MAX_SHARD_COUNT: u64 = 64;
+const MIN_SHARD_SIZE: u64 = 1 << 30;
+const TRAILER_COUNT: usize = 1024;
+/// Covers the granularity of modification times.
+const FILE_TIME_MARGIN: Duration = Duration::from_secs(2);
 
 pub(super) struct DiskTier {
-    directory: PathBuf,
-    index: Mutex<DiskIndex>,
-    packs: Packs,
-    /// Absent if every segment gets a file of its own.
-    pack_queue: Option<PackQueue>,
-    open_files: quick_cache::sync::Cache<FileKey, Arc<OpenFile>>,
-    source: Arc<dyn Source>,
-    memory: Arc<MemoryTier>,
-    packs_indexed: SetOnce<()>,
-    /// A segment that is in no index is not on disk.
-    is_index_complete: AtomicBool,
+    shards: Box<[RwLock<Index>]>,
+    storage: Storage,
+    write_queue: Mutex<WriteQueue>,
+    /// Of the segments of several chunks that were read last.
+    trailers: quick_cache::sync::Cache<Segment, Arc<Trailer>>,
+    /// Whether this edge keeps a segment for its region, by the segment's ID.
+    is_owned: Box<dyn Fn(u64) -> bool + Send + Sync>,
+    /// When packs were last listed. Set once those that existed at the start are indexed.
+    packs_listed_at: OnceLock<Mutex<SystemTime>>,
+    /// Set once the records with files of their own are indexed too.
+    index_completion: OnceLock<()>,
     is_read_only: AtomicBool,
-    read_permits: Semaphore,
-    write_permits: Semaphore,
-    /// Closing a deleted file waits for the disk, so no file is deleted while a read has it open.
-    deletion_locks: [RwLock<()>; 256],
+    runtime: Handle,
 }
 
 impl DiskTier {
     pub fn open(
         directory: PathBuf,
         config: &CacheConfig,
-        source: Arc<dyn Source>,
-        memory: Arc<MemoryTier>,
+        is_owned: impl Fn(u64) -> bool + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
-        // Packs do not change the version: a build that knows none ignores them.
+        // An earlier release ignores the records that it does not know.
         check_format_version(&directory, "splitkey-edge-cache", 1)?;
+        let shard_count = (config.disk_size.0 / MIN_SHARD_SIZE).clamp(1, MAX_SHARD_COUNT);
+        let create_shard = |_| Index::new(config.disk_size.0 / shard_count, config.pooled_percent);
         let disk = Arc::new(Self {
-            index: Mutex::new(DiskIndex::new(config.disk_size.0, config.pooled_percent)),
-            packs: Packs::new(directory.join("packs")),
-            pack_queue: (config.disk_size.0 >= MIN_PACKED_DISK_SIZE).then(PackQueue::default),
-            open_files: quick_cache::sync::Cache::new(OPEN_FILE_COUNT),
-            directory,
-            source,
-            memory,
-            packs_indexed: SetOnce::new(),
-            is_index_complete: false.into(),
+            shards: (0..shard_count)
+                .map(create_shard)
+                .map(RwLock::new)
+                .collect(),
+            storage: Storage::new(directory),
+            write_queue: WriteQueue::new(config).into(),
+            trailers: quick_cache::sync::Cache::new(TRAILER_COUNT),
+            is_owned: Box::new(is_owned),
+            packs_listed_at: OnceLock::new(),
+            index_completion: OnceLock::new(),
             is_read_only: false.into(),
-            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
-            write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
-            deletion_locks: [const { RwLock::new(()) }; _],
+            runtime: Handle::current(),
         });
-        let (shards, weak_disk) = (fs::read_dir(&disk.directory)?, Arc::downgrade(&disk));
+        let scanned_disk = disk.clone();
         std::thread::Builder::new()
             .name("cache-scan".into())
-            .spawn(move || index_existing_files(shards, &weak_disk))?;
+            .spawn(move || scanned_disk.index_existing_records())?;
         Ok(disk)
     }
 
-    /// Does not block: under contention the hit is not recorded.
-    pub fn record_hit(&self, key: &FileKey) {
-        if !self.packs.record_hit(key.segment_id)
-            && let Some(index) = self.index.try_lock()
-        {
-            index.record_hit(key);
-        }
+    pub fn contains(&self, segment_id: u64) -> bool {
+        self.find_location(segment_id).is_some()
     }
 
-    pub fn contains(&self, key: &FileKey) -> bool {
-        self.packs.find_record(key.segment_id).is_some() || self.index.lock().contains(key)
+    /// Whether [`Self::read_chunk`] can succeed.
+    pub fn may_contain(&self, segment_id: u64) -> bool {
+        self.index_completion.get().is_none() || self.contains(segment_id)
+    }
+
+    pub fn record_hit(&self, segment_id: u64) {
+        self.get_shard(segment_id).read().record_hit(segment_id);
+    }
+
+    /// Returns chunk `index` of `segment`. Unless `may_wait`, reads only the page cache, and does not
+    /// determine whether a chunk is damaged or merely not resident.
+    pub fn read_chunk(
+        &self,
+        (segment, segment_id): (Segment, u64),
+        index: usize,
+        may_wait: bool,
+    ) -> Option<(Vec<u8>, Arc<Proof>)> {
+        if may_wait {
+            self.packs_listed_at.wait();
+        }
+        let is_index_complete = self.index_completion.get().is_some();
+        let location = self.find_location(segment_id).or_else(|| {
+            let get_length = || (segment.size() + Trailer::get_size(&segment)) as u32;
+            (!is_index_complete).then(|| Location::of_file(segment_id, get_length()))
+        })?;
+        let file = match self.storage.open_file(&location, may_wait) {
+            Ok(file) => file,
+            Err(error) => {
+                // Other errors, as for lack of descriptors, say nothing about the content.
+                if may_wait && error.kind() == ErrorKind::NotFound {
+                    self.discard_record(&location);
+                }
+                return None;
+            }
+        };
+        let stored = StoredSegment {
+            segment,
+            file: &file,
+            offset: location.offset.into(),
+            read_flags: if may_wait { 0 } else { libc::RWF_NOWAIT },
+        };
+        let result = self.read_stored_chunk(&stored, index);
+        // A record that has left the index was evicted during the read.
+        if let Err(error) = &result
+            && may_wait
+            && self.discard_record(&location)
+        {
+            tracing::warn!(blob = %segment.blob.hash, index = segment.index, %error, "discarding a cached segment");
+            METRICS.corrupt_segments.inc();
+        }
+        result.ok()
     }
 
     /// Waits for the disk.
-    pub fn remove_blob(&self, blob: BlobRef) {
-        futures::executor::block_on(self.packs_indexed.wait());
-        let _no_appends = self.flush_pack_queue();
-        for segment in Segment::list(blob) {
-            let key = FileKey::from_segment(&segment);
-            self.packs.erase_record(key.segment_id);
-            self.discard_file(key);
+    pub fn remove_segment(&self, segment_id: u64) {
+        self.index_completion.wait();
+        if let Some(location) = self.find_location(segment_id) {
+            self.discard_record(&location);
         }
     }
 
-    /// In a restart in place, the previous process appends to its packs until this one is ready.
-    /// Returns whether there were new records. Waits for the disk.
-    pub fn index_predecessor_packs(&self) -> bool {
-        futures::executor::block_on(self.packs_indexed.wait());
-        if self.is_read_only.load(Relaxed) {
-            return false;
-        }
-        let (pack_ids, has_new_records) = self.packs.index_foreign_packs();
-        (pack_ids.into_iter()).for_each(|pack_id| self.charge_file(FileKey::from_pack(pack_id)));
-        has_new_records
+    /// Indexes what the other process of a restart in place has written since the last call, and
+    /// returns whether there was anything. Waits for the disk.
+    pub fn index_foreign_records(&self) -> bool {
+        let mut listed_at = self.packs_listed_at.wait().lock();
+        let previous_time = std::mem::replace(&mut *listed_at, SystemTime::now());
+        self.storage.close_files();
+        self.index_packs(previous_time.min(*listed_at) - FILE_TIME_MARGIN)
     }
 
     pub fn stop_writing(&self) {
         self.is_read_only.store(true, Relaxed);
-        self.open_files.clear();
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only.load(Relaxed)
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.index.lock().get_used_bytes()
+        let shards = self.shards.iter();
+        shards.map(|shard| shard.read().get_used_bytes()).sum()
     }
 
-    fn discard_file(&self, key: FileKey) {
-        self.index.lock().remove(&key);
-        self.delete_file(&key);
-    }
-
-    fn delete_file(&self, key: &FileKey) {
-        let _guard = self.get_deletion_lock(key).write();
-        self.open_files.remove(key);
-        let _ = fs::remove_file(self.get_path(key));
-        METRICS.disk_used_bytes.set(self.get_used_bytes() as i64);
-    }
-
-    fn get_deletion_lock(&self, key: &FileKey) -> &RwLock<()> {
-        &self.deletion_locks[key.segment_id as usize % self.deletion_locks.len()]
-    }
-
-    fn get_path(&self, key: &FileKey) -> PathBuf {
-        let FileKey {
-            segment_id,
-            file_size,
-        } = key;
-        match key.get_pack_id() {
-            Some(pack_id) => self.packs.get_path(pack_id),
-            None => (self.directory).join(format!(
-                "{:02x}/{segment_id:016x}-{file_size}",
-                segment_id >> 56
-            )),
+    fn read_stored_chunk(
+        &self,
+        stored: &StoredSegment,
+        index: usize,
+    ) -> io::Result<(Vec<u8>, Arc<Proof>)> {
+        if stored.segment.size() <= CHUNK_SIZE {
+            return stored.read_only_chunk();
         }
+        let trailer = match self.trailers.get(&stored.segment) {
+            Some(trailer) => trailer,
+            None => {
+                let trailer = Arc::new(stored.read_trailer()?);
+                self.trailers.insert(stored.segment, trailer.clone());
+                trailer
+            }
+        };
+        Ok((stored.read_chunk(&trailer, index)?, trailer.proof.clone()))
     }
-}
 
-/// File names hold sizes, so the scan reads directories and the tables of packs, but no other inodes.
-fn index_existing_files(shards: fs::ReadDir, disk: &Weak<DiskTier>) -> Option<()> {
-    let (pack_ids, _) = disk.upgrade()?.packs.index_foreign_packs();
-    let _ = disk.upgrade()?.packs_indexed.set(());
-    let parse_key = |entry: fs::DirEntry| {
-        let name = entry.file_name();
-        let (segment_id, file_size) = name.to_str()?.split_once('-')?;
-        Some(FileKey {
-            segment_id: u64::from_str_radix(segment_id, 16).ok()?,
-            file_size: file_size.parse().ok().filter(|size| *size < PACK_SIZE)?,
-        })
-    };
-    let entries = shards
-        .flatten()
-        .filter_map(|shard| fs::read_dir(shard.path()).ok())
-        .flatten();
-    let file_keys = entries.flatten().filter_map(parse_key);
-    for key in pack_ids
-        .into_iter()
-        .map(FileKey::from_pack)
-        .chain(file_keys)
-    {
-        let disk = disk
-            .upgrade()
-            .filter(|disk| !disk.is_read_only.load(Relaxed))?;
-        disk.charge_file(key);
+    fn index_existing_records(&self) {
+        let start_time = SystemTime::now();
+        self.index_packs(SystemTime::UNIX_EPOCH);
+        let _ = self.packs_listed_at.set(start_time.into());
+        for location in self.storage.list_unpacked_records() {
+            self.insert_record(location, false);
+        }
+        METRICS.disk_used_bytes.set(self.get_used_bytes() as i64);
+        let _ = self.index_completion.set(());
     }
-    disk.upgrade()?.is_index_complete.store(true, Relaxed);
-    Some(())
+
+    fn index_packs(&self, min_time: SystemTime) -> bool {
+        let is_new =
+            |location: &Location| self.find_location(location.segment_id) != Some(*location);
+        let mut has_new_records = false;
+        for location in self.storage.list_foreign_records(min_time, is_new) {
+            self.insert_record(location, false);
+            has_new_records = true;
+        }
+        has_new_records
+    }
+
+    /// Indexes a record, and erases others to make room for it.
+    fn insert_record(&self, location: Location, is_only_copy: bool) {
+        let mut shard = self.get_shard(location.segment_id).write();
+        let replaced = shard.insert(location, is_only_copy);
+        let evicted = shard.evict_to(u64::MAX, &self.is_owned);
+        drop(shard);
+        self.erase_records(replaced.iter().chain(&evicted));
+    }
+
+    /// Returns whether the record was in the index, and has been erased.
+    fn discard_record(&self, location: &Location) -> bool {
+        let mut shard = self.get_shard(location.segment_id).write();
+        if shard.find_location(location.segment_id) != Some(*location) {
+            return false;
+        }
+        shard.remove(location.segment_id);
+        drop(shard);
+        METRICS.disk_used_bytes.set(self.get_used_bytes() as i64);
+        self.erase_records([location])
+    }
+
+    /// Returns false if the files belong to another process.
+    fn erase_records<'a>(&self, locations: impl IntoIterator<Item = &'a Location>) -> bool {
+        let is_writable = !self.is_read_only();
+        for location in locations.into_iter().filter(|_| is_writable) {
+            self.storage.erase_record(location);
+        }
+        is_writable
+    }
+
+    fn find_location(&self, segment_id: u64) -> Option<Location> {
+        self.get_shard(segment_id).read().find_location(segment_id)
+    }
+
+    fn get_shard(&self, segment_id: u64) -> &RwLock<Index> {
+        &self.shards[(segment_id >> 32) as u16 as usize % self.shards.len()]
+    }
 }

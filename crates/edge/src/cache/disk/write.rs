@@ -1,185 +1,152 @@
-//! Writes and evictions of the disk tier, on blocking threads.
+//! The disk tier's queue of writes, which blocking threads take in batches.
 
 use std::{
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    sync::Arc,
     time::Duration,
 };
 
-use parking_lot::{Mutex, MutexGuard};
-use splitkey_store::SEGMENT_SIZE;
+use bytes::Bytes;
+use splitkey_store::{Proof, SEGMENT_SIZE, Segment};
 
-use super::DiskTier;
-use crate::cache::{
-    Load,
-    disk_index::FileKey,
-    memory::Chunk,
-    metrics::METRICS,
-    pack::{PACK_SIZE, Record},
-    segment_file::Trailer,
-};
+use super::{DiskTier, record::Trailer};
+use crate::cache::{CacheConfig, metrics::METRICS};
 
-/// Bytes evicted when a write finds the file system full.
+/// Bytes evicted from each shard when a write finds the file system full.
 const FULL_DISK_EVICTION_SIZE: u64 = 4 * SEGMENT_SIZE;
-/// Small segments that arrive within this time share one hand-off and one write.
-const PACK_DELAY: Duration = Duration::from_millis(50);
-/// A fill that brings the queue to this size writes it at once, and holds its permit meanwhile.
-const MAX_QUEUED_SIZE: u32 = PACK_SIZE / 2;
+/// Segments that arrive within this time share one wake-up and one write.
+const BATCH_DELAY: Duration = Duration::from_millis(25);
+/// A writer takes about this much at a time. Another starts when twice this is queued per writer.
+const BATCH_SIZE: u64 = SEGMENT_SIZE;
+const MAX_WRITER_COUNT: u64 = 4;
+const MIN_QUEUE_CAPACITY: u64 = 64 << 20;
 
-#[derive(Default)]
-pub(super) struct PackQueue {
-    batch: Mutex<Batch>,
-    /// Held from taking a batch until it is indexed.
-    flush_lock: Mutex<()>,
+pub(in crate::cache) struct Write {
+    pub segment: Segment,
+    pub segment_id: u64,
+    /// All chunks of the segment.
+    pub chunks: Vec<Bytes>,
+    pub proof: Arc<Proof>,
+    /// No other edge is known to have the segment.
+    pub is_only_copy: bool,
+    /// Is told whether the segment is on disk.
+    pub report_result: Box<dyn FnOnce(bool) + Send>,
 }
 
-#[derive(Default)]
-struct Batch {
-    records: Vec<Record>,
-    chunks: Vec<Arc<Chunk>>,
-    size: u32,
+pub(super) struct WriteQueue {
+    writes: VecDeque<Write>,
+    size: u64,
+    /// A disk that is slower than the network loses writes, and delays no fill.
+    capacity: u64,
+    writer_count: u64,
+}
+
+impl WriteQueue {
+    pub fn new(config: &CacheConfig) -> Self {
+        Self {
+            writes: VecDeque::new(),
+            size: 0,
+            // Queued chunks are shared with the part of the memory tier that holds new ones.
+            capacity: (config.memory_size.0 / 4).max(MIN_QUEUE_CAPACITY),
+            writer_count: 0,
+        }
+    }
+
+    /// An empty batch ends its writer.
+    fn take_batch(&mut self) -> Vec<Write> {
+        let (mut batch, initial_size) = (Vec::new(), self.size);
+        while initial_size - self.size < BATCH_SIZE
+            && let Some(write) = self.writes.pop_front()
+        {
+            self.size -= write.segment.size();
+            batch.push(write);
+        }
+        self.writer_count -= u64::from(batch.is_empty());
+        batch
+    }
 }
 
 impl DiskTier {
-    /// Stores all `chunks` of one segment, a small one shortly after it returns. After a failure
-    /// the segment is only in memory.
-    pub async fn write_segment(self: &Arc<Self>, load: &Load, chunks: Vec<Arc<Chunk>>) {
-        if self.is_read_only.load(Relaxed) {
-            return;
+    /// Does not block.
+    pub fn queue_write(self: &Arc<Self>, write: Write) {
+        let mut queue = self.write_queue.lock();
+        if queue.size >= queue.capacity {
+            drop(queue);
+            self.report_error(&io::Error::other("the disk is slower than the fills"));
+            return (write.report_result)(false);
         }
-        let (disk, key, segment) = (self.clone(), load.file_key, load.segment());
-        let Some(queue) = self.pack_queue.as_ref().filter(|_| chunks.len() == 1) else {
-            let write = move || disk.write_file(key, &Trailer::encode(&segment, &chunks), &chunks);
-            return self.run_write(write).await;
-        };
-        let record = Record {
-            segment_id: key.segment_id,
-            is_owned: self.source.is_regional_owner(key.segment_id),
-            parts: [
-                chunks[0].data.clone(),
-                Trailer::encode(&segment, &chunks).into(),
-            ],
-        };
-        let (count, size) = {
-            let mut batch = queue.batch.lock();
-            batch.size += record.get_length();
-            batch.records.push(record);
-            batch.chunks.extend(chunks);
-            (batch.records.len(), batch.size)
-        };
-        let flush = async move {
-            let writer = disk.clone();
-            disk.run_write(move || drop(writer.flush_pack_queue()))
-                .await;
-        };
-        if size >= MAX_QUEUED_SIZE {
-            flush.await;
-        } else if count == 1 {
-            tokio::spawn(async move {
-                tokio::time::sleep(PACK_DELAY).await;
-                flush.await;
-            });
+        queue.size += write.segment.size();
+        queue.writes.push_back(write);
+        if queue.writer_count < MAX_WRITER_COUNT.min(queue.size.div_ceil(2 * BATCH_SIZE)) {
+            queue.writer_count += 1;
+            drop(queue);
+            let disk = self.clone();
+            self.runtime.spawn_blocking(move || disk.run_writer());
         }
     }
 
-    /// Appends the queued segments. No other batch is appended while the result is held.
-    pub(super) fn flush_pack_queue(&self) -> Option<MutexGuard<'_, ()>> {
-        let queue = self.pack_queue.as_ref()?;
-        let guard = queue.flush_lock.lock();
-        let batch = std::mem::take(&mut *queue.batch.lock());
-        if !self.is_read_only.load(Relaxed)
-            && self.try_write(|| self.append_records(&batch.records))
-        {
-            (batch.chunks.iter()).for_each(|chunk| self.memory.record_stored(chunk));
-        }
-        Some(guard)
-    }
-
-    /// Adds a file to the index, and evicts others to make room for it.
-    pub(super) fn charge_file(&self, key: FileKey) {
-        let evicted = self.index.lock().insert(key, &|key| self.is_owned(key));
-        self.evict_files(evicted);
-    }
-
-    async fn run_write(&self, write: impl FnOnce() + Send + 'static) {
-        let _permit = self.write_permits.acquire().await;
-        let _ = tokio::task::spawn_blocking(write).await;
-    }
-
-    fn write_file(&self, key: FileKey, trailer: &[u8], chunks: &[Arc<Chunk>]) {
-        self.charge_file(key);
-        let path = self.get_path(&key);
-        let is_written = self.try_write(|| {
-            let file = File::create(&path).or_else(|_| {
-                fs::create_dir_all(path.with_file_name(""))?;
-                File::create(&path)
-            })?;
-            // One write of 2 MiB would take a huge page, which a virtual machine is slow to provide.
-            let mut parts = chunks.iter().map(|chunk| &chunk.data[..]).chain([trailer]);
-            parts.try_for_each(|part| (&file).write_all(part))
-        });
-        // The key may have been evicted during the write.
-        if is_written && self.index.lock().contains(&key) {
-            chunks
-                .iter()
-                .for_each(|chunk| self.memory.record_stored(chunk));
-        } else {
-            self.discard_file(key);
+    fn run_writer(&self) {
+        self.packs_listed_at.wait();
+        loop {
+            let mut batch = self.write_queue.lock().take_batch();
+            if batch.is_empty() {
+                return;
+            }
+            if !self.is_read_only() {
+                self.write_batch(&mut batch);
+            }
+            for write in batch {
+                (write.report_result)(self.contains(write.segment_id));
+            }
+            if self.write_queue.lock().size < BATCH_SIZE {
+                std::thread::sleep(BATCH_DELAY);
+            }
         }
     }
 
-    fn append_records(&self, records: &[Record]) -> io::Result<()> {
-        let mut created_ids = Vec::new();
-        let result = self.packs.append_records(records, &mut created_ids);
-        (created_ids.into_iter()).for_each(|pack_id| self.charge_file(FileKey::from_pack(pack_id)));
-        result
-    }
-
-    /// Returns whether `write` succeeded, if necessary after making room on a full file system.
-    fn try_write(&self, write: impl Fn() -> io::Result<()>) -> bool {
-        let mut result = write();
+    fn write_batch(&self, batch: &mut [Write]) {
+        for write in &mut *batch {
+            let trailer = Trailer::encode(&write.segment, &write.chunks, &write.proof);
+            write.chunks.push(trailer.into());
+        }
+        let mut remaining = Vec::from_iter(&*batch);
+        remaining.retain(|write| !self.contains(write.segment_id));
+        let mut result = self.append_writes(&mut remaining);
         if let Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =
             result.as_ref().map_err(io::Error::kind)
         {
-            let evicted =
-                (self.index.lock()).free_space(FULL_DISK_EVICTION_SIZE, &|key| self.is_owned(key));
-            self.evict_files(evicted);
-            result = write();
-        }
-        if let Err(error) = &result {
-            METRICS.write_errors.inc();
-            let error_count = METRICS.write_errors.get();
-            if error_count.is_power_of_two() {
-                tracing::warn!(directory = %self.directory.display(), %error, error_count, "cannot write to the cache");
+            for shard in &self.shards {
+                let used_bytes = shard.read().get_used_bytes();
+                let max_size = used_bytes.saturating_sub(FULL_DISK_EVICTION_SIZE);
+                let evicted = shard.write().evict_to(max_size, &self.is_owned);
+                self.erase_records(&evicted);
             }
+            result = self.append_writes(&mut remaining);
         }
-        result.is_ok()
-    }
-
-    /// The index decides how many packs there are, but not which: the oldest of a class goes, and
-    /// its segments with a hit are appended again. That can evict further files.
-    fn evict_files(&self, mut keys: Vec<FileKey>) {
-        while let Some(key) = keys.pop() {
-            let Some(pack_id) = key.get_pack_id() else {
-                self.delete_file(&key);
-                continue;
-            };
-            let mut created_ids = Vec::new();
-            let delete_pack = |pack_id| self.delete_file(&FileKey::from_pack(pack_id));
-            self.packs
-                .recycle_oldest_pack(pack_id, delete_pack, &mut created_ids);
-            for key in created_ids.into_iter().map(FileKey::from_pack) {
-                keys.extend(self.index.lock().insert(key, &|key| self.is_owned(key)));
-            }
+        if let Err(error) = result {
+            remaining.iter().for_each(|_| self.report_error(&error));
         }
         METRICS.disk_used_bytes.set(self.get_used_bytes() as i64);
     }
 
-    fn is_owned(&self, key: &FileKey) -> bool {
-        match key.get_pack_id() {
-            Some(pack_id) => pack_id % 2 == 1,
-            None => self.source.is_regional_owner(key.segment_id),
+    /// Removes from `writes` those that it has stored.
+    fn append_writes(&self, writes: &mut Vec<&Write>) -> io::Result<()> {
+        while !writes.is_empty() {
+            let records = (writes.iter()).map(|write| (write.segment_id, &write.chunks[..]));
+            let locations = self.storage.append_records(&Vec::from_iter(records))?;
+            for (write, location) in writes.drain(..locations.len()).zip(locations) {
+                self.insert_record(location, write.is_only_copy);
+            }
+        }
+        Ok(())
+    }
+
+    fn report_error(&self, error: &io::Error) {
+        METRICS.write_errors.inc();
+        let (error_count, directory) = (METRICS.write_errors.get(), &self.storage.directory);
+        if error_count.is_power_of_two() {
+            tracing::warn!(directory = %directory.display(), %error, error_count, "cannot write to the cache");
         }
     }
 }

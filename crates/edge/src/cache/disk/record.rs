@@ -1,22 +1,23 @@
-//! The format of a segment on disk: its content, a checksum of each chunk, and its proof.
+//! A *record* is a segment on disk: its content, a checksum of each chunk, and its proof.
 
 use std::{
     fs::File,
-    io::{self, ErrorKind, IoSlice, Write},
+    io::{self, ErrorKind},
     os::fd::AsRawFd,
     sync::Arc,
 };
 
+use bytes::Bytes;
 use splitkey_store::{BlobRef, Proof, Segment};
 use twox_hash::XxHash3_64;
 
-use super::{CHUNK_SIZE, memory::Chunk};
+use crate::cache::CHUNK_SIZE;
 
 type Checksum = [u8; 8];
 
 /// What follows a segment's content.
 pub(super) struct Trailer {
-    pub segment: Segment,
+    segment: Segment,
     pub proof: Arc<Proof>,
     checksums: Vec<Checksum>,
 }
@@ -28,12 +29,12 @@ impl Trailer {
     }
 
     /// `chunks` are all those of `segment`.
-    pub fn encode(segment: &Segment, chunks: &[Arc<Chunk>]) -> Vec<u8> {
+    pub fn encode(segment: &Segment, chunks: &[Bytes], proof: &Proof) -> Vec<u8> {
         let offsets = segment.range().step_by(CHUNK_SIZE as usize);
         let mut trailer: Vec<_> = (chunks.iter().zip(offsets))
-            .flat_map(|(chunk, offset)| compute_checksum(segment.blob, offset, &chunk.data))
+            .flat_map(|(chunk, offset)| compute_checksum(segment.blob, offset, chunk))
             .collect();
-        trailer.extend_from_slice(&chunks[0].proof.encode(&segment.range()));
+        trailer.extend_from_slice(&proof.encode(&segment.range()));
         trailer
     }
 
@@ -109,16 +110,6 @@ impl StoredSegment<'_> {
         unsafe { data.set_len(length as usize) };
         Ok(data)
     }
-}
-
-pub(super) fn write_all_slices(mut file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {
-    while !slices.is_empty() {
-        match file.write_vectored(slices)? {
-            0 => return Err(ErrorKind::WriteZero.into()),
-            length => IoSlice::advance_slices(&mut slices, length),
-        }
-    }
-    Ok(())
 }
 
 fn get_checksums_size(segment: &Segment) -> usize {

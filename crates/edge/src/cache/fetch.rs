@@ -1,0 +1,223 @@
+//! Single flight: one [`Fetch`] per segment or excerpt serves all who lack its chunks. Does no I/O.
+
+use std::{sync::Arc, time::Instant};
+
+use parking_lot::Mutex;
+use splitkey_link::fill::{FillUnit, Layout};
+use splitkey_store::{Proof, SEGMENT_SIZE, Segment};
+use tokio::sync::{Notify, oneshot};
+
+use super::{
+    CHUNK_SIZE, FetchError,
+    memory::{Chunk, ChunkKey, MemoryTier, Provenance},
+    scheduler::Priority,
+};
+
+pub(super) const CHUNKS_PER_SEGMENT: u64 = SEGMENT_SIZE / CHUNK_SIZE;
+
+/// A chunk that a reader lacks.
+#[derive(Clone, Copy)]
+pub(super) struct ChunkRequest {
+    /// The segment of the chunk, or the excerpt of it that the reader needs.
+    pub unit: FillUnit,
+    /// Index in the blob.
+    pub index: u64,
+    pub priority: Priority,
+    /// A peer asks this edge as a gateway.
+    pub is_marked: bool,
+    /// The delivery holds the chunk. Otherwise the reader looks it up again, so that a reader whose
+    /// client has stalled holds no memory outside the tier's limit.
+    pub pins_chunk: bool,
+}
+
+impl ChunkRequest {
+    /// Returns the key of the chunk, and that of the excerpt if one would do.
+    pub fn list_keys(&self) -> impl Iterator<Item = ChunkKey> + use<> {
+        let whole = ChunkKey::new(self.unit.segment().into(), self.index * CHUNK_SIZE);
+        let excerpt =
+            (self.unit.is_excerpt()).then(|| ChunkKey::new(self.unit, self.unit.range().start));
+        std::iter::once(whole).chain(excerpt)
+    }
+}
+
+pub(super) type DeliveryResult = Result<Option<Arc<Chunk>>, FetchError>;
+/// Completes when the requested chunk is in memory. Dropping it withdraws the request.
+pub(super) type Delivery = oneshot::Receiver<DeliveryResult>;
+
+struct OpenRequest {
+    /// Index in the fetch's unit.
+    chunk_index: usize,
+    priority: Priority,
+    pins_chunk: bool,
+    created_at: Instant,
+    sender: oneshot::Sender<DeliveryResult>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Stage {
+    #[default]
+    ReadingDisk,
+    Queued(Priority),
+    /// The fill has started, or the fetch has ended without one.
+    Dequeued,
+}
+
+#[derive(Default)]
+pub(super) struct FetchState {
+    pub stage: Stage,
+    pub chunks: [Option<Arc<Chunk>>; CHUNKS_PER_SEGMENT as usize],
+    /// Oldest first.
+    requests: Vec<OpenRequest>,
+    is_marked: bool,
+    holder_name: Option<Arc<str>>,
+}
+
+impl FetchState {
+    /// Returns `None` if all requests have been served or withdrawn.
+    pub fn get_priority(&self) -> Option<Priority> {
+        Some(self.find_first_request()?.priority)
+    }
+
+    /// Returns the index in the unit of the chunk that is needed first.
+    pub fn get_awaited_index(&self) -> Option<usize> {
+        Some(self.find_first_request()?.chunk_index)
+    }
+
+    fn find_first_request(&self) -> Option<&OpenRequest> {
+        let requests = self.requests.iter();
+        (requests.filter(|request| !request.sender.is_closed()))
+            .min_by_key(|request| request.priority)
+    }
+}
+
+/// A segment or an excerpt on its way into memory. Each chunk reaches its requesters as soon as it is
+/// verified.
+pub struct Fetch {
+    unit: FillUnit,
+    segment_id: u64,
+    memory: Arc<MemoryTier>,
+    pub(super) state: Mutex<FetchState>,
+    route_change: Notify,
+    /// Signals that the content has arrived with its tags, so the fill can stop.
+    pub(super) push_signal: Notify,
+}
+
+impl Fetch {
+    pub(super) fn new(unit: FillUnit, memory: Arc<MemoryTier>) -> Arc<Self> {
+        Arc::new(Self {
+            unit,
+            segment_id: unit.segment().compute_id(),
+            memory,
+            state: Mutex::default(),
+            route_change: Notify::new(),
+            push_signal: Notify::new(),
+        })
+    }
+
+    pub fn unit(&self) -> FillUnit {
+        self.unit
+    }
+
+    pub fn segment(&self) -> Segment {
+        self.unit.segment()
+    }
+
+    pub fn segment_id(&self) -> u64 {
+        self.segment_id
+    }
+
+    /// Returns the layout that starts with the chunk that is needed first.
+    pub fn get_layout(&self) -> Layout {
+        Layout {
+            unit: self.unit,
+            first_chunk_index: self.state.lock().get_awaited_index().unwrap_or(0) as u8,
+        }
+    }
+
+    /// Returns since when the client or peer that has waited longest for a chunk has been waiting.
+    pub fn get_wait_start(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        let request = state.find_first_request()?;
+        (request.priority == Priority::Waiter).then_some(request.created_at)
+    }
+
+    /// Whether a peer has asked this edge for the unit as a gateway.
+    pub fn is_marked(&self) -> bool {
+        self.state.lock().is_marked
+    }
+
+    /// Returns the name of the edge that has received the segment with its tags, once.
+    pub fn take_holder_name(&self) -> Option<Arc<str>> {
+        self.state.lock().holder_name.take()
+    }
+
+    pub fn set_holder_name(&self, name: Arc<str>) {
+        self.state.lock().holder_name = Some(name);
+        self.route_change.notify_one();
+    }
+
+    /// Returns when the fetch may have been marked or been given a holder.
+    pub async fn wait_for_route_change(&self) {
+        self.route_change.notified().await;
+    }
+
+    pub(super) fn add_request(&self, request: ChunkRequest) -> Delivery {
+        let chunk_index = match self.unit.is_excerpt() {
+            true => 0,
+            false => (request.index % CHUNKS_PER_SEGMENT) as usize,
+        };
+        let (sender, delivery) = oneshot::channel();
+        let mut state = self.state.lock();
+        if let Some(chunk) = &state.chunks[chunk_index] {
+            let _ = sender.send(Ok(request.pins_chunk.then(|| chunk.clone())));
+            return delivery;
+        }
+        if request.is_marked && !std::mem::replace(&mut state.is_marked, true) {
+            self.route_change.notify_one();
+        }
+        if state.requests.len() == state.requests.capacity() {
+            state.requests.retain(|request| !request.sender.is_closed());
+        }
+        state.requests.push(OpenRequest {
+            chunk_index,
+            priority: request.priority,
+            pins_chunk: request.pins_chunk,
+            created_at: Instant::now(),
+            sender,
+        });
+        delivery
+    }
+
+    /// Adds the chunk at the blob offset `start`, which the caller has verified, to the memory
+    /// tier, and serves the requests for it.
+    pub(super) fn publish_chunk(
+        &self,
+        start: u64,
+        data: Vec<u8>,
+        proof: &Arc<Proof>,
+        provenance: Provenance,
+    ) {
+        let index = ((start - self.unit.range().start) / CHUNK_SIZE) as usize;
+        let mut state = self.state.lock();
+        if state.chunks[index].is_some() {
+            return;
+        }
+        let key = ChunkKey::new(self.unit, start);
+        let chunk = Chunk::new(key, data, proof.clone(), self.segment_id, provenance);
+        self.memory.insert_chunk(chunk.clone());
+        state.chunks[index] = Some(chunk.clone());
+        let served = (state.requests).extract_if(.., |request| request.chunk_index == index);
+        let served = Vec::from_iter(served);
+        drop(state);
+        for request in served {
+            let _ = (request.sender).send(Ok(request.pins_chunk.then(|| chunk.clone())));
+        }
+    }
+
+    pub(super) fn fail_requests(&self, error: &FetchError) {
+        let requests = std::mem::take(&mut self.state.lock().requests);
+        for request in requests {
+            let _ = request.sender.send(Err(error.clone()));
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Takes each [`Fetch`] through its stages: the disk, the scheduler's queue, the source and the write.
+
+use std::{collections::hash_map::Entry, sync::Arc};
+
+use splitkey_link::fill::{FillUnit, Layout};
+use splitkey_store::{Proof, SEGMENT_SIZE, Segment};
+
+use super::{
+    CHUNK_SIZE, Cache, Fetch,
+    disk::Write,
+    fetch::{ChunkRequest, Delivery, Stage},
+    memory::{Chunk, Provenance},
+    scheduler::Priority,
+};
+
+/// Once its excerpts add up to this fraction of a segment, the whole segment is filled and stored.
+/// Fill is then at most 1.25 times the segment, and 5 times the groups that were requested.
+const EXCERPT_FRACTION_DIVISOR: u64 = 4;
+
+/// A source's next hop, and whether the transfer is a bulk one.
+pub(super) type Hop = (u64, bool);
+
+/// A started fill's part of its hop's budget.
+struct Charge {
+    cache: Cache,
+    hop: Hop,
+    size: u64,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        (self.cache.0.scheduler.lock()).release_budget(self.hop, self.size);
+    }
+}
+
+impl Charge {
+    fn start_next_fills(self) {
+        let (cache, hop) = (self.cache.clone(), self.hop);
+        drop(self);
+        cache.start_fills(hop);
+    }
+}
+
+impl Cache {
+    /// Caches a blob of one segment that an origin has sent with its tags. Does not block.
+    pub fn insert_pushed_blob(&self, content: &[u8]) {
+        if content.is_empty() || content.len() as u64 > SEGMENT_SIZE {
+            return;
+        }
+        let (blob, proof) = Proof::prove_content(content);
+        let (unit, proof) = (Segment::from_offset(blob, 0).into(), Arc::new(proof));
+        let fetch = (self.0.fetches.lock().entry(unit))
+            .or_insert_with(|| Fetch::new(unit, self.0.memory.clone()))
+            .clone();
+        for range in Layout::in_order(unit).list_chunks() {
+            let data = content[range.start as usize..range.end as usize].to_vec();
+            fetch.publish_chunk(range.start, data, &proof, Provenance::Fill);
+        }
+        self.0.source.handle_push(&fetch);
+        let stage = std::mem::replace(&mut fetch.state.lock().stage, Stage::Dequeued);
+        match stage {
+            Stage::Dequeued => fetch.push_signal.notify_one(),
+            _ => self.store_segment(fetch, true, None),
+        }
+    }
+
+    pub(super) fn peek_chunk(&self, request: ChunkRequest) -> Option<Arc<Chunk>> {
+        (request.list_keys()).find_map(|key| self.0.memory.peek_chunk(&key))
+    }
+
+    /// Joins or starts the fetch of a chunk. Returns `None` if the chunk is in memory.
+    pub(super) fn request_chunk(
+        &self,
+        request: ChunkRequest,
+        holder_name: Option<Arc<str>>,
+    ) -> Option<Delivery> {
+        let whole = FillUnit::from(request.unit.segment());
+        let mut fetches = self.0.fetches.lock();
+        if self.peek_chunk(request).is_some() {
+            return None;
+        }
+        let uses_excerpt = request.unit.is_excerpt()
+            && (fetches.contains_key(&request.unit)
+                || !fetches.contains_key(&whole) && self.try_charge_excerpt(request.unit));
+        let entry = fetches.entry(if uses_excerpt { request.unit } else { whole });
+        let is_new = matches!(entry, Entry::Vacant(_));
+        let create_fetch = |&unit: &FillUnit| Fetch::new(unit, self.0.memory.clone());
+        let fetch = entry.or_insert_with_key(create_fetch).clone();
+        let delivery = fetch.add_request(request);
+        drop(fetches);
+        if let Some(name) = holder_name {
+            fetch.set_holder_name(name);
+        }
+        if is_new && !uses_excerpt && self.0.disk.may_contain(fetch.segment_id()) {
+            let cache = self.clone();
+            (self.0.runtime).spawn_blocking(move || cache.read_from_disk(fetch));
+        } else {
+            let is_raised = |stage| matches!(stage, Stage::Queued(old) if request.priority < old);
+            if is_new || is_raised(fetch.state.lock().stage) {
+                self.enqueue_fill(fetch, request.priority);
+            }
+        }
+        Some(delivery)
+    }
+
+    /// Returns whether to fill `excerpt` instead of fetching its segment.
+    fn try_charge_excerpt(&self, excerpt: FillUnit) -> bool {
+        let (segment, lengths) = (excerpt.segment(), &self.0.excerpt_lengths);
+        let segment_id = segment.compute_id();
+        let length = lengths.get(&segment_id).unwrap_or(0) + excerpt.size();
+        let is_allowed = length <= segment.size() / EXCERPT_FRACTION_DIVISOR
+            && !self.0.disk.contains(segment_id);
+        if is_allowed {
+            lengths.insert(segment_id, length);
+        }
+        is_allowed
+    }
+
+    /// Reads the requested chunks, and queues a fill if one is missing. Waits for the disk.
+    fn read_from_disk(&self, fetch: Arc<Fetch>) {
+        let segment = fetch.segment();
+        while self.retain_if_requested(&fetch) {
+            let Some(index) = fetch.state.lock().get_awaited_index() else {
+                continue;
+            };
+            let chunk = (self.0.disk).read_chunk((segment, fetch.segment_id()), index, true);
+            let Some((data, proof)) = chunk else {
+                return self.enqueue_fill(fetch, Priority::Prefetch);
+            };
+            let start = segment.range().start + index as u64 * CHUNK_SIZE;
+            fetch.publish_chunk(start, data, &proof, Provenance::Disk);
+        }
+        self.0.takedowns.record_insertion(segment.blob);
+    }
+
+    /// Returns whether `fetch` has a request and has not been dequeued. Ends it if it has no request.
+    fn retain_if_requested(&self, fetch: &Fetch) -> bool {
+        // Requests join under the first lock.
+        let (mut fetches, mut state) = (self.0.fetches.lock(), fetch.state.lock());
+        if state.stage != Stage::Dequeued && state.get_priority().is_none() {
+            state.stage = Stage::Dequeued;
+            fetches.remove(&fetch.unit());
+        }
+        state.stage != Stage::Dequeued
+    }
+
+    /// Queues the fill at the priority of its most urgent request, and at least at `min_priority`.
+    fn enqueue_fill(&self, fetch: Arc<Fetch>, min_priority: Priority) {
+        let mut state = fetch.state.lock();
+        if state.stage == Stage::Dequeued {
+            return;
+        }
+        let priority = state.get_priority().unwrap_or(min_priority);
+        state.stage = Stage::Queued(priority);
+        drop(state);
+        let (hop, size) = (self.get_hop(&fetch), fetch.unit().size());
+        let mut scheduler = self.0.scheduler.lock();
+        scheduler.enqueue_fill(hop, priority, fetch, size);
+        scheduler.purge_queue(|fetch| self.retain_if_requested(fetch));
+        drop(scheduler);
+        self.start_fills(hop);
+    }
+
+    fn get_hop(&self, fetch: &Fetch) -> Hop {
+        (
+            self.0.source.get_next_hop(fetch),
+            fetch.unit().uses_bulk_connection(),
+        )
+    }
+
+    fn start_fills(&self, hop: Hop) {
+        let start_next_fill = || self.0.scheduler.lock().start_next_fill(hop);
+        while let Some(fetch) = start_next_fill() {
+            let charge = Charge {
+                cache: self.clone(),
+                hop,
+                size: fetch.unit().size(),
+            };
+            if !self.retain_if_requested(&fetch) {
+                continue;
+            }
+            // While the fill was queued, its node may have failed or left.
+            if self.get_hop(&fetch) != hop {
+                drop(charge);
+                self.enqueue_fill(fetch, Priority::Prefetch);
+                continue;
+            }
+            let stage = std::mem::replace(&mut fetch.state.lock().stage, Stage::Dequeued);
+            if let Stage::Queued(priority) = stage {
+                (self.0.runtime).spawn(self.clone().run_fill(fetch, priority, charge));
+            }
+        }
+    }
+
+    async fn run_fill(self, fetch: Arc<Fetch>, priority: Priority, charge: Charge) {
+        let result = tokio::select! {
+            biased;
+            () = fetch.push_signal.notified() => Ok(()),
+            result = self.0.source.fill_unit(fetch.clone()) => result,
+        };
+        // Nobody waits for a prefetch, so it proceeds at the disk's speed and loses no write.
+        if priority == Priority::Prefetch && result.is_ok() {
+            return self.store_segment(fetch, false, Some(charge));
+        }
+        charge.start_next_fills();
+        match result {
+            Ok(()) => self.store_segment(fetch, false, None),
+            Err(error) => {
+                self.end_fetch(&fetch);
+                fetch.fail_requests(&error);
+            }
+        }
+    }
+
+    /// The fetch serves its chunks until they are on disk.
+    fn store_segment(&self, fetch: Arc<Fetch>, is_only_copy: bool, charge: Option<Charge>) {
+        let chunks = Vec::from_iter(fetch.state.lock().chunks.iter().flatten().cloned());
+        let (cache, unit) = (self.clone(), fetch.unit());
+        let write = Write {
+            segment: unit.segment(),
+            segment_id: fetch.segment_id(),
+            chunks: chunks.iter().map(|chunk| chunk.data.clone()).collect(),
+            proof: chunks[0].proof.clone(),
+            is_only_copy,
+            report_result: Box::new(move |is_stored| {
+                for chunk in chunks.iter().filter(|_| is_stored) {
+                    cache.0.memory.record_stored(chunk);
+                }
+                cache.end_fetch(&fetch);
+                charge.into_iter().for_each(Charge::start_next_fills);
+            }),
+        };
+        let takedown = self.0.takedowns.find_takedown(unit.segment().blob);
+        if unit.is_excerpt() || takedown.is_some() {
+            (write.report_result)(false);
+        } else {
+            self.0.disk.queue_write(write);
+        }
+    }
+
+    fn end_fetch(&self, fetch: &Fetch) {
+        self.0.takedowns.record_insertion(fetch.segment().blob);
+        self.0.fetches.lock().remove(&fetch.unit());
+    }
+}
