@@ -18,10 +18,10 @@ use splitkey_harness::{
     http::{ResponseHead, format_request},
     tls::create_session,
 };
-use splitkey_link::frame::{EdgeFrame, OriginFrame, Splice};
-use splitkey_record::{ContentType, split_into_records};
+use splitkey_link::frame::{Attach, DescriptorId, EdgeFrame, OriginFrame, Splice};
+use splitkey_record::{CHUNK_LENGTH, ContentType, count_records, split_into_records};
 
-use crate::Run;
+use crate::{RESERVE_SECONDS, Run};
 
 /// The thresholds at which a real edge sends a credit early.
 const MIN_URGENT_CREDIT: u64 = 128 << 10;
@@ -60,6 +60,8 @@ pub struct Client {
     session: SslStream<Buffers>,
     mac_key: Option<hmac::Key>,
     next_sequence: u64,
+    /// With the sequence number and the file offset of its first record.
+    descriptor: Option<(DescriptorId, u64, u64)>,
     /// The file offset at which the next splice must start.
     next_offset: u64,
     received: u64,
@@ -101,6 +103,7 @@ impl Client {
             )?,
             mac_key: None,
             next_sequence: 1,
+            descriptor: None,
             received: 0,
             drained: 0,
             credited: 0,
@@ -117,6 +120,47 @@ impl Client {
 
     pub fn is_complete(&self) -> bool {
         self.next_offset == self.file.size && self.drained == self.received
+    }
+
+    pub fn sample_reserve(&self, run: &Run) {
+        let queued_length = (self.received - self.drained) as f64;
+        for (seconds, count) in RESERVE_SECONDS.iter().zip(&run.counters.reserve_samples) {
+            let needed_length = seconds * self.bytes_per_second.unwrap_or(f64::MAX);
+            count.fetch_add(
+                (queued_length >= needed_length || self.next_offset == self.file.size).into(),
+                Relaxed,
+            );
+        }
+    }
+
+    /// Keeps about a second of tags, and asks for the rest under `new_id`. Returns the ID in use.
+    pub fn attach_again(&mut self, new_id: u64, output: &mut Vec<u8>) -> u64 {
+        let Some((id, first_sequence, first_offset)) = self.descriptor else {
+            return self.id;
+        };
+        if self.next_offset == self.file.size {
+            return self.id;
+        }
+        let bytes_per_second = self.bytes_per_second.unwrap_or(0.0) as u64;
+        let drained_offset = self
+            .next_offset
+            .saturating_sub(self.received - self.drained);
+        let end_offset = self.next_offset;
+        self.next_offset = (drained_offset + bytes_per_second)
+            .next_multiple_of(CHUNK_LENGTH as u64)
+            .clamp(first_offset, self.next_offset);
+        self.next_sequence -= count_records(self.next_offset..end_offset);
+        let attach = Attach {
+            id,
+            record_index: self.next_sequence - first_sequence,
+            queued_length: self.next_offset - drained_offset,
+            bytes_per_second,
+            is_optional: false,
+        };
+        (self.received, self.drained, self.credited) = (attach.queued_length, 0, 0);
+        EdgeFrame::Detach.encode(std::mem::replace(&mut self.id, new_id), output);
+        EdgeFrame::Attach(attach).encode(new_id, output);
+        new_id
     }
 
     pub fn handle_frame(
@@ -160,6 +204,9 @@ impl Client {
                 self.received += plaintext.len() as u64;
             }
             OriginFrame::Splice(splice) => self.handle_splice(splice, run)?,
+            OriginFrame::Descriptor { id, .. } => {
+                self.descriptor = Some((id, self.next_sequence, self.next_offset));
+            }
             OriginFrame::Close(_) => self.has_failed = self.next_offset < self.file.size,
             _ => {}
         }

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 use splitkey_link::{
     ClientStream,
-    frame::{EdgeFrame, LINK_ID, OriginFrame},
+    frame::{EdgeFrame, LINK_ID, OriginFrame, VERSION_PING_FLAG},
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -45,6 +45,8 @@ pub async fn run_link(run: Arc<Run>, link_index: u64, mut stream: ClientStream) 
     let mut credit_time = start + CREDIT_INTERVAL.mul_f64(rand::random());
     let first_tick = start + TICK_INTERVAL.mul_f64(rand::random());
     let mut ticks = tokio::time::interval_at(first_tick.into(), TICK_INTERVAL);
+    let mut attach_time = arguments.attach_after.map(|delay| start + delay);
+    EdgeFrame::Ping(VERSION_PING_FLAG).encode(LINK_ID, &mut output);
     loop {
         let mut changed_ids = Vec::new();
         tokio::select! {
@@ -80,12 +82,19 @@ pub async fn run_link(run: Arc<Run>, link_index: u64, mut stream: ClientStream) 
                 clients.remove(&id);
             }
         }
+        if attach_time.take_if(|time| now >= *time).is_some() {
+            for (_, mut client) in std::mem::take(&mut clients) {
+                last_id += 1;
+                clients.insert(client.attach_again(last_id, &mut output), client);
+            }
+        }
         if now >= credit_time {
             credit_time = now + CREDIT_INTERVAL;
             EdgeFrame::Ping(0).encode(LINK_ID, &mut output);
-            clients
-                .values_mut()
-                .for_each(|client| client.send_credit(&mut output));
+            for client in clients.values_mut() {
+                client.send_credit(&mut output);
+                client.sample_reserve(&run);
+            }
         }
         for (_, index, has_random_offset) in waiting.extract_if(..=(now, u64::MAX, true), |_| true)
         {

@@ -71,6 +71,12 @@ struct Arguments {
     /// Length of the measurement
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Number of consecutive measurements
+    #[arg(long, default_value_t = 1)]
+    intervals: u32,
+    /// At this time every download discards all but a second of its tags and attaches again, as if its origin had died
+    #[arg(long, value_parser = humantime::parse_duration)]
+    attach_after: Option<Duration>,
     /// A local origin process whose CPU time and memory to report; repeatable
     #[arg(long)]
     origin_pid: Vec<u32>,
@@ -87,6 +93,8 @@ struct EdgeConfig {
     origins: Vec<Endpoint>,
 }
 
+const RESERVE_SECONDS: [f64; 3] = [0.0, 8.0, 60.0];
+
 #[derive(Default)]
 struct Counters {
     tagged_bytes: AtomicU64,
@@ -96,6 +104,8 @@ struct Counters {
     /// Connections that the origin refused, closed or answered with 503.
     failures: AtomicU64,
     longest_stall_milliseconds: AtomicU64,
+    /// Samples of downloads whose tags last for each of [`RESERVE_SECONDS`].
+    reserve_samples: [AtomicU64; RESERVE_SECONDS.len()],
 }
 
 /// What all links share.
@@ -154,6 +164,15 @@ fn read_usage(arguments: &Arguments) -> Result<Usage> {
 }
 
 async fn measure_run(run: &Run) -> Result<()> {
+    let idle = read_usage(&run.arguments)?;
+    tokio::time::sleep(run.arguments.warmup).await;
+    for _ in 0..run.arguments.intervals {
+        measure_interval(run, &idle).await?;
+    }
+    Ok(())
+}
+
+async fn measure_interval(run: &Run, idle: &Usage) -> Result<()> {
     let Run {
         arguments,
         counters,
@@ -170,10 +189,11 @@ async fn measure_run(run: &Run) -> Result<()> {
         ]
         .map(|counter| counter.swap(0, Relaxed) as f64)
     };
-    let idle = read_usage(arguments)?;
-    tokio::time::sleep(arguments.warmup).await;
+    let take_samples =
+        || (counters.reserve_samples.each_ref()).map(|count| count.swap(0, Relaxed) as f64);
     let start = read_usage(arguments)?;
     take_counters();
+    take_samples();
     tokio::time::sleep(arguments.duration).await;
     let end = read_usage(arguments)?;
     let [
@@ -189,6 +209,13 @@ async fn measure_run(run: &Run) -> Result<()> {
     println!("tags verified: {verified_tags}");
     println!("refused or closed connections: {failures}");
     println!("longest stall ms: {longest_stall}");
+    let samples = take_samples();
+    for (seconds, count) in RESERVE_SECONDS.iter().zip(samples).skip(1) {
+        println!(
+            "% with {seconds} s of tags: {:.1}",
+            100.0 * count / samples[0]
+        );
+    }
     println!("tagged GB/s: {:.2}", tagged / seconds / 1e9);
     println!("drained GB/s: {:.2}", drained / seconds / 1e9);
     println!(
