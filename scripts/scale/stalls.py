@@ -34,14 +34,19 @@ def write_interruptions(history: Path, output: Path) -> None:
             kind = "cut" if entry["head_time"] else "unanswered"
             intervals.append((kind, request, entry["error"][:60]))
         start, end = entry.get("stall", (0, 0))
-        if end - start > LONG_STALL_SECONDS * 10**6:
+        # The wait of a download that was never admitted is counted as its refusals.
+        if entry["status"] in (200, 206) and end - start > LONG_STALL_SECONDS * 10**6:
             phase = "in the body"
             if end <= (entry["head_time"] or end) + 1000:
                 phase = "before the head"
             elif end <= (entry["body_time"] or end) + 1000:
                 phase = "after the head"
             intervals.append(
-                ("stalled", (start, end), f"{phase} of attempt {entry['attempt']}")
+                (
+                    "stalled",
+                    (start, end),
+                    phase + (" of a retry" if entry["attempt"] else ""),
+                )
             )
         port = int(entry["address"].rpartition(":")[2])
         rows += [
