@@ -32,10 +32,10 @@ use splitkey_origin::{
 use splitkey_record::{
     ContentType, EncryptionKey, PlainRecord, RecordEncryptor, encrypt_records, split_into_records,
 };
-use splitkey_tagging::{DescriptorSender, Tagging};
+use splitkey_tagging::{DescriptorSender, Tagging, TaggingConfig};
 
 use crate::{
-    LARGE_FILE, SECOND, run_seeds,
+    LARGE_FILE, SECOND, run_seeds, run_seeds_with,
     site::{FILE_SIZES, Site},
 };
 
@@ -210,6 +210,20 @@ impl<'a> LyingEdge<'a> {
         self.send_frame(index, EdgeFrame::Credit { drained })
     }
 
+    fn send_invalid_record(&mut self, index: usize) -> Result<()> {
+        let record = [&[23, 3, 3, 0, 64][..], &[0; 64]].concat();
+        self.send_frame(index, EdgeFrame::ClientData(&record))
+    }
+
+    fn drain_connection(&mut self, index: usize) -> Result<()> {
+        while self.connections[index].close_reason.is_none() {
+            self.send_full_credit(index)?;
+            self.run_step(TICK)?;
+        }
+        ensure!(self.connections[index].close_reason == Some(CloseReason::Finished));
+        Ok(())
+    }
+
     fn flush_client(&mut self) -> Result<()> {
         let bytes = std::mem::take(&mut self.client.get_mut().output);
         self.send_frame(HOME, EdgeFrame::ClientData(&bytes))?;
@@ -224,6 +238,19 @@ impl<'a> LyingEdge<'a> {
 
     /// Returns the new connection's index.
     fn attach(
+        &mut self,
+        origin_index: usize,
+        link_index: usize,
+        record_index: u64,
+        queued_length: u64,
+    ) -> Result<usize> {
+        let index = self.send_attach(origin_index, link_index, record_index, queued_length)?;
+        self.run_step(Duration::ZERO)?;
+        Ok(index)
+    }
+
+    /// Like [`Self::attach`], and leaves the origin waiting for its barrier.
+    fn send_attach(
         &mut self,
         origin_index: usize,
         link_index: usize,
@@ -247,7 +274,6 @@ impl<'a> LyingEdge<'a> {
             is_optional: false,
         };
         self.send_frame(index, EdgeFrame::Attach(attach))?;
-        self.run_step(Duration::ZERO)?;
         Ok(index)
     }
 
@@ -445,10 +471,7 @@ impl<'a> LyingEdge<'a> {
             9 => self.send_frame(index, EdgeFrame::Detach)?,
             // On an open connection these cause a response, a fatal alert and close_notify.
             10 => self.send_request(claim as usize % FILE_SIZES.len(), &[])?,
-            11 => self.send_frame(
-                index,
-                EdgeFrame::ClientData(&[&[23, 3, 3, 0, 64][..], &[0; 64]].concat()),
-            )?,
+            11 => self.send_invalid_record(index)?,
             12 => self.send_frame(index, EdgeFrame::ClientEof)?,
             _ if origin_index < 2 => {
                 self.origins[origin_index] = self.create_origin(origin_index)?
@@ -523,10 +546,7 @@ fn no_claim_obtains_a_second_plaintext_for_a_sequence_number() -> Result<()> {
         }
 
         let index = edge.attach(2, OWN_LINK, 0, 0)?;
-        while edge.connections[index].close_reason.is_none() {
-            edge.send_full_credit(index)?;
-            edge.run_step(TICK)?;
-        }
+        edge.drain_connection(index)?;
         let response = edge.deliver_records()?;
         let (head, head_length) = ResponseHead::parse(&response)?.context("incomplete head")?;
         ensure!(
@@ -650,6 +670,75 @@ fn repeated_attaches_are_charged_as_handshakes() -> Result<()> {
         assert!((5..60).contains(&accepted_count), "{accepted_count}");
         edge.run_step(10 * SECOND)?;
         assert_eq!(edge.get_rejection(OWN_LINK, 0)?, None);
+        Ok(())
+    })
+}
+
+/// The home and the holders all tag up to close_notify, so every record is compared.
+#[test]
+fn drain_seals_a_running_response_after_earlier_ones_with_the_records_of_its_home() -> Result<()> {
+    let config = TaggingConfig {
+        outage_reserve: Duration::ZERO,
+        max_lookahead: "2 MiB".parse().unwrap(),
+        ..TaggingConfig::default()
+    };
+    run_seeds_with(config, 48, |site, seed| {
+        let mut edge = LyingEdge::connect(site, seed, AdmissionConfig::default())?;
+        for file_index in 0..seed as usize % 3 {
+            edge.send_request(file_index, &[])?;
+            for _ in 0..4 {
+                edge.run_step(TICK)?;
+                edge.send_full_credit(HOME)?;
+            }
+        }
+        // At or next to a boundary of records or chunks.
+        let [start, end] = [0, 20 << 18].map(|base: u64| {
+            let unit = [1 << 14, 1 << 18][edge.random.random_range(0..2)];
+            base + unit - 1 + edge.random.random_range(0..3)
+        });
+        let prefix = ["", "0-0,1000-9999,"][seed as usize / 2 % 2];
+        let range = format!("bytes={prefix}{start}-{}", end - 1);
+        edge.send_request(LARGE_FILE, &[("User-Agent", "zsync"), ("Range", &range)])?;
+        let mut drained = 0;
+        for _ in 0..edge.random.random_range(0..8) {
+            edge.run_step(TICK)?;
+            drained += edge.random.random_range(100_000..200_000);
+            drained = edge.connections[HOME].received_length.min(drained);
+            edge.send_frame(HOME, EdgeFrame::Credit { drained })?;
+        }
+        ensure!(edge.descriptor.is_none(), "sealed before the drain");
+        edge.origins[0].engine.start_drain();
+        edge.run_step(TICK)?;
+        let (_, first_sequence, record_count) = edge.descriptor.context("no descriptor")?;
+        edge.send_request(0, &[])?;
+
+        let random_index = edge.random.random_range(0..record_count);
+        let mut indexes = vec![HOME];
+        for record_index in [0, 1, random_index, record_count - 2, record_count - 1] {
+            indexes.push(edge.attach(1, OWN_LINK, record_index, 0)?);
+        }
+        for index in indexes {
+            edge.drain_connection(index)?;
+            ensure!(edge.connections[index].next_sequence == first_sequence + record_count);
+        }
+        edge.deliver_records().map(drop)
+    })
+}
+
+#[test]
+fn pending_attaches_do_not_keep_an_expired_descriptor() -> Result<()> {
+    run_seeds(1, |site, seed| {
+        let mut edge = LyingEdge::start_download(site, seed, AdmissionConfig::default())?;
+        edge.send_frame(HOME, EdgeFrame::Detach)?;
+        for _ in 0..90 {
+            edge.now += 60 * SECOND;
+            let index = edge.send_attach(1, OWN_LINK, 0, 1 << 40)?;
+            let table = edge.origins[1].tagging.get_descriptors();
+            table.advance_time(&Default::default(), edge.now);
+            edge.send_frame(index, EdgeFrame::Detach)?;
+            edge.run_step(Duration::ZERO)?;
+        }
+        assert_eq!(edge.count_holders(), 0);
         Ok(())
     })
 }

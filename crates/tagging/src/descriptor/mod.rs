@@ -258,6 +258,42 @@ mod tests {
     }
 
     #[test]
+    fn colluding_edges_leave_room_for_the_downloads_of_an_honest_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let table = DescriptorTable::new(BlobStore::open(directory.path()).unwrap());
+        let fill_share = |edge_name: &str, literal_length| {
+            let mut count = 0;
+            while table.has_room(edge_name) {
+                table.add_descriptor(create_descriptor(edge_name, literal_length), Instant::now());
+                count += 1;
+            }
+            count
+        };
+        for index in 0..50 {
+            fill_share(&format!("flood-{index}"), 32 << 20);
+        }
+        assert!(fill_share("honest", 0) > 4000);
+    }
+
+    #[test]
+    fn large_descriptors_travel_in_updates_of_bounded_size() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, now) = (BlobStore::open(directory.path()).unwrap(), Instant::now());
+        let [home, holder] = [(); 2].map(|()| DescriptorTable::new(store.clone()));
+        let mut sender = home.create_sender();
+        for _ in 0..100 {
+            home.add_descriptor(create_descriptor("edge", 100_000), now);
+        }
+        while let Some(update) = sender.create_update(now) {
+            assert!(postcard::to_vec(&update).unwrap().len() < 5 << 20);
+            if !sender.handle_reply(Some(holder.apply_update(update, now))) {
+                break;
+            }
+        }
+        assert_eq!(holder.count_descriptors(), 100);
+    }
+
+    #[test]
     fn receiver_gets_every_descriptor_after_lost_updates() {
         const COUNT: usize = 10_000;
         let directory = tempfile::tempdir().unwrap();

@@ -13,6 +13,9 @@ use super::{DescriptorTable, EncodedDescriptor, table::IDLE_TIMEOUT};
 
 /// Bounds the time for which one update locks a table to about 1 ms.
 const MAX_BATCH_SIZE: usize = 4096;
+/// An update takes no more descriptors once it has this many bytes. A multipart response's descriptor
+/// can have 100 kB, and a batch that always timed out would keep every later one from the receiver.
+const MAX_UPDATE_SIZE: u64 = 4 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) enum Change {
@@ -117,15 +120,16 @@ impl DescriptorSender {
                 Change::Ended(id) => update.ended_ids.push(id),
             }
         }
-        let requested = Vec::from_iter(self.missing_ids.drain(..).filter_map(|id| {
-            let entry = state.entries.get(&id)?;
-            Some((
-                id,
-                entry.descriptor.clone(),
-                entry.idle_deadline,
-                entry.expires_at,
-            ))
-        }));
+        let (mut requested, mut size) = (Vec::new(), 0);
+        while size < MAX_UPDATE_SIZE
+            && let Some(id) = self.missing_ids.pop()
+        {
+            if let Some(entry) = state.entries.get(&id) {
+                let descriptor = entry.descriptor.clone();
+                size += descriptor.estimate_memory();
+                requested.push((id, descriptor, entry.idle_deadline, entry.expires_at));
+            }
+        }
         drop(state);
         for (id, descriptor, idle_deadline, expires_at) in requested {
             update.offers.push(Offer {
@@ -145,9 +149,10 @@ impl DescriptorSender {
         let Some(reply) = reply else {
             // The receiver drops the descriptors whose end it misses after their idle timeout.
             (*outbox, self.receiver_id) = (Vec::new(), None);
+            self.missing_ids.clear();
             return false;
         };
-        self.missing_ids = reply.missing_ids;
+        self.missing_ids.extend(reply.missing_ids);
         if self.receiver_id.replace(reply.process_id) != Some(reply.process_id) {
             outbox.extend(state.entries.keys().copied().map(Change::Live));
         }

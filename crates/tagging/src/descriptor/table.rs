@@ -28,6 +28,9 @@ const MIN_BYTES_PER_SECOND: u64 = 4000;
 const MAX_MEMORY: u64 = 1 << 30;
 /// An edge gets another descriptor while it has less than the free memory divided by this.
 const EDGE_SHARE_DIVISOR: u64 = 4;
+/// Each edge may have this much even beyond [`MAX_MEMORY`], which colluding edges can use up. It is
+/// about 4,000 descriptors.
+const MIN_EDGE_MEMORY: u64 = 2 << 20;
 
 pub(super) struct Entry {
     pub descriptor: Arc<Descriptor>,
@@ -147,7 +150,8 @@ impl DescriptorTable {
     pub(crate) fn has_room(&self, edge_name: &str) -> bool {
         let state = self.0.state.lock();
         let edge_memory = state.memory_by_edge.get(edge_name).copied().unwrap_or(0);
-        edge_memory < MAX_MEMORY.saturating_sub(state.memory) / EDGE_SHARE_DIVISOR
+        let share = MAX_MEMORY.saturating_sub(state.memory) / EDGE_SHARE_DIVISOR;
+        edge_memory < share.max(MIN_EDGE_MEMORY)
     }
 
     /// Adds a descriptor of which this origin is the home.
@@ -170,7 +174,10 @@ impl DescriptorTable {
     /// Returns `None` unless this origin holds descriptor `id`, and it belongs to `edge_name`.
     pub fn find_descriptor(&self, id: DescriptorId, edge_name: &str) -> Option<DescriptorUse> {
         let mut state = self.0.state.lock();
-        let entry = state.entries.get_mut(&id)?;
+        let scanned_at = state.scanned_at;
+        // Overlapping attaches would otherwise keep an expired descriptor in use at every scan.
+        let entry =
+            (state.entries.get_mut(&id)).filter(|entry| scanned_at < Some(entry.expires_at))?;
         (*entry.descriptor.summary.edge_name == *edge_name).then(|| self.start_use(id, entry))
     }
 
@@ -208,7 +215,7 @@ impl DescriptorTable {
         state.scanned_at = Some(now);
         let (mut renewed_ids, mut expired_ids) = (Vec::new(), Vec::new());
         for (&id, entry) in &mut state.entries {
-            if entry.use_count == 0 && now >= entry.idle_deadline.min(entry.expires_at) {
+            if now >= entry.expires_at || entry.use_count == 0 && now >= entry.idle_deadline {
                 expired_ids.push(id);
             } else if entry.use_count > 0
                 && now + IDLE_TIMEOUT >= entry.idle_deadline + RENEWAL_INTERVAL
