@@ -407,8 +407,8 @@ fn takeover_puts_the_server_mac_key_only_in_the_memory_of_origins() -> Result<()
     for holder in holders {
         assert_eq!(search_memory(holder)?, ["the server MAC key"].into());
     }
-    for node in cluster.origins.iter().chain([edge]) {
-        assert_eq!(secrets.search(&read_files(&node.data_directory)), [].into());
-    }
+    // It has every node's data directory and log.
+    let files = read_files(&cluster.state_directory);
+    assert_eq!(secrets.search(&files), [].into());
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! Which responses get a descriptor, and what other origins do with it. No client resumes.
 
+mod real_clients;
+
 use std::{fs, process::Command};
 
 use anyhow::{Context, Result};
@@ -241,4 +243,30 @@ fn restarted_holders_keep_a_removed_file_for_its_download() -> Result<()> {
     }
     home.kill()?;
     finish_download(client)
+}
+
+#[test]
+fn removed_origin_gets_no_descriptor() -> Result<()> {
+    let cluster = start_cluster(create_options(4))?;
+    let (removed, members) = cluster.origins.split_last().context("no origins")?;
+    // Its process keeps running, with a valid certificate.
+    (cluster.create_admin_command("origins remove"))
+        .arg(&removed.name)
+        .run_checked()?;
+    let mut clients = Vec::new();
+    for count in 1..=3 {
+        wait_until("a member starts a download", || {
+            cluster.connect(0, Mode::Sha1).is_ok_and(|client| {
+                let client = clients.push_mut(client);
+                client.send_request("GET", "/image", &[]).is_ok()
+                    && client.read_head().is_ok_and(|head| head.status == 200)
+            })
+        })?;
+        wait_for_descriptors(members, count)?;
+    }
+    assert_eq!(
+        read_metric(removed, "splitkey_origin_descriptors"),
+        Some(0.0)
+    );
+    Ok(())
 }
