@@ -160,6 +160,31 @@ fn patterns_win_over_prefixes_and_content_fields_describe_only_files() {
 }
 
 #[test]
+fn change_of_root_counts_as_a_change_of_content() {
+    let mut state = create_state();
+    publish(&mut state, &["v1/changed"], b"earlier content");
+    publish(&mut state, &["v1/same", "v2/same", "v2/changed"], CONTENT);
+    apply_settings(&mut state, "roots.h = '/v1'");
+    let [listing, same, changed] =
+        ["/", "/same", "/changed"].map(|path| send(&state, "GET", path, &[]));
+    apply_settings(&mut state, "roots.h = '/v2'");
+    for (path, reply, expected_statuses) in [
+        ("/same", same, [206, 304]),
+        ("/changed", changed, [412, 200]),
+    ] {
+        let condition = format!(
+            "If-Modified-Since: {}",
+            reply.get_field("Last-Modified").unwrap()
+        );
+        let statuses =
+            ["Range: bytes=5-", &condition].map(|field| send(&state, "GET", path, &[field]).status);
+        assert_eq!(statuses, expected_statuses, "{path}");
+    }
+    let condition = format!("If-None-Match: {}", listing.get_field("ETag").unwrap());
+    assert_eq!(send(&state, "GET", "/", &[&condition]).status, 200);
+}
+
+#[test]
 fn most_specific_redirect_applies() {
     let state = create_state_with(
         "location = [
