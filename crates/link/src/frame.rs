@@ -210,6 +210,8 @@ pub enum OriginFrame<'a> {
     Load(OriginLoad),
     /// Version 2, link frame.
     Demand(OriginDemand),
+    /// Version 2, link frame: the whole content of a blob that no edge has, ahead of its `Splice`.
+    Blob(&'a [u8]),
     /// Version 2. The connection's later records, close_notify included, are those of descriptor
     /// `id` from index 0.
     Descriptor {
@@ -306,6 +308,10 @@ impl<'a> OriginFrame<'a> {
                     payload.put_slice(bytes);
                     0x81
                 }
+                Self::Blob(content) => {
+                    payload.put_slice(content);
+                    0x90
+                }
                 Self::KeyGrant { key, tag_length } => {
                     payload.put_slice(key);
                     payload.put_u8(tag_length);
@@ -374,6 +380,7 @@ impl<'a> OriginFrame<'a> {
         decode_frame(input, MAX_ORIGIN_PAYLOAD, |kind, payload| {
             Ok(match kind {
                 0x81 => Self::Raw(std::mem::take(payload)),
+                0x90 => Self::Blob(std::mem::take(payload)),
                 0x82 => Self::KeyGrant {
                     key: take_array(payload)?,
                     tag_length: payload.try_get_u8()?,

@@ -53,6 +53,8 @@ pub(crate) struct Metrics {
     pub connection_errors: IntCounterVec,
     pub mac_failures: IntCounterVec,
     pub dropped_log_bytes: IntCounter,
+    pub pushed_bytes: IntCounter,
+    pub sent_blobs: IntGauge,
     pub open_connections: IntGauge,
     pub open_links: IntGauge,
     pub descriptors: IntGauge,
@@ -105,6 +107,14 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         dropped_log_bytes: register_int_counter!(
             "splitkey_origin_access_log_dropped_bytes_total",
             "Bytes of access log lost to a slow or failing disk."
+        )?,
+        pushed_bytes: register_int_counter!(
+            "splitkey_origin_pushed_bytes_total",
+            "The part of fill that was sent with the tags of a blob's first request."
+        )?,
+        sent_blobs: register_int_gauge!(
+            "splitkey_origin_sent_blobs",
+            "Small blobs that have left this origin's site, and are not pushed again."
         )?,
         open_connections: register_int_gauge!(
             "splitkey_origin_open_connections",

@@ -120,7 +120,9 @@ impl OriginNode {
         splitkey_link::spawn_supervised(hashing);
         let evidence = Evidence::default();
         let ledger = Ledger::open(&config.data_directory, evidence.clone());
+        let sent_blobs = fill::SentBlobs::default();
         let dependencies = relay::Dependencies {
+            sent_blobs: sent_blobs.clone(),
             evidence: evidence.clone(),
             sha256_cache,
             certificates: certificates.clone(),
@@ -164,11 +166,22 @@ impl OriginNode {
         };
         let edge_routes = fleet
             .create_routes(admission.clone())
-            .merge(fill::router(store.clone(), admission, catalog.subscribe()))
+            .merge(fill::router(
+                store.clone(),
+                admission,
+                catalog.subscribe(),
+                sent_blobs.clone(),
+            ))
             .map_router(|router| operations::require_revocation_list(router, catalog.clone()));
         let routes = edge_routes
             .merge(catalog.router())
             .merge(descriptor_exchange.start(&catalog))
+            .merge(sent_blobs.start_exchange(
+                name.clone(),
+                config.region.clone(),
+                rpc::Client::new(credentials.clone()),
+                catalog.subscribe_cluster(),
+            ))
             .merge(reporter.start()?)
             .merge(operations::create_routes(
                 catalog.clone(),

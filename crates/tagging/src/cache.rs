@@ -104,6 +104,33 @@ impl ChunkCache {
         Some(skip_to_offset(chunk, offset))
     }
 
+    /// Blocks to read and verify all of a small blob at once, and caches its chunks for the tags.
+    pub fn load_blob(&self, blob: BlobRef) -> Result<Bytes, ReadError> {
+        let mut content = vec![0; blob.size as usize];
+        self.store.read_verified(blob, 0, &mut content)?;
+        Ok(self.insert_blob(blob, content.into()))
+    }
+
+    /// Like [`Self::load_blob`], but does not wait for the disk.
+    pub fn try_load_blob(&self, blob: BlobRef) -> Option<Bytes> {
+        let content = self.store.try_read_verified(blob, 0..blob.size)?;
+        Some(self.insert_blob(blob, content.into()))
+    }
+
+    fn insert_blob(&self, blob: BlobRef, content: Bytes) -> Bytes {
+        DISK_READ_BYTES.inc_by(blob.size);
+        for (index, chunk) in content.chunks(CHUNK_SIZE as usize).enumerate() {
+            self.charge_capacity(chunk);
+            // A slice would keep the memory of evicted chunks.
+            let chunk = match blob.size {
+                ..=CHUNK_SIZE => content.clone(),
+                _ => Bytes::copy_from_slice(chunk),
+            };
+            self.chunks.insert((blob, index as u64 * CHUNK_SIZE), chunk);
+        }
+        content
+    }
+
     fn charge_capacity(&self, chunk: &[u8]) {
         let weight = chunk.len() as u64 + ENTRY_OVERHEAD;
         (self.unused_capacity).update(Relaxed, Relaxed, |unused| unused.saturating_sub(weight));

@@ -1,5 +1,6 @@
 //! Peer fill, prefetch and the edge's self-repair, on real processes.
 
+mod push;
 mod takedowns;
 
 use std::{fs, io::Write, process::Command, time::Duration};

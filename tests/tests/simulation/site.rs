@@ -103,6 +103,7 @@ impl Site {
             ..self.tagging_config.clone()
         };
         Ok(Dependencies {
+            sent_blobs: Default::default(),
             sha256_cache: Sha256Cache::new(self.store.clone()).0,
             certificates: self.certificates.clone(),
             http: Default::default(),

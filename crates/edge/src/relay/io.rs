@@ -33,6 +33,9 @@ pub trait ContentSource {
     /// `range` limits read-ahead.
     fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Self::Reader;
 
+    /// Receives the whole content of a blob that an origin has sent unasked.
+    fn insert_pushed_blob(&self, _content: &[u8]) {}
+
     /// Starts loading the beginning of the range, which will be read after other ranges.
     fn prefetch(_reader: &mut Self::Reader) {}
 
@@ -49,6 +52,10 @@ impl ContentSource for Cache {
 
     fn open_reader(&self, blob: BlobRef, range: Range<u64>) -> Reader {
         Cache::open_reader(self, blob, range)
+    }
+
+    fn insert_pushed_blob(&self, content: &[u8]) {
+        Cache::insert_pushed_blob(self, content);
     }
 
     fn prefetch(reader: &mut Reader) {

@@ -167,6 +167,18 @@ impl EdgeShare {
         granted_length.unwrap_or(wire_length)
     }
 
+    /// Whether a blob of `length` bytes may join a link's `backlog_length` bytes now, as fill.
+    pub(crate) fn try_admit_push(
+        &self,
+        length: usize,
+        backlog_length: usize,
+        now: Instant,
+    ) -> bool {
+        (self
+            .update_uplink(|uplink, edge| uplink.try_admit_push(edge, length, backlog_length, now)))
+        .unwrap_or(true)
+    }
+
     /// Whether another slice of a passthrough body or listing may be produced now.
     pub(crate) fn may_send_body(&self, now: Instant) -> bool {
         (self.update_uplink(|uplink, _| uplink.may_send_body(now))).unwrap_or(true)

@@ -81,7 +81,7 @@ impl TokenBucket {
 #[derive(Default)]
 pub(super) struct EdgeUplink {
     usage: Usage,
-    /// Charged for handshakes that have not been sent yet.
+    /// Handshakes and pushes that have been admitted, but not sent yet.
     reserved_length: usize,
     next_urgent_time: Option<Instant>,
 }
@@ -151,6 +151,24 @@ impl Uplink {
         *remaining -= self.bucket.take(*remaining, false, now);
         let next_length = (*remaining as f64).min(self.bucket.burst / 6.0);
         Duration::from_secs_f64(next_length / self.bucket.rate)
+    }
+
+    /// Admits `length` bytes of fill to a link if they leave more tokens than waiting fills ever do.
+    /// The link takes the tokens when it sends, but the bytes do not count as relay traffic.
+    pub fn try_admit_push(
+        &mut self,
+        edge: &mut EdgeUplink,
+        length: usize,
+        backlog_length: usize,
+        now: Instant,
+    ) -> bool {
+        self.bucket.advance_to(now);
+        let is_admitted =
+            self.bucket.tokens - (length + backlog_length) as f64 > self.bucket.burst * 2.0 / 3.0;
+        if is_admitted {
+            edge.reserved_length += length;
+        }
+        is_admitted
     }
 
     pub fn may_send_body(&mut self, now: Instant) -> bool {

@@ -9,7 +9,7 @@ use splitkey_link::frame::{Attach, CloseReason, ConnectionId, OriginFrame};
 use splitkey_tagging::{DescriptorUse, StreamId, TagHandle};
 
 use super::{
-    Context, Ending, InputOffset, Need, RecordOutput, Transition, abort,
+    Context, Ending, InputOffset, LookupRequest, Need, RecordOutput, Transition, abort,
     outcomes::{count_outcome, release_descriptor},
     output::OutputLengths,
     transport::ALERT_LENGTH,
@@ -175,7 +175,10 @@ impl Attached {
                 self.phase = Phase::AwaitingBarrier;
                 Ok(Need::Barrier(InputOffset::default()))
             }
-            Phase::AwaitingLookup => Ok(Need::Lookup(self.descriptor.get_descriptor().get_blob())),
+            Phase::AwaitingLookup => Ok(Need::Lookup(vec![LookupRequest {
+                blob: self.descriptor.get_descriptor().get_blob(),
+                needs_content: false,
+            }])),
             Phase::Tagging(stream)
                 if emitted == queued
                     && (environment.is_draining

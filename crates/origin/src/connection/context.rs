@@ -20,6 +20,7 @@ use crate::{
     access_log::LogBuffer,
     admission::{ConnectionPermit, Controller, EdgeShare, LinkCommitment, Refusal, Work},
     evidence::{Evidence, Recorder},
+    fill::SentBlobs,
     metrics::{METRICS, ResponseCounts},
 };
 
@@ -113,6 +114,7 @@ pub(crate) struct Environment {
     pub site: Site,
     pub certificates: SiteCertificates,
     pub store: BlobStore,
+    pub sent_blobs: SentBlobs,
     pub sha256_cache: Sha256Cache,
     pub handle: TagHandle,
     pub token_signer: Arc<TokenSigner>,

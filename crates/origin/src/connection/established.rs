@@ -9,7 +9,6 @@ use std::{
 use splitkey_catalog::FreshState;
 use splitkey_http::{MAX_HEAD_LENGTH, Request, RequestError, Response};
 use splitkey_link::frame::{CloseReason, OriginFrame, PIPELINE_WINDOW};
-use splitkey_store::BlobRef;
 use splitkey_tagging::DescriptorUse;
 use splitkey_tls::ReadError;
 
@@ -45,7 +44,7 @@ pub(super) enum Phase {
     AwaitingBarrier,
     /// For the answer whether the store has `blob`. The requests before `end` keep their barrier.
     AwaitingLookup {
-        blob: BlobRef,
+        requests: Vec<super::LookupRequest>,
         state: Arc<FreshState>,
         end: InputOffset,
     },
@@ -245,7 +244,7 @@ impl Established {
         Ok(match &self.phase {
             Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
             Phase::Backlogged if self.has_pipeline_room() => Need::BodyTurn,
-            Phase::AwaitingLookup { blob, .. } => Need::Lookup(*blob),
+            Phase::AwaitingLookup { requests, .. } => Need::Lookup(requests.clone()),
             Phase::Deferred => Need::Delay,
             Phase::Measuring(_) => Need::BodyTurn,
             Phase::Sending(body) if body.is_ready(&self.transport) => Need::BodyTurn,

@@ -23,6 +23,8 @@ pub(crate) struct FrameQueue {
     urgent_length: usize,
     /// Indexed by `SentKind`.
     unsent_lengths: [usize; SentKind::COUNT],
+    /// The socket or the uplink cap has held frames back since the queue was last empty.
+    pub is_congested: bool,
 }
 
 impl FrameQueue {

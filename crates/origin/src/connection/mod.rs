@@ -14,6 +14,7 @@ mod input;
 mod outcomes;
 mod output;
 mod pipeline;
+mod push;
 mod requests;
 mod sealing;
 mod sha256_cache;
@@ -24,7 +25,6 @@ use std::{net::IpAddr, sync::Arc, time::Instant};
 
 use splitkey_catalog::FreshState;
 use splitkey_link::frame::{Attach, CloseReason, ConnectionId};
-use splitkey_store::BlobRef;
 use splitkey_tagging::DescriptorUse;
 
 pub use self::sha256_cache::Sha256Cache;
@@ -36,6 +36,7 @@ pub(crate) use self::{
     input::InputOffset,
     outcomes::Ending,
     output::RecordOutput,
+    push::{Lookup, LookupRequest},
     transport::Transport,
 };
 use crate::{admission::ConnectionPermit, metrics::METRICS};
@@ -44,14 +45,14 @@ use crate::{admission::ConnectionPermit, metrics::METRICS};
 pub(crate) type Transition<T = ()> = Result<T, CloseReason>;
 
 /// What a connection needs from its worker after a transition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Need {
     /// A frame, a tag, a timer tick, or something that it has already asked for.
     Event,
     /// A read barrier that begins from now on, for `complete_barrier` with this end of the input.
     Barrier(InputOffset),
-    /// Whether the store has the blob, for `complete_lookup`.
-    Lookup(BlobRef),
+    /// Whether the store has the blobs, for `complete_lookup`.
+    Lookup(Vec<LookupRequest>),
     /// A call of `run_handshake`.
     HandshakeTurn { is_first: bool },
     /// A call of `run_body`.
@@ -147,19 +148,12 @@ impl Connection {
         }
     }
 
-    pub fn complete_lookup(
-        &mut self,
-        blob: BlobRef,
-        is_present: bool,
-        context: &mut Context,
-    ) -> Transition {
+    pub fn complete_lookup(&mut self, lookups: &[Lookup], context: &mut Context) -> Transition {
         self.is_scheduled = false;
         match &mut self.state {
             State::Handshaking(_) => Ok(()),
-            State::Established(established) => {
-                established.complete_lookup(blob, is_present, context)
-            }
-            State::Attached(attached) => attached.complete_lookup(is_present, context),
+            State::Established(established) => established.complete_lookup(lookups, context),
+            State::Attached(attached) => attached.complete_lookup(lookups[0].is_present, context),
         }
     }
 

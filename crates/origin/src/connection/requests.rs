@@ -9,14 +9,15 @@ use splitkey_link::{
     digest::{BODY_HEADER, Part},
     fill::is_bulk,
 };
-use splitkey_store::{BlobRef, Segment};
+use splitkey_store::Segment;
 use splitkey_tagging::INLINE_LIMIT;
 use splitkey_tls::Mode;
 
 use super::{
-    Context, Established, InputOffset, Transition, abort,
+    Context, Established, InputOffset, Lookup, LookupRequest, Transition, abort,
     body::OriginBody,
     established::Phase,
+    push::add_pipelined_lookups,
     transport::Alert,
     unread::{HEAD_COST, estimate_cost},
 };
@@ -34,18 +35,11 @@ const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
 /// About what one call of `measure_slice` renders.
 const MEASURED_SLICE_LENGTH: u64 = 60 * 1024;
 
-/// The store's answer to a lookup.
-#[derive(Clone, Copy)]
-struct Lookup {
-    blob: BlobRef,
-    is_present: bool,
-}
-
 /// Why a response cannot start now.
 enum Obstacle {
     Refusal(Refusal),
     /// The store must be asked whether it has the blob.
-    UnknownBlob(BlobRef),
+    UnknownBlob(LookupRequest),
 }
 
 impl From<Refusal> for Obstacle {
@@ -66,22 +60,16 @@ impl Established {
         self.pending_barrier_count -= 1;
         // In any other phase, the requests take a new barrier when their turn comes.
         if matches!(self.phase, Phase::AwaitingBarrier) {
-            self.answer_requests(end, state, None, context);
+            self.answer_requests(end, state, &[], context);
         }
         Ok(())
     }
 
     /// Continues with the requests of the barrier that the lookup interrupted.
-    pub fn complete_lookup(
-        &mut self,
-        blob: BlobRef,
-        is_present: bool,
-        context: &mut Context,
-    ) -> Transition {
+    pub fn complete_lookup(&mut self, lookups: &[Lookup], context: &mut Context) -> Transition {
         match mem::replace(&mut self.phase, Phase::IDLE) {
             Phase::AwaitingLookup { state, end, .. } => {
-                let lookup = Lookup { blob, is_present };
-                self.answer_requests(end, Some(&state), Some(lookup), context);
+                self.answer_requests(end, Some(&state), lookups, context);
             }
             phase => self.phase = phase,
         }
@@ -92,7 +80,7 @@ impl Established {
         &mut self,
         end: InputOffset,
         state: Option<&Arc<FreshState>>,
-        lookup: Option<Lookup>,
+        lookups: &[Lookup],
         context: &mut Context,
     ) {
         self.phase = Phase::IDLE;
@@ -110,7 +98,8 @@ impl Established {
             };
             (self.requests.exemption).apply_to(&mut request, context.environment.site.get_config());
             // Closing makes the client's next request go to another origin or edge.
-            let is_last_request = offset + request.length == input.len();
+            let request_end = offset + request.length;
+            let is_last_request = request_end == input.len();
             if is_last_request && (context.peer.is_draining || state.is_none()) {
                 request.keep_alive = false;
             }
@@ -127,11 +116,19 @@ impl Established {
             if is_last_request {
                 self.prepare_sealing(&mut request, &response.body, context);
             }
-            match self.try_start_response(request, response, lookup, context) {
+            match self.try_start_response(request, response, lookups, context) {
                 Ok(consumed_length) => offset += consumed_length,
-                Err(blob) => {
-                    let state = state.clone();
-                    self.phase = Phase::AwaitingLookup { blob, state, end };
+                Err(lookup) => {
+                    let (mut requests, state) = (vec![lookup], state.clone());
+                    if lookup.needs_content {
+                        let rest = &input[request_end..covered_length];
+                        add_pipelined_lookups(&mut requests, rest, &state, context);
+                    }
+                    self.phase = Phase::AwaitingLookup {
+                        requests,
+                        state,
+                        end,
+                    };
                 }
             }
             if offset == covered_length || !self.can_start_response() {
@@ -163,7 +160,7 @@ impl Established {
         // The request stays in the input until its response starts, and a listing needs no lookup.
         let input = mem::take(&mut self.requests.bytes);
         let consumed_length = (Request::parse(&input).and_then(Result::ok)).and_then(|request| {
-            self.try_start_response(request, response, None, context)
+            self.try_start_response(request, response, &[], context)
                 .ok()
         });
         let Some(consumed_length) = consumed_length else {
@@ -221,9 +218,9 @@ impl Established {
         &mut self,
         mut request: Request,
         mut response: Response,
-        lookup: Option<Lookup>,
+        lookups: &[Lookup],
         context: &mut Context,
-    ) -> Result<usize, BlobRef> {
+    ) -> Result<usize, LookupRequest> {
         if let Body::Listing(listing) = &mut response.body
             && !listing.is_measured()
         {
@@ -237,7 +234,7 @@ impl Established {
         };
         let drained_length = self.transport.get_drained_length();
         let admission = if self.unread.try_reserve(estimate_cost(body), drained_length) {
-            self.admit_body(body, &mut request.keep_alive, lookup, context)
+            self.admit_body(body, &mut request.keep_alive, lookups, context)
         } else if self.unread.try_wait_for_credit() {
             self.phase = Phase::Backlogged;
             return Ok(0);
@@ -250,7 +247,7 @@ impl Established {
         });
         let permit = match admission {
             Ok(permit) => permit,
-            Err(Obstacle::UnknownBlob(blob)) => return Err(blob),
+            Err(Obstacle::UnknownBlob(lookup)) => return Err(lookup),
             Err(Obstacle::Refusal(refusal))
                 if context.now
                     < *self.deferred_since.get_or_insert(context.now)
@@ -292,7 +289,7 @@ impl Established {
         &self,
         body: &Body,
         keep_alive: &mut bool,
-        lookup: Option<Lookup>,
+        lookups: &[Lookup],
         context: &mut Context,
     ) -> Result<Option<BodyPermit>, Obstacle> {
         let Context {
@@ -350,11 +347,21 @@ impl Established {
         }
         if let Some(blob) = cold_blob {
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
-            match lookup.filter(|lookup| lookup.blob == blob) {
-                None => return Err(Obstacle::UnknownBlob(blob)),
+            match lookups.iter().find(|lookup| lookup.blob == blob) {
+                None => {
+                    let needs_content = mode == Mode::Split
+                        && length >= blob.size
+                        && peer.may_push(blob, environment);
+                    return Err(Obstacle::UnknownBlob(LookupRequest {
+                        blob,
+                        needs_content,
+                    }));
+                }
                 Some(lookup) if !lookup.is_present => return Err(Refusal::BlobUnavailable.into()),
-                Some(_) => environment.served_blobs.insert(blob, ()),
+                Some(lookup) if !is_sent_by_origin => peer.offer_blob(lookup, environment, *now),
+                Some(_) => {}
             }
+            environment.served_blobs.insert(blob, ());
         }
         let permit = is_sent_by_origin
             .then(|| self.client.admit_body(length, *now))

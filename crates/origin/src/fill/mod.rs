@@ -3,6 +3,7 @@
 mod gateways;
 mod prefetch;
 mod published;
+mod sent;
 
 use std::{
     collections::HashMap,
@@ -28,16 +29,16 @@ use splitkey_catalog::state::CatalogState;
 use splitkey_link::{
     PeerIdentity,
     fill::{
-        CHUNK_SIZE, FillUnit, Hedge, Layout, SEGMENT_ROUTE, SegmentPath, SegmentQuery,
-        hold_until_sent,
+        CHUNK_SIZE, FillUnit, HOLDER_HEADER, Hedge, Layout, SEGMENT_ROUTE, SegmentPath,
+        SegmentQuery, hold_until_sent,
     },
     rpc::Routes,
 };
 use splitkey_store::{BlobStore, ReadError, stream::get_encoded_size};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-pub use self::prefetch::prefetch;
-pub(crate) use self::published::PublishedBlobs;
+pub use self::{prefetch::prefetch, sent::SentBlobs};
+pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
 use crate::{
     admission::{Admission, EdgeShare},
     metrics::{SentKind, count_sent_bytes},
@@ -59,8 +60,9 @@ pub fn router(
     store: BlobStore,
     admission: Admission,
     states: watch::Receiver<Arc<CatalogState>>,
+    sent_blobs: SentBlobs,
 ) -> Routes {
-    let server = Server::new(store.clone(), admission.clone(), states);
+    let server = Server::new(store.clone(), admission.clone(), states, sent_blobs);
     crate::lease::create_routes(store, server.published.clone())
         .merge(gateways::create_routes(admission))
         .add_route(SEGMENT_ROUTE, get(serve_segment).with_state(server))
@@ -70,6 +72,7 @@ struct Server {
     store: BlobStore,
     admission: Admission,
     published: PublishedBlobs,
+    sent_blobs: SentBlobs,
     edges: Mutex<HashMap<Arc<str>, Arc<Edge>>>,
     /// The receivers of each queued or running transfer.
     transfers: Mutex<HashMap<FillUnit, Vec<Arc<Edge>>>>,
@@ -104,11 +107,13 @@ impl Server {
         store: BlobStore,
         admission: Admission,
         states: watch::Receiver<Arc<CatalogState>>,
+        sent_blobs: SentBlobs,
     ) -> Arc<Self> {
         Arc::new(Self {
             store,
             admission,
-            published: PublishedBlobs::new(states),
+            published: PublishedBlobs::new(states, sent_blobs.clone()),
+            sent_blobs,
             edges: Mutex::default(),
             transfers: Mutex::default(),
         })
@@ -241,6 +246,15 @@ async fn serve_segment(
     if !server.store.is_pinned(blob) && !server.published.contains(blob).await {
         return Err(StatusCode::NOT_FOUND);
     }
+    if is_pushable(blob) {
+        if headers.contains_key(HOLDER_HEADER)
+            && let Some(holder) = server.sent_blobs.find_holder(blob).await
+            && holder != peer.name
+        {
+            return Ok([(HOLDER_HEADER, &*holder)].into_response());
+        }
+        server.sent_blobs.record_fill(blob);
+    }
     if query
         .hedge
         .is_some_and(|hedge| server.is_redundant(&edge, unit, hedge))
@@ -275,7 +289,8 @@ async fn serve_segment(
         [(CONTENT_LENGTH, get_encoded_size(blob, range))],
         Layout::in_order(unit).to_headers(),
         Body::from_stream(body),
-    ))
+    )
+        .into_response())
 }
 
 #[cfg(test)]
@@ -299,6 +314,7 @@ mod tests {
             store,
             Admission::new(&config),
             watch::channel(Arc::default()).1,
+            SentBlobs::default(),
         )
     }
 

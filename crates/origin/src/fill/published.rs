@@ -15,8 +15,10 @@ use tokio::{
     time::timeout,
 };
 
+use super::SentBlobs;
+
 /// Shards keep the growth of a set of millions from blocking lookups.
-const SHARD_COUNT: usize = 256;
+pub(super) const SHARD_COUNT: usize = 256;
 /// Bounds how long an edge can obtain new leases on the blobs of an expired generation.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(10);
 
@@ -39,14 +41,8 @@ impl Fingerprints {
         Self(std::array::from_fn(|_| RwLock::default()))
     }
 
-    fn get_shard(&self, blob: BlobRef) -> &RwLock<FxHashSet<u64>> {
-        &self.0[usize::from(blob.hash.0[0])]
-    }
-
-    fn contains(&self, blob: BlobRef) -> bool {
-        self.get_shard(blob)
-            .read()
-            .contains(&compute_fingerprint(blob))
+    fn contains(&self, fingerprint: u64) -> bool {
+        (self.0[get_shard_index(fingerprint)].read()).contains(&fingerprint)
     }
 
     fn count_blobs(&self) -> usize {
@@ -56,14 +52,17 @@ impl Fingerprints {
     fn add_blobs(&self, state: &CatalogState, earlier: &CatalogState) {
         state.visit_retained_blobs(earlier, |blob| {
             let fingerprint = compute_fingerprint(blob);
-            self.get_shard(blob).write().insert(fingerprint);
+            self.0[get_shard_index(fingerprint)]
+                .write()
+                .insert(fingerprint);
         });
     }
 }
 
 impl PublishedBlobs {
     /// Indexes each new generation in the background, so that a lookup seldom has to wait.
-    pub fn new(mut states: watch::Receiver<Arc<CatalogState>>) -> Self {
+    /// Expired blobs leave `sent_blobs` too.
+    pub fn new(mut states: watch::Receiver<Arc<CatalogState>>, sent_blobs: SentBlobs) -> Self {
         let index = Arc::new(Index {
             states: states.clone(),
             fingerprints: ArcSwap::from_pointee(Fingerprints::new()),
@@ -84,7 +83,7 @@ impl PublishedBlobs {
                         && rebuilt_at.elapsed() >= EXPIRY_CHECK_INTERVAL)
                 {
                     if rebuild_at_count > 0 {
-                        index.remove_expired_blobs().await;
+                        index.remove_expired_blobs(sent_blobs.clone()).await;
                     }
                     rebuild_at_count = 2 * index.fingerprints.load().count_blobs().max(1);
                     (rebuilt_at, indexed_expiry_version) = (Instant::now(), expiry_version);
@@ -95,11 +94,12 @@ impl PublishedBlobs {
     }
 
     pub async fn contains(&self, blob: BlobRef) -> bool {
-        if self.0.fingerprints.load().contains(blob) {
+        let fingerprint = compute_fingerprint(blob);
+        if self.0.fingerprints.load().contains(fingerprint) {
             return true;
         }
         self.0.add_new_generations().await;
-        self.0.fingerprints.load().contains(blob)
+        self.0.fingerprints.load().contains(fingerprint)
     }
 }
 
@@ -128,7 +128,7 @@ impl Index {
     }
 
     /// Builds a new set without the lock, so that lookups of new blobs do not wait for it.
-    async fn remove_expired_blobs(self: &Arc<Self>) {
+    async fn remove_expired_blobs(self: &Arc<Self>, sent_blobs: SentBlobs) {
         let index = self.clone();
         let rebuild = move || {
             let replaced = index.fingerprints.load_full();
@@ -141,13 +141,20 @@ impl Index {
             // After a recovery, `indexed_state` does not descend from `state`.
             if Arc::ptr_eq(&replaced, &index.fingerprints.load()) {
                 fingerprints.add_blobs(&indexed_state, &state);
-                index.fingerprints.store(Arc::new(fingerprints));
+                let fingerprints = Arc::new(fingerprints);
+                index.fingerprints.store(fingerprints.clone());
+                drop(indexed_state);
+                sent_blobs.retain_fingerprints(|fingerprint| fingerprints.contains(fingerprint));
             }
         };
         let _ = tokio::task::spawn_blocking(rebuild).await;
     }
 }
 
-fn compute_fingerprint(blob: BlobRef) -> u64 {
+pub(super) fn compute_fingerprint(blob: BlobRef) -> u64 {
     Segment::from_offset(blob, 0).compute_id()
+}
+
+pub(super) fn get_shard_index(fingerprint: u64) -> usize {
+    (fingerprint >> 56) as usize % SHARD_COUNT
 }

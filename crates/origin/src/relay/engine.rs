@@ -18,7 +18,6 @@ use splitkey_link::{
         OriginLoad, SUCCESSOR_PONG, VERSION_PING_FLAG,
     },
 };
-use splitkey_store::BlobRef;
 
 use super::{
     Dependencies,
@@ -32,7 +31,8 @@ use crate::{
     access_log::LogBuffer,
     admission::{Admission, EdgeIndex, Queue, Stage, Work, count_items_ahead},
     connection::{
-        Connection, Context, Ending, Environment, Established, InputOffset, Need, Peer, Transition,
+        Connection, Context, Ending, Environment, Established, InputOffset, LookupRequest, Need,
+        Peer, Transition,
     },
     metrics::{METRICS, SentKind, add_link_overhead},
 };
@@ -74,7 +74,8 @@ pub struct Engine {
     next_batch: Vec<(ConnectionKey, InputOffset)>,
     /// Of the latest input.
     input_epoch: InputEpoch,
-    next_lookups: Vec<(ConnectionKey, BlobRef)>,
+    next_lookups: Vec<(ConnectionKey, Vec<LookupRequest>)>,
+    tagging: splitkey_tagging::Tagging,
     /// Links with queued handshakes or bodies, which take turns.
     scheduler: Scheduler,
     /// When the previous call of `run` began, if it left turns queued.
@@ -104,6 +105,7 @@ impl Engine {
                 site: Site::new(&dependencies.http)?,
                 certificates: dependencies.certificates.clone(),
                 store: dependencies.store.clone(),
+                sent_blobs: dependencies.sent_blobs.clone(),
                 sha256_cache: dependencies.sha256_cache.clone(),
                 handle: dependencies.tagging.create_handle(waker),
                 token_signer: dependencies.token_signer.clone(),
@@ -124,6 +126,7 @@ impl Engine {
             next_batch: Vec::new(),
             input_epoch: InputEpoch::default(),
             next_lookups: Vec::new(),
+            tagging: dependencies.tagging.clone(),
             scheduler: Scheduler::new(),
             saturated_at: None,
             backlog_sampled_at: now,
@@ -384,7 +387,7 @@ impl Engine {
         match need {
             Ok(Need::Event) => {}
             Ok(Need::Barrier(end)) => self.next_batch.push((key, end)),
-            Ok(Need::Lookup(blob)) => self.next_lookups.push((key, blob)),
+            Ok(Need::Lookup(requests)) => self.next_lookups.push((key, requests)),
             Ok(Need::HandshakeTurn { is_first }) => {
                 self.scheduler.add_handshake(link.get_edge_index());
                 if is_first {
@@ -447,14 +450,17 @@ impl Engine {
     pub fn take_lookup_batch(&mut self) -> Option<LookupBatch> {
         (!self.next_lookups.is_empty()).then(|| LookupBatch {
             store: self.environment.store.clone(),
-            lookups: mem::take(&mut self.next_lookups),
+            tagging: self.tagging.clone(),
+            lookups: (self.next_lookups.drain(..))
+                .map(|(key, requests)| (key, requests, Vec::new()))
+                .collect(),
         })
     }
 
     pub fn complete_lookups(&mut self, results: LookupResults, now: Instant) {
-        for (key, blob, is_present) in results.0 {
+        for (key, lookups) in results.0 {
             self.update(key, now, |connection, context| {
-                connection.complete_lookup(blob, is_present, context)
+                connection.complete_lookup(&lookups, context)
             });
         }
         self.environment.response_counts.flush();
@@ -696,10 +702,12 @@ impl Engine {
     ) -> usize {
         let link = &mut self.links[index];
         let length = link.peer.output.get_unsent().len().min(max_length);
+        link.peer.output.is_congested |= max_length == 0;
         if length > 0 {
             let wire_length = add_link_overhead(length);
             let urgent_length = add_link_overhead(link.peer.output.get_urgent_length());
             let granted_length = link.peer.share.take_uplink(wire_length, urgent_length, now);
+            link.peer.output.is_congested |= granted_length < wire_length;
             let overhead =
                 (add_link_overhead(granted_length) - granted_length).min(wire_length - length);
             let length = length.min(granted_length.saturating_sub(overhead));
@@ -710,6 +718,7 @@ impl Engine {
             link.has_room_for_bulk(),
             link.peer.output.get_unsent().len(),
         );
+        link.peer.output.is_congested &= remaining_length > 0;
         self.environment
             .handle
             .set_link_paused(link.peer.tag_link, !has_room);

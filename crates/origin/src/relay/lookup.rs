@@ -1,43 +1,84 @@
-//! Asks the store whether it has blobs. That needs system calls, so the engine only batches them.
+//! Asks the store whether it has blobs, and loads those that may be pushed. That needs system calls, so
+//! the engine only batches them.
 
-use splitkey_store::{BlobRef, BlobStore};
+use splitkey_store::BlobStore;
+use splitkey_tagging::Tagging;
 
 use super::engine::ConnectionKey;
+use crate::connection::{Lookup, LookupRequest};
+
+/// More in one batch show that the disk is overloaded. Their blobs are left to the taggers' loads,
+/// whose queue admission observes.
+const MAX_LOADING_CONNECTIONS: usize = 64;
 
 /// The connections that wait for a lookup.
 #[must_use]
 pub struct LookupBatch {
     pub(super) store: BlobStore,
-    pub(super) lookups: Vec<(ConnectionKey, BlobRef)>,
+    pub(super) tagging: Tagging,
+    /// Each connection's remaining requests, and the results of its others.
+    pub(super) lookups: Vec<(ConnectionKey, Vec<LookupRequest>, Vec<Lookup>)>,
 }
 
-/// For each lookup of a batch, whether the store has the blob.
 #[must_use]
-pub struct LookupResults(pub(super) Vec<(ConnectionKey, BlobRef, bool)>);
+pub struct LookupResults(pub(super) Vec<(ConnectionKey, Vec<Lookup>)>);
 
 impl LookupBatch {
-    /// Returns the results if the kernel's caches show that the store has every blob, and otherwise
-    /// the batch. Does not wait for the disk.
-    pub(super) fn try_run(self) -> Result<LookupResults, Self> {
-        if !(self.lookups.iter()).all(|(_, blob)| self.store.is_known_present(*blob)) {
-            return Err(self);
+    /// Returns the results that the kernel's caches give, and any other lookups. Does not wait for the
+    /// disk.
+    pub(super) fn try_run(mut self) -> (LookupResults, Option<Self>) {
+        for (index, (_, requests, results)) in self.lookups.iter_mut().enumerate() {
+            requests.retain_mut(
+                |LookupRequest {
+                     blob,
+                     needs_content,
+                 }| {
+                    *needs_content &= index < MAX_LOADING_CONNECTIONS;
+                    let content =
+                        needs_content.then(|| self.tagging.get_cache().try_load_blob(*blob));
+                    let is_present = (content.as_ref())
+                        .map_or_else(|| self.store.is_known_present(*blob), Option::is_some);
+                    results.extend(is_present.then(|| Lookup {
+                        blob: *blob,
+                        is_present,
+                        content: content.flatten(),
+                    }));
+                    !is_present
+                },
+            );
         }
-        let results = self
+        let finished = self
             .lookups
-            .into_iter()
-            .map(|(key, blob)| (key, blob, true));
-        Ok(LookupResults(results.collect()))
+            .extract_if(.., |(_, requests, _)| requests.is_empty());
+        let results = LookupResults(finished.map(|(key, _, results)| (key, results)).collect());
+        (results, (!self.lookups.is_empty()).then_some(self))
     }
 
     /// Blocks on the file system, and reports the missing blobs for repair.
     pub fn run(self) -> LookupResults {
-        let results = self.lookups.into_iter().map(|(key, blob)| {
-            let is_present = self.store.contains(blob);
+        let run_lookup = |LookupRequest {
+                              blob,
+                              needs_content,
+                          }| {
+            let content = needs_content.then(|| self.tagging.get_cache().load_blob(blob).ok());
+            let content = content.flatten();
+            let is_present = content.is_some() || self.store.contains(blob);
             if !is_present {
                 self.store.report_damage(blob);
             }
-            (key, blob, is_present)
-        });
+            Lookup {
+                blob,
+                is_present,
+                content,
+            }
+        };
+        let results = self
+            .lookups
+            .into_iter()
+            .map(|(key, requests, mut results)| {
+                results.extend(requests.into_iter().map(run_lookup));
+                (key, results)
+            });
         LookupResults(results.collect())
     }
 }

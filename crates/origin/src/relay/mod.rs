@@ -49,6 +49,7 @@ pub struct Dependencies {
     pub access_log: AccessLog,
     pub evidence: Evidence,
     pub store: BlobStore,
+    pub sent_blobs: crate::fill::SentBlobs,
     pub sha256_cache: Sha256Cache,
     pub tagging: Tagging,
     pub token_signer: Arc<TokenSigner>,

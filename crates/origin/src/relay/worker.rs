@@ -431,26 +431,21 @@ impl Worker {
 
     fn drive_lookups(&mut self, waker: &Waker, now: Instant) {
         loop {
+            // A batch fails only when the runtime shuts down.
+            while let Poll::Ready(Some(Ok(results))) =
+                (self.lookups).poll_next_unpin(&mut Context::from_waker(waker))
+            {
+                self.engine.complete_lookups(results, now);
+            }
             if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
                 && let Some(batch) = self.engine.take_lookup_batch()
             {
-                match batch.try_run() {
-                    Ok(results) => {
-                        self.engine.complete_lookups(results, now);
-                        continue;
-                    }
-                    Err(batch) => self
-                        .lookups
-                        .push(self.runtime.spawn_blocking(|| batch.run())),
-                }
-            }
-            // A batch fails only when the runtime shuts down.
-            match self
-                .lookups
-                .poll_next_unpin(&mut Context::from_waker(waker))
-            {
-                Poll::Ready(Some(Ok(results))) => self.engine.complete_lookups(results, now),
-                _ => return,
+                let (results, remainder) = batch.try_run();
+                self.engine.complete_lookups(results, now);
+                (self.lookups)
+                    .extend(remainder.map(|batch| self.runtime.spawn_blocking(|| batch.run())));
+            } else {
+                return;
             }
         }
     }

@@ -202,6 +202,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                         self.download_deadline = Some(now);
                     }
                 }
+                OriginFrame::Blob(content) => self.source.insert_pushed_blob(content),
                 // The frame crossed this edge's `Close`.
                 _ => {}
             }
@@ -243,6 +244,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             OriginFrame::Descriptor { .. }
             | OriginFrame::Attached
             | OriginFrame::Demand(_)
+            | OriginFrame::Blob(_)
             | OriginFrame::Status { .. }
             | OriginFrame::Pong(_)
             | OriginFrame::Load(_) => {

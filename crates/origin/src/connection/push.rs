@@ -1,0 +1,105 @@
+//! Sends a small blob ahead of its tags when no edge has it (journal/push.md).
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use splitkey_catalog::FreshState;
+use splitkey_http::{Body, Request};
+use splitkey_link::frame::{LINK_ID, OriginFrame, PIPELINE_WINDOW};
+use splitkey_store::BlobRef;
+
+use super::{Context, Environment, Peer};
+use crate::{
+    fill::is_pushable,
+    metrics::{METRICS, SentKind},
+};
+
+/// Bounds what the pushes of one turn add to the wait of the link's other frames.
+const MAX_BACKLOG: usize = 2 << 20;
+/// More than apt's pipeline depth.
+const MAX_PIPELINED_LOOKUPS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LookupRequest {
+    pub blob: BlobRef,
+    pub needs_content: bool,
+}
+
+/// The store's answer about one blob.
+pub(crate) struct Lookup {
+    pub blob: BlobRef,
+    pub is_present: bool,
+    /// Verified, if it was asked for.
+    pub content: Option<Bytes>,
+}
+
+/// Adds the blobs of the pipelined requests in `input` that may be pushed too, so that their disk reads
+/// overlap.
+pub(super) fn add_pipelined_lookups(
+    lookups: &mut Vec<LookupRequest>,
+    mut input: &[u8],
+    state: &FreshState,
+    context: &mut Context,
+) {
+    let mut total_size: u64 = lookups.iter().map(|lookup| lookup.blob.size).sum();
+    for _ in 0..MAX_PIPELINED_LOOKUPS {
+        let Some(Ok(request)) = Request::parse(input) else {
+            return;
+        };
+        input = &input[request.length..];
+        let body = context
+            .environment
+            .site
+            .create_response(&request, state)
+            .body;
+        total_size += body.get_length();
+        if total_size > PIPELINE_WINDOW || request.method != "GET" {
+            return;
+        }
+        if let Body::Blob(blob, _) = body
+            && body.get_length() >= blob.size
+            && context.peer.may_push(blob, context.environment)
+        {
+            lookups.push(LookupRequest {
+                blob,
+                needs_content: true,
+            });
+        }
+    }
+}
+
+impl Peer {
+    /// Whether the content of `blob` is worth loading for [`Self::offer_blob`].
+    pub(super) fn may_push(&self, blob: BlobRef, environment: &Environment) -> bool {
+        is_pushable(blob) && self.has_room_for_push() && !environment.sent_blobs.contains(blob)
+    }
+
+    /// Records that the edge needs the blob of `lookup`, and pushes it if that is possible and no other
+    /// edge has needed it. Otherwise the edge fills it.
+    pub(super) fn offer_blob(&mut self, lookup: &Lookup, environment: &Environment, now: Instant) {
+        let try_admit_push = || {
+            let (length, backlog_length) =
+                (lookup.blob.size as usize, self.output.get_unsent().len());
+            lookup.content.is_some()
+                && self.has_room_for_push()
+                && self.share.try_admit_push(length, backlog_length, now)
+        };
+        if is_pushable(lookup.blob)
+            && (environment.sent_blobs).record_blob(
+                lookup.blob,
+                &self.identity.name,
+                try_admit_push,
+            )
+            && let Some(content) = &lookup.content
+        {
+            (self.output).push(SentKind::Fill, LINK_ID, OriginFrame::Blob(content));
+            METRICS.pushed_bytes.inc_by(lookup.blob.size);
+        }
+    }
+
+    fn has_room_for_push(&self) -> bool {
+        self.link_version >= 2
+            && !self.output.is_congested
+            && self.output.get_unsent().len() < MAX_BACKLOG
+    }
+}
