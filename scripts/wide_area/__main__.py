@@ -1,12 +1,13 @@
 """Times real clients against splitkey and nginx across a wide-area network. It needs root.
 
 `emulate` does everything on this machine. For separate machines, run `prepare` once and copy the
-plan, the packages and the binaries to the same paths on each. Then run `start` on all machines at
-once, `round` on all at once for each index, and `stop`. The client's machine has the results.
+plan, the packages and the binaries to the same paths on each. For each round, run `start`, `round`
+and `stop`, each on all machines at once. The client's machine has the results.
 """
 
 import argparse
 import itertools
+import math
 import os
 import subprocess
 import sys
@@ -215,10 +216,13 @@ def run_emulation(arguments: argparse.Namespace, directory: Path) -> None:
         if any(process.wait() for process in processes):
             raise SystemExit(f"`{command}` failed: see {arguments.output_directory}")
 
-    run_on_all_machines("start")
-    network.set_limits(arguments.megabits_per_second, arguments.loss_percent)
     for index in range(arguments.rounds):
+        network.set_limits(math.inf, 0)
+        run_on_all_machines("start")
+        network.set_limits(arguments.megabits_per_second, arguments.loss_percent)
         run_on_all_machines("round", str(index))
+        # Origins remember which files they have sent, so each round needs new ones.
+        stop_servers(directory)
     print_report([results])
 
 

@@ -52,11 +52,11 @@ def fetch_byte_counts(plan: Plan, system: str) -> dict[str, float]:
             value
             for metrics in all_metrics
             for name, value in metrics.items()
-            if name.startswith(prefix)
+            if name.startswith(prefixes)
         )
-        for key, prefix in [
-            ("origin_bytes", "origin_sent_bytes_total"),
-            ("fill_bytes", "edge_fill_received_bytes_total"),
+        for key, prefixes in [
+            ("origin_bytes", ("origin_sent_bytes_total",)),
+            ("fill_bytes", ("edge_fill_received_bytes", "origin_pushed_bytes")),
         ]
     }
 
