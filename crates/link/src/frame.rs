@@ -36,6 +36,8 @@ pub const LOAD_PING_FLAG: u64 = 1 << 63;
 /// Set in the value of a `Ping` by an edge that understands the frames of version 2. The origin
 /// answers the first such ping with `Demand`.
 pub const VERSION_PING_FLAG: u64 = 1 << 62;
+/// Set in the value of a `Ping` on a wide-area link. The origin may answer with `Padding` too.
+pub const PADDING_PING_FLAG: u64 = 1 << 61;
 /// Version 1 is that of release 0.2.0, which closes a link on any frame of version 2.
 pub const LINK_VERSION: u8 = 2;
 
@@ -212,6 +214,8 @@ pub enum OriginFrame<'a> {
     Demand(OriginDemand),
     /// Version 2, link frame: the whole content of a blob that no edge has, ahead of its `Splice`.
     Blob(&'a [u8]),
+    /// Version 2, link frame: this many bytes, which the edge ignores.
+    Padding(usize),
     /// Version 2. The connection's later records, close_notify included, are those of descriptor
     /// `id` from index 0.
     Descriptor {
@@ -308,6 +312,10 @@ impl<'a> OriginFrame<'a> {
                     payload.put_slice(bytes);
                     0x81
                 }
+                Self::Padding(length) => {
+                    payload.put_bytes(0, length);
+                    0x91
+                }
                 Self::Blob(content) => {
                     payload.put_slice(content);
                     0x90
@@ -380,6 +388,7 @@ impl<'a> OriginFrame<'a> {
         decode_frame(input, MAX_ORIGIN_PAYLOAD, |kind, payload| {
             Ok(match kind {
                 0x81 => Self::Raw(std::mem::take(payload)),
+                0x91 => Self::Padding(std::mem::take(payload).len()),
                 0x90 => Self::Blob(std::mem::take(payload)),
                 0x82 => Self::KeyGrant {
                     key: take_array(payload)?,

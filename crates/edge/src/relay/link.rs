@@ -6,7 +6,8 @@
 use std::time::{Duration, Instant};
 
 use splitkey_link::frame::{
-    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, SUCCESSOR_PONG, VERSION_PING_FLAG,
+    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, PADDING_PING_FLAG, SUCCESSOR_PONG,
+    VERSION_PING_FLAG,
 };
 
 use super::{RelayConfig, selection::Candidate};
@@ -18,6 +19,9 @@ const IDLE_PING_DELAY: Duration = Duration::from_secs(5);
 const USED_PING_DELAY: Duration = Duration::from_secs(2);
 /// After this long without an answer, clients no longer wait for the link even if there is no other.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Beyond this round trip, slow start would noticeably delay a pushed blob.
+const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(15);
 
 /// A frame that arrives alone costs the origin a wake-up, which is more than serving a request.
 const MAX_FRAME_DELAY: Duration = Duration::from_millis(20);
@@ -238,7 +242,11 @@ impl Link {
     }
 
     fn send_ping(&mut self, now: Instant) {
-        self.last_ping = (self.last_ping.0 + 1, now);
+        // The first samples may include the wait for a busy origin that has just started.
+        let is_wide_area =
+            self.last_ping.0 as u32 > 2 && self.min_round_trip > Some(WIDE_AREA_ROUND_TRIP);
+        let flag = if is_wide_area { PADDING_PING_FLAG } else { 0 };
+        self.last_ping = ((self.last_ping.0 + 1) & !PADDING_PING_FLAG | flag, now);
         self.probe = Probe::PendingSince(now);
         self.has_unconfirmed_data = false;
         self.send(LINK_ID, EdgeFrame::Ping(self.last_ping.0));

@@ -15,7 +15,7 @@ use splitkey_link::{
     PeerIdentity,
     frame::{
         Attach, ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame,
-        OriginLoad, SUCCESSOR_PONG, VERSION_PING_FLAG,
+        OriginLoad, PADDING_PING_FLAG, SUCCESSOR_PONG, VERSION_PING_FLAG,
     },
 };
 
@@ -244,7 +244,10 @@ impl Engine {
                     link.announce_load(self.load, &self.environment.handle);
                     link.peer
                         .output
-                        .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value))
+                        .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value));
+                    if value & PADDING_PING_FLAG != 0 {
+                        link.send_padding(now);
+                    }
                 }
                 (EdgeFrame::Drain, _) => link.peer.is_draining = true,
                 (EdgeFrame::Open { client_address }, _) => {

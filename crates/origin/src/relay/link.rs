@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, VecDeque},
     num::NonZeroU8,
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -31,6 +32,9 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A smaller change of the utilization of the tag capacity is not announced.
 const MIN_UTILIZATION_CHANGE: f64 = 0.0005;
+
+/// Each `Padding` frame is twice as long as the last, as the congestion window is in slow start.
+const PADDING_LENGTHS: RangeInclusive<usize> = 16 << 10..=256 << 10;
 
 /// Why a link must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +74,7 @@ pub(super) struct Link {
     /// A past time, and how much of that time's backlog is still unsent.
     backlog_sample: (Instant, usize),
     accounted_memory: usize,
+    next_padding_length: usize,
 }
 
 impl Link {
@@ -90,6 +95,7 @@ impl Link {
             used_at: now,
             backlog_sample: (now, 0),
             accounted_memory: 0,
+            next_padding_length: *PADDING_LENGTHS.start(),
         }
     }
 
@@ -125,6 +131,18 @@ impl Link {
             return Err(LinkError::ReusedConnectionId(id));
         }
         Ok(())
+    }
+
+    /// Takes a new link through slow start with spare uplink capacity, so that pushes do not have to.
+    pub fn send_padding(&mut self, now: Instant) {
+        let (length, peer) = (self.next_padding_length, &mut self.peer);
+        if PADDING_LENGTHS.contains(&length)
+            && !peer.output.is_congested
+            && (peer.share).try_admit_push(length, peer.output.get_unsent().len(), now)
+        {
+            self.next_padding_length *= 2;
+            (peer.output).push(SentKind::Control, LINK_ID, OriginFrame::Padding(length));
+        }
     }
 
     pub fn get_edge_index(&self) -> EdgeIndex {

@@ -245,6 +245,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             | OriginFrame::Attached
             | OriginFrame::Demand(_)
             | OriginFrame::Blob(_)
+            | OriginFrame::Padding(_)
             | OriginFrame::Status { .. }
             | OriginFrame::Pong(_)
             | OriginFrame::Load(_) => {
