@@ -327,7 +327,8 @@ fn wait_until_peer_is_avoided(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn lying_peer_is_detected_and_costs_clients_nothing() -> Result<()> {
-    const FILE_SIZE: u64 = 1 << 20;
+    // Too large for a push, which would bypass the peer.
+    const FILE_SIZE: u64 = (1 << 20) + 1;
     let cluster = Cluster::start(1, 2)?;
     let faulty_edge = start_faulty_edge(&cluster)?;
     let content = Content::new("/substitute", 1).generate_bytes(0, FILE_SIZE as usize);

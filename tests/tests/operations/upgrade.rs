@@ -28,6 +28,12 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
         ("/omitted", "omitted"),
         ("/link", &image),
     ] {
+        // A range is not pushed, so the edge must find the content in its cache.
+        let headers = [("Range", "bytes=0-0"), ("User-Agent", "zsync")];
+        assert_eq!(
+            cluster.connect(0, Mode::Sha1)?.get(path, &headers)?.status,
+            206
+        );
         assert!(cluster.get(0, path)?.get_text() == expected, "{path}");
     }
     let read_filled_bytes = || {
@@ -60,8 +66,16 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
     cluster.publish_files(&[("/index", "third"), ("/pool/image", &image)])?;
     assert_released_validators_match(&cluster)?;
     run_admin("rollback 1")?;
+    let read_pushed_bytes = || {
+        anyhow::Ok(
+            cluster
+                .read_metrics()?
+                .sum("splitkey_origin_pushed_bytes_total"),
+        )
+    };
+    let pushed_bytes = read_pushed_bytes()?;
     assert_eq!(cluster.get(0, "/index")?.get_text(), "first");
-    assert!(read_filled_bytes()? > 0.0);
+    assert!(read_filled_bytes()? + read_pushed_bytes()? > pushed_bytes);
     // The first release must not open the upgraded catalog.
     let catalog_directory = cluster.origins[0].data_directory.join("catalog");
     let has_marker = |version| {
