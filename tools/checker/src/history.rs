@@ -29,8 +29,17 @@ pub enum Event {
         generation: u64,
         period: Range<u64>,
     },
-    /// Some nodes run release 0.1.0, whose `Cache-Control` has no `max-age=0`.
+    /// Some nodes run release 0.2.0, which neither orders settings nor guards a redirect's URL.
     PreviousRelease,
+    /// From this time on, no node runs the previous release.
+    Upgrade(u64),
+    SettingsWrite(SettingsWrite),
+    RedirectedRequest(Box<RedirectedRequest>),
+    /// A long download that had run for 10 s when one origin after another was killed.
+    TakeoverDownload {
+        size: u64,
+        exchange: Box<Exchange>,
+    },
     /// The first publish made this directory immutable. It ends with a slash.
     ImmutablePrefix(String),
     /// A publish that would give an immutable path other content.
@@ -83,7 +92,7 @@ pub struct FileVersion {
     pub hash: String,
 }
 
-/// One run of `splitkey publish`, `remove` or `rollback`.
+/// One run of `splitkey publish`, `remove`, `rollback` or `takedown`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub time: Range<u64>,
@@ -102,6 +111,26 @@ pub enum WriteOutcome {
     Rejected,
     /// Exit code 4, or the command was killed.
     Unknown,
+}
+
+/// One run of `splitkey settings`. Versions increase, and each is repeated until it is confirmed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettingsWrite {
+    pub time: Range<u64>,
+    /// The value of a header field that these settings add to every response.
+    pub version: u64,
+    /// The request path to which these settings redirect.
+    pub redirect_target: String,
+    pub is_confirmed: bool,
+}
+
+/// A request that a client repeated at the `Location` of its response, as `curl -L` does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RedirectedRequest {
+    /// The `ETag` of the client's copy of this URL, and the time at which it requested that copy.
+    pub copy: Option<(String, u64)>,
+    pub redirect: Exchange,
+    pub target: Option<Exchange>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +219,9 @@ pub struct Response {
     /// The `Content-Range` of each part of a multipart body, as far as it arrived.
     pub part_ranges: Vec<String>,
     pub retry_after: Option<u64>,
+    pub location: Option<String>,
+    /// See [`SettingsWrite::version`].
+    pub settings_version: Option<u64>,
     /// The server has sent a session ID or a ticket on this connection.
     pub is_session_resumable: bool,
     pub received_bytes: u64,

@@ -7,6 +7,7 @@ pub mod load;
 mod model;
 mod ordering;
 mod report;
+mod settings;
 
 use std::collections::{HashMap, HashSet};
 
@@ -25,6 +26,7 @@ pub fn check_history(history: &[Event]) -> Report {
     let write_order = ordering::check_writes(history, &model, &mut report);
     ordering::check_responses(history, &model, &write_order, &mut report);
     check_continuity(history, &mut report);
+    settings::check_settings(history, &model, &mut report);
 
     let mut session_values = HashSet::new();
     let mut previous_samples = HashMap::new();
@@ -36,12 +38,26 @@ pub fn check_history(history: &[Event]) -> Report {
             | Event::Expiry { .. }
             | Event::ImmutablePrefix(_)
             | Event::PreviousRelease
+            | Event::Upgrade(_)
+            | Event::SettingsWrite(_)
+            | Event::RedirectedRequest(_)
             | Event::Revocation { .. } => {}
             Event::ForbiddenWrite(write) => check_forbidden_write(write, &mut report),
             Event::ForeignGeneration(_) => report.add_count("generations of other publishers", 1),
             Event::Exchange(exchange) => {
                 check_exchange(exchange, &model, &mut report);
                 check_revocation(exchange, &model, &mut report);
+            }
+            Event::TakeoverDownload { size, exchange } => {
+                report.add_count("downloads that must outlive their origin", 1);
+                let received_bytes =
+                    (exchange.response.as_ref()).map(|response| response.received_bytes);
+                if exchange.failure.is_some() || received_bytes != Some(*size) {
+                    report.add_violation(
+                        Guarantee::Takeover,
+                        format!("expected {size} bytes: {exchange:?}"),
+                    );
+                }
             }
             Event::Session(session) => check_session(session, &mut session_values, &mut report),
             Event::Export { generation, hashes } => {
@@ -181,13 +197,10 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     } else {
         "no-cache, max-age=0"
     };
-    let is_previous_value = model.has_previous_release
-        && !is_immutable
-        && response.cache_control.as_deref() == Some("no-cache");
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
         && (response.last_modified.is_none()
-            || response.cache_control.as_deref() != Some(cache_control) && !is_previous_value)
+            || response.cache_control.as_deref() != Some(cache_control))
     {
         add_violation(
             Guarantee::Validators,

@@ -14,7 +14,6 @@ pub struct Model<'a> {
     pub foreign_generations: BTreeSet<u64>,
     /// The time of each edge's first confirmed revocation.
     pub revocation_times: HashMap<SocketAddr, u64>,
-    pub has_previous_release: bool,
     immutable_prefix: Option<&'a str>,
     /// For each request path, the generations that changed it.
     changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
@@ -31,7 +30,6 @@ impl<'a> Model<'a> {
                 Event::ForeignGeneration(generation) => {
                     model.foreign_generations.extend([generation])
                 }
-                Event::PreviousRelease => model.has_previous_release = true,
                 Event::ImmutablePrefix(ref prefix) => model.immutable_prefix = Some(prefix),
                 Event::Revocation { time, edge } => model.revocation_times.extend([(edge, time)]),
                 _ => {}

@@ -13,19 +13,19 @@ use crate::{Guarantee, Report};
 /// Microseconds for which libfaketime may keep an offset after its fault has ended.
 const CLOCK_RESET_DELAY: u64 = 2_000_000;
 
-/// The highest generation recorded up to each time.
+/// The highest generation, or version of the settings, recorded up to each time.
 #[derive(Clone, Default)]
-struct Timeline(BTreeMap<u64, u64>);
+pub struct Timeline(BTreeMap<u64, u64>);
 
 impl Timeline {
-    fn get_generation(&self, time: u64) -> u64 {
+    pub fn get_generation(&self, time: u64) -> u64 {
         self.0
             .range(..=time)
             .next_back()
             .map_or(0, |entry| *entry.1)
     }
 
-    fn record_generation(&mut self, time: u64, generation: u64) {
+    pub fn record_generation(&mut self, time: u64, generation: u64) {
         if generation > self.get_generation(time) {
             while let Some((&later_time, &later_generation)) = self.0.range(time..).next()
                 && later_generation <= generation
@@ -170,8 +170,7 @@ pub fn check_responses<'a>(
         let is_valid = if earlier.1 == later.1 {
             false
         } else if model.has_same_content(earlier.0, earlier.1, later.1) {
-            // Release 0.1.0 gives a restored path a new date.
-            earlier.2 == later.2 || model.has_previous_release && earlier.2 < later.2
+            earlier.2 == later.2
         } else {
             earlier.2 < later.2
         };

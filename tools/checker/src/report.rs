@@ -24,6 +24,9 @@ pub enum Guarantee {
     Refusals,
     Revocation,
     Recovery,
+    Settings,
+    Redirects,
+    Takeover,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -450,3 +450,74 @@ fn full_disk_may_cut_no_response() {
         assert_violations([fault, cut_read], expected);
     }
 }
+
+/// Version 1 of the settings is confirmed in 210..220, and version 2 in 300..400.
+fn create_settings_writes() -> impl Iterator<Item = Event> {
+    [(210..220, 1), (300..400, 2)]
+        .into_iter()
+        .map(|(time, version)| {
+            Event::SettingsWrite(SettingsWrite {
+                time,
+                version,
+                redirect_target: "pool/a".into(),
+                is_confirmed: true,
+            })
+        })
+}
+
+#[test]
+fn settings_never_go_back() {
+    for (reads, expected) in [
+        ([(310, 1), (320, 2)], &[][..]),
+        ([(310, 2), (320, 1)], &[Settings]),
+        ([(310, 1), (410, 1)], &[Settings]),
+        ([(250, 2), (410, 2)], &[Settings]),
+    ] {
+        let reads = reads.map(|(time, version)| {
+            create_edited_read(time, 2, |_, response| {
+                response.settings_version = Some(version)
+            })
+        });
+        assert_violations(create_settings_writes().chain(reads), expected);
+    }
+}
+
+#[test]
+fn redirect_resumes_and_validates_only_a_copy_of_its_target() {
+    let create_exchange = |status, location: &str| {
+        let Event::Exchange(exchange) = create_edited_read(500, 2, |_, response| {
+            (response.status, response.settings_version) = (status, Some(2));
+            response.location = Some(location.into());
+        }) else {
+            unreachable!()
+        };
+        *exchange
+    };
+    for (location, etag, status, expected) in [
+        ("/pool/a?query", "hash-2", 206, &[][..]),
+        ("/pool/a", "other", 200, &[]),
+        ("/pool/a", "other", 206, &[Redirects]),
+        ("/pool/a", "other", 304, &[Redirects]),
+        ("/pool/b", "hash-2", 200, &[Redirects]),
+    ] {
+        let request = RedirectedRequest {
+            copy: Some((etag.into(), 250)),
+            redirect: create_exchange(302, location),
+            target: Some(create_exchange(status, "")),
+        };
+        assert_violations(
+            create_settings_writes().chain([Event::RedirectedRequest(request.into())]),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn long_download_must_outlive_its_origin() {
+    for (size, expected) in [(SIZE, &[][..]), (2 * SIZE, &[Takeover])] {
+        let Event::Exchange(exchange) = create_read(500, 2) else {
+            unreachable!()
+        };
+        assert_violations([Event::TakeoverDownload { size, exchange }], expected);
+    }
+}

@@ -21,7 +21,7 @@ use splitkey_checker::{
     check_history,
     history::{Event, read_history},
 };
-use splitkey_harness::TIMEOUT;
+use splitkey_harness::{TIMEOUT, find_binary};
 use tokio::signal::unix::{SignalKind, signal};
 use workload::{Site, Workload, WorkloadOptions};
 
@@ -44,9 +44,6 @@ enum Arguments {
         /// Time under load, unless SIGTERM ends it earlier. All faults must end within it
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
-        /// Some nodes run release 0.1.0, at least at first
-        #[arg(long)]
-        previous_release: bool,
     },
     /// Publish random trees with symlinks, and compare the site with the file system
     Trees(tree_check::TreeOptions),
@@ -56,35 +53,40 @@ fn main() -> Result<()> {
     match Arguments::parse() {
         Arguments::Run { options, faults } => {
             enter_mount_namespace()?;
-            record_and_check(&options, faults.previous_binary.is_some(), |recorder| {
+            let binary = (faults.previous_binary.clone().filter(|_| faults.no_upgrade))
+                .map_or_else(|| find_binary("splitkey"), Ok)?;
+            let is_upgrade = faults.previous_binary.is_some() && !faults.no_upgrade;
+            record_and_check(&options, is_upgrade, |recorder| {
                 let machines = Machines::start(
                     faults.origins,
                     faults.edges + 1,
                     faults.regions,
-                    // By default light load goes to one origin, which would hide the others' answers.
-                    options.seed % 2 == 1 && faults.previous_binary.is_none(),
+                    &binary,
                     faults.previous_binary.as_deref(),
                     &options.output_directory,
                 )?;
-                Workload::new(&machines.describe_site(), recorder, TIMEOUT)?.record_history(
-                    &options,
-                    |is_stopped| {
-                        Injector::new(&machines, recorder, options.seed)
-                            .inject_faults(&faults, is_stopped)
-                    },
-                )
+                let site = machines.describe_site();
+                let workload = Workload::new(&site, recorder, binary, TIMEOUT)?;
+                workload.record_history(&options, |is_stopped| {
+                    Injector::new(&machines, recorder, &workload, options.seed)
+                        .inject_faults(&faults, is_stopped)
+                })
             })
         }
         Arguments::Record {
             options,
             site,
             duration,
-            previous_release,
         } => {
-            record_and_check(&options, previous_release, |recorder| {
+            record_and_check(&options, site.previous_release, |recorder| {
                 // A fault may last for the whole duration.
-                Workload::new(&site, recorder, duration + TIMEOUT)?
-                    .record_history(&options, |_| wait_for_sigterm(duration))
+                Workload::new(
+                    &site,
+                    recorder,
+                    find_binary("splitkey")?,
+                    duration + TIMEOUT,
+                )?
+                .record_history(&options, |_| wait_for_sigterm(duration))
             })
         }
         Arguments::Trees(options) => tree_check::check_random_trees(&options),

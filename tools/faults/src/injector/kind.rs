@@ -49,6 +49,10 @@ pub enum FaultKind {
     CorruptRunningEdgeDisk,
     /// With `revoke`, always of the same edge. Clients keep trying it
     RevokeEdge,
+    /// A follower's proposal of settings reaches the leader after later settings are confirmed
+    DelayAdminRequest,
+    /// One after another, during long downloads that must complete
+    KillOriginsInTurn,
 }
 
 use FaultKind::*;
@@ -70,7 +74,11 @@ impl FaultKind {
     pub fn is_procedure(self) -> bool {
         matches!(
             self,
-            RestartOriginsInTurn | RestartNodesInPlace | RestartAfterVoterChange
+            RestartOriginsInTurn
+                | RestartNodesInPlace
+                | RestartAfterVoterChange
+                | DelayAdminRequest
+                | KillOriginsInTurn
         )
     }
 

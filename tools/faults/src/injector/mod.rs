@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::ValueEnum;
 use kind::FaultKind::{self, *};
 use rand::prelude::*;
@@ -23,6 +23,7 @@ use crate::machines::{
     MAX_VOTER_COUNT, Machines, REGION_SIZE, clear_directory, corrupt_files, fill_disk, free_disk,
 };
 use crate::recorder::Recorder;
+use crate::workload::Workload;
 
 /// Exceeds `relay.link_timeout` and the silence after which an edge leaves the fleet.
 const LONG_FAULT_DURATION: Duration = Duration::from_secs(12);
@@ -38,9 +39,13 @@ pub struct InjectorOptions {
     /// Give each pair of origins a region, and so regional barriers
     #[arg(long)]
     pub regions: bool,
-    /// Start the nodes with this earlier build. A restart upgrades a node, but not origin-0 or edge-0
+    /// Start the nodes with this build of release 0.2.0. A restart upgrades a node other than origin-0
+    /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
     pub previous_binary: Option<PathBuf>,
+    /// Run only --previous-binary, and check it against the guarantees of this release
+    #[arg(long, requires = "previous_binary")]
+    pub no_upgrade: bool,
     /// Number of faults. Every kind occurs once before any repeats
     #[arg(long, default_value_t = 200)]
     faults: usize,
@@ -52,6 +57,7 @@ pub struct InjectorOptions {
 pub struct Injector<'a> {
     machines: &'a Machines,
     recorder: &'a Recorder,
+    workload: &'a Workload<'a>,
     /// Draws the schedule. Choices that depend on the cluster's state use forks of it.
     random: StdRng,
     /// Indexes of the nodes that this injector has stopped and not started again.
@@ -65,10 +71,16 @@ pub struct Injector<'a> {
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(machines: &'a Machines, recorder: &'a Recorder, seed: u64) -> Self {
+    pub fn new(
+        machines: &'a Machines,
+        recorder: &'a Recorder,
+        workload: &'a Workload,
+        seed: u64,
+    ) -> Self {
         Self {
             machines,
             recorder,
+            workload,
             random: StdRng::seed_from_u64(seed),
             stopped_indexes: (machines.origin_count..machines.cluster.origins.len()).collect(),
             suspension_times: HashMap::new(),
@@ -89,12 +101,6 @@ impl<'a> Injector<'a> {
             &options.kinds
         }
         .to_vec();
-        // Release 0.1.0 cannot hand over.
-        kinds.retain(|kind| *kind != RestartNodesInPlace || options.previous_binary.is_none());
-        ensure!(
-            !kinds.is_empty(),
-            "--kinds has no kind that --previous-binary allows"
-        );
         let shuffles = std::iter::repeat_with(|| {
             kinds.shuffle(&mut self.random);
             kinds.clone()
@@ -109,6 +115,9 @@ impl<'a> Injector<'a> {
                 );
             }
             self.run_round(&round)?;
+            if 2 * schedule.len() <= options.faults && self.machines.is_mixed() {
+                self.finish_upgrade()?;
+            }
         }
         self.wait_until_all_ready()
     }
@@ -219,6 +228,8 @@ impl<'a> Injector<'a> {
                 0..origin_count,
                 random.random_range(origin_count / 2 + 1..=origin_count),
             ),
+            // Without origin-0, the others would raise the catalog's format, and it could not return.
+            RemoveOrigin if self.machines.is_mixed() => (1..origin_count, 1),
             RevokeEdge => (revocable_index..node_count, 1),
             EmptyEdgeDisks => (
                 first_edge_index..revocable_index,
@@ -250,6 +261,8 @@ impl<'a> Injector<'a> {
             RestartOriginsInTurn => return self.restart_origins_in_turn(random),
             RestartNodesInPlace => return self.restart_nodes_in_place(random),
             RestartAfterVoterChange => return self.restart_after_voter_change(random),
+            DelayAdminRequest => return self.delay_admin_request(random),
+            KillOriginsInTurn => return self.kill_origins_in_turn(random),
             _ if kind.is_partition() => self.start_partition(kind, indexes, random),
             _ => {}
         }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
-use splitkey_harness::{TIMEOUT, remove_faketime_files, wait_until};
+use splitkey_checker::history::Event;
+use splitkey_harness::{Direction, TIMEOUT, remove_faketime_files, wait_until};
 
 use super::Injector;
-use crate::machines::{MAX_VOTER_COUNT, REGION_SIZE, clear_directory};
+use crate::machines::{MAX_VOTER_COUNT, PreviousReleaseScope, REGION_SIZE, clear_directory};
 
 /// Lets a restarted origin load its snapshot well before it learns what the log has dropped since.
 const LINK_STALL_DURATION: Duration = Duration::from_secs(1);
@@ -16,8 +17,68 @@ const LINK_STALL_DURATION: Duration = Duration::from_secs(1);
 const STAGGER_DURATION: Duration = Duration::from_secs(5);
 /// Lasts until after the successor has started. The predecessor exits only once that is ready.
 const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(4);
+/// Lets a command send its request, or clients see the effect of one.
+const REQUEST_DURATION: Duration = Duration::from_secs(1);
+/// Lets a restarted origin get the descriptors of running downloads, and edges connect to it.
+const REJOIN_DURATION: Duration = Duration::from_secs(2);
 
 impl Injector<'_> {
+    pub(super) fn finish_upgrade(&mut self) -> Result<()> {
+        eprintln!("upgrading all nodes");
+        self.wait_until_all_ready()?;
+        self.machines
+            .set_previous_release_scope(PreviousReleaseScope::NoNode);
+        let mut random = StdRng::from_rng(&mut self.random);
+        self.restart_nodes_in_place(&mut random)?;
+        // This raises the catalog's format, unless the leader has.
+        let admin_config = &self.machines.cluster.admin_config;
+        (self.workload.administrator.lock()).confirm_next_version(self.workload, admin_config)?;
+        self.recorder
+            .record_event(Event::Upgrade(self.recorder.get_time()));
+        Ok(())
+    }
+
+    pub(super) fn delay_admin_request(&self, random: &mut StdRng) -> Result<()> {
+        let (machines, workload) = (self.machines, self.workload);
+        let leader = machines.find_leader()?;
+        let follower =
+            (leader + random.random_range(1..machines.origin_count)) % machines.origin_count;
+        let follower_config = machines.write_admin_config(follower)?;
+        let leader_config = machines.write_admin_config(leader)?;
+        let mut administrator = workload.administrator.lock();
+        // This leaves the follower with an idle connection to the leader.
+        administrator.confirm_next_version(workload, &follower_config)?;
+        let proxy = machines.get_proxy(follower, leader);
+        proxy.set_blocked(Direction::ToServer, true);
+        administrator.attempt_next_version(workload, &follower_config, REQUEST_DURATION)?;
+        administrator.confirm_next_version(workload, &leader_config)?;
+        administrator.confirm_next_version(workload, &leader_config)?;
+        proxy.set_blocked(Direction::ToServer, false);
+        std::thread::sleep(REQUEST_DURATION);
+        Ok(())
+    }
+
+    pub(super) fn kill_origins_in_turn(&self, random: &mut StdRng) -> Result<()> {
+        let machines = self.machines;
+        let mut nodes = Vec::from_iter(&machines.cluster.origins[..machines.origin_count]);
+        nodes.shuffle(random);
+        let kill_origins = || {
+            nodes.into_iter().try_for_each(|node| {
+                node.kill()?;
+                machines.start_node(node)?;
+                node.wait_until_ready()?;
+                std::thread::sleep(REJOIN_DURATION);
+                Ok(())
+            })
+        };
+        match machines.is_mixed() {
+            true => kill_origins(),
+            false => self
+                .workload
+                .run_during_long_downloads(random.random(), kill_origins),
+        }
+    }
+
     /// Follows docs/replication.md, twice. After the first restart an origin runs no audit.
     pub(super) fn restart_origins_in_turn(&mut self, random: &mut StdRng) -> Result<()> {
         let machines = self.machines;

@@ -1,6 +1,8 @@
 //! What an operator does to read and change the set of origins.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -49,6 +51,29 @@ impl Machines {
         let voters = BTreeSet::from_iter((0..self.cluster.origins.len()).filter(is_voter));
         ensure!(!voters.is_empty(), "no voter in {status}");
         Ok(voters)
+    }
+
+    pub fn find_leader(&self) -> Result<usize> {
+        let mut leader_index = None;
+        wait_until("an origin leads", || {
+            leader_index = self.cluster.origins[..self.origin_count]
+                .iter()
+                .position(|node| {
+                    (node.read_metrics())
+                        .is_ok_and(|metrics| metrics.sum("splitkey_consensus_is_leader") > 0.0)
+                });
+            leader_index.is_some()
+        })?;
+        leader_index.context("no leader")
+    }
+
+    /// Returns an administrator's configuration file that lists only one origin.
+    pub fn write_admin_config(&self, origin_index: usize) -> Result<PathBuf> {
+        let mut config: toml::Table = fs::read_to_string(&self.cluster.admin_config)?.parse()?;
+        config["origins"] = vec![config["origins"][origin_index].clone()].into();
+        let path = (self.cluster.admin_config).with_extension(format!("{origin_index}.toml"));
+        fs::write(&path, config.to_string())?;
+        Ok(path)
     }
 
     /// Waits until a publish that began after this call is confirmed.

@@ -14,10 +14,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use disk::{DISK_SIZE, copy_directory};
 pub use disk::{clear_directory, corrupt_files, fill_disk, free_disk};
+use parking_lot::Mutex;
 use splitkey_harness::dev_cluster::DevCluster;
 use splitkey_harness::{
     ClusterOptions, Direction, FAKETIME_LIBRARY, Node, Process, ProcessGroup, Proxy, RunCommand,
-    create_faketime_command, find_binary, remove_faketime_files,
+    create_faketime_command, remove_faketime_files,
 };
 
 use crate::workload::Site;
@@ -32,7 +33,9 @@ const MAX_LEARNER_COUNT: usize = 3;
 const AUDIT_INTERVAL_KEY: &str = "publishing.audit_interval";
 
 /// Garbage collection, scrubbing, eviction and voter replacement all happen within a short run.
-const ORIGIN_SETTINGS: [&str; 5] = [
+const ORIGIN_SETTINGS: [&str; 6] = [
+    // The default reserve would cover the long file, which then would need no takeover.
+    "tagging.outage_reserve=5s",
     "workers=2",
     "drain_timeout=2s",
     "tagging.memory_cache_size=64MiB",
@@ -56,6 +59,15 @@ struct NetworkPath {
     proxy: Proxy,
 }
 
+/// The nodes that start with the previous binary, if there is one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum PreviousReleaseScope {
+    AllNodes,
+    /// origin-0 and edge-0.
+    FirstNodes,
+    NoNode,
+}
+
 /// Node indexes count the origins first, and then the edges. The last edge is the one to revoke.
 pub struct Machines {
     pub cluster: DevCluster,
@@ -66,6 +78,7 @@ pub struct Machines {
     origin_lists: Vec<Vec<toml::Value>>,
     paths: Vec<NetworkPath>,
     previous_binary: Option<PathBuf>,
+    previous_release_scope: Mutex<PreviousReleaseScope>,
 }
 
 impl Machines {
@@ -73,7 +86,7 @@ impl Machines {
         origin_count: usize,
         edge_count: usize,
         has_regions: bool,
-        spreads_load: bool,
+        binary: &Path,
         previous_binary: Option<&Path>,
         log_directory: &Path,
     ) -> Result<Self> {
@@ -91,7 +104,7 @@ impl Machines {
             ..MAX_VOTER_COUNT => MAX_VOTER_COUNT - origin_count,
             _ => (MAX_VOTER_COUNT + MAX_LEARNER_COUNT).saturating_sub(origin_count),
         };
-        let mut options = ClusterOptions {
+        let options = ClusterOptions {
             origin_set: ORIGIN_SETTINGS.map(Into::into).into(),
             edge_set: EDGE_SETTINGS.map(Into::into).into(),
             ..ClusterOptions::new(origin_count + spare_count, edge_count)
@@ -100,13 +113,9 @@ impl Machines {
         .with_origin_setting(&format!(
             "admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}"
         ));
-        if spreads_load {
-            options = options.with_origin_setting("concentrate_load=false");
-        }
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let empty_tree = tempfile::tempdir_in(&group.directory)?;
-        let binary = find_binary("splitkey")?;
-        let first_binary = previous_binary.unwrap_or(&binary);
+        let first_binary = previous_binary.unwrap_or(binary);
         let mut machines = Self {
             cluster: DevCluster::start(first_binary, &options, empty_tree.path(), group)?,
             origin_count,
@@ -114,6 +123,7 @@ impl Machines {
             origin_lists: Vec::new(),
             paths: Vec::new(),
             previous_binary: previous_binary.map(Into::into),
+            previous_release_scope: PreviousReleaseScope::AllNodes.into(),
         };
         machines.build_clock_library()?;
         machines.list_nodes().try_for_each(Node::kill)?;
@@ -148,7 +158,10 @@ impl Machines {
             .try_for_each(|node| machines.start_node(node))?;
         machines.list_nodes().try_for_each(Node::wait_until_ready)?;
         machines.remove_spare_origins()?;
-        machines.cluster.binary = binary;
+        machines.cluster.binary = binary.into();
+        if binary != first_binary {
+            machines.set_previous_release_scope(PreviousReleaseScope::FirstNodes);
+        }
         Ok(machines)
     }
 
@@ -213,6 +226,7 @@ impl Machines {
                 .collect(),
             uplink_megabits_per_second: UPLINK_MEGABITS_PER_SECOND,
             prefix: None,
+            previous_release: self.previous_binary.is_some(),
         }
     }
 
@@ -256,9 +270,22 @@ impl Machines {
         node.replace_process(self.create_node_command(node).arg("--take-over"))
     }
 
-    /// With a previous binary, the first origin and the first edge are never upgraded.
+    pub fn set_previous_release_scope(&self, scope: PreviousReleaseScope) {
+        *self.previous_release_scope.lock() = scope;
+    }
+
+    /// Returns whether an upgrade is in progress.
+    pub fn is_mixed(&self) -> bool {
+        *self.previous_release_scope.lock() == PreviousReleaseScope::FirstNodes
+    }
+
     fn create_node_command(&self, node: &Node) -> Command {
-        let previous_binary = (self.previous_binary.as_ref()).filter(|_| node.name.ends_with("-0"));
+        let previous_binary =
+            (self.previous_binary.as_ref()).filter(|_| match *self.previous_release_scope.lock() {
+                PreviousReleaseScope::AllNodes => true,
+                PreviousReleaseScope::FirstNodes => node.name.ends_with("-0"),
+                PreviousReleaseScope::NoNode => false,
+            });
         let subcommand = if node.name.starts_with("edge") {
             "edge"
         } else {
@@ -330,6 +357,19 @@ impl Machines {
                 is_blocked(Some(path.server_index), path.client_index),
             );
         }
+    }
+
+    /// Returns the proxy of the connections that one origin opens to another.
+    pub fn get_proxy(&self, client_index: usize, server_index: usize) -> &Proxy {
+        let is_match = |path: &&NetworkPath| {
+            (path.client_index, path.server_index) == (Some(client_index), server_index)
+        };
+        &self
+            .paths
+            .iter()
+            .find(is_match)
+            .expect("the indexes are of two origins")
+            .proxy
     }
 
     /// The proxies between a node and other nodes.

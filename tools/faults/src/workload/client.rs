@@ -3,23 +3,30 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::Result;
 use openssl::ssl::SslContext;
 use rand::prelude::*;
 use splitkey_checker::history::{
-    Body, ClientKind, Condition, ConnectionState, Event, Exchange, Failure, Request, Response,
+    Body, ClientKind, Condition, ConnectionState, Event, Exchange, Failure, RedirectedRequest,
+    Request, Response,
 };
 use splitkey_harness::{Mode, RunCommand, identify_version};
 
 use super::Workload;
 use super::connection::{Connection, classify_error};
 use super::multipart::MIN_RANGE_LENGTH;
-use super::tree::{IMAGE_PATH, LISTING_PATH, get_content_name, get_minimum_size, list_small_paths};
+use super::tree::{
+    IMAGE_PATH, LISTING_PATH, LONG_FILE_PATH, REDIRECTED_PATH, get_content_name, get_minimum_size,
+    list_small_paths,
+};
 
 /// Makes an image take a few seconds, so that publishes and faults happen during it.
 const SLOW_READ_DELAY: Duration = Duration::from_millis(4);
+/// After each record of the long file, which then takes longer than a minute.
+const LONG_FILE_READ_DELAY: Duration = Duration::from_millis(15);
 
 pub struct Client<'a> {
     workload: &'a Workload<'a>,
@@ -84,6 +91,107 @@ impl<'a> Client<'a> {
             ..Request::default()
         };
         self.exchange_requests(address, vec![request], Duration::ZERO, true)
+    }
+
+    /// Downloads the long file slowly until `is_unthrottled` is set. Sets `has_started` at its first bytes.
+    pub fn download_long_file(
+        &mut self,
+        has_started: &AtomicBool,
+        is_unthrottled: &AtomicBool,
+    ) -> Box<Exchange> {
+        let request = Request {
+            path: LONG_FILE_PATH.into(),
+            ..Request::default()
+        };
+        let exchange = self.exchange_on_new_connection(request, |status| {
+            has_started.store(status == 200, SeqCst);
+            LONG_FILE_READ_DELAY * u32::from(!is_unthrottled.load(SeqCst))
+        });
+        (self.workload.recorder).record_event(Event::Exchange(exchange.clone()));
+        exchange
+    }
+
+    /// Downloads the redirected path. After up to `max_delay`, resumes or revalidates that copy.
+    pub fn reuse_redirected_copy(&mut self, max_delay: Duration) {
+        let request = Request {
+            path: REDIRECTED_PATH.into(),
+            ..Request::default()
+        };
+        let copy_time = self.workload.recorder.get_time();
+        let validators = self.follow_redirect(request.clone(), None);
+        std::thread::sleep(max_delay.mul_f64(self.random.random()));
+        let Some((etag, date)) = validators else {
+            return;
+        };
+        let (has_range, condition) = match self.random.random_range(0..5) {
+            0 => (false, Some(Condition::IfNoneMatch(etag.clone()))),
+            1 => (false, Some(Condition::IfModifiedSince(date))),
+            2 => (true, Some(Condition::IfRangeTag(etag.clone()))),
+            3 => (true, Some(Condition::IfRangeDate(date))),
+            _ => (true, None),
+        };
+        let size = get_minimum_size(REDIRECTED_PATH);
+        let ranges = Vec::from_iter(has_range.then_some(size / 2..size));
+        self.follow_redirect(
+            Request {
+                ranges,
+                condition,
+                ..request
+            },
+            Some((etag, copy_time)),
+        );
+    }
+
+    /// Returns the target's `ETag` and `Last-Modified`.
+    fn follow_redirect(
+        &mut self,
+        request: Request,
+        copy: Option<(String, u64)>,
+    ) -> Option<(String, u64)> {
+        let redirect = *self.exchange_on_new_connection(request.clone(), |_| Duration::ZERO);
+        let location = (redirect.response.as_ref()).and_then(|response| response.location.as_ref());
+        let target = location.map(|location| {
+            let path = location.trim_start_matches('/').into();
+            *self.exchange_on_new_connection(Request { path, ..request }, |_| Duration::ZERO)
+        });
+        let response = target.as_ref().and_then(|target| target.response.clone());
+        let request = RedirectedRequest {
+            copy,
+            redirect,
+            target,
+        };
+        (self.workload.recorder).record_event(Event::RedirectedRequest(request.into()));
+        response.and_then(|response| response.etag.zip(response.last_modified))
+    }
+
+    /// Uses a random edge. `get_read_delay` takes the response's status.
+    fn exchange_on_new_connection(
+        &mut self,
+        request: Request,
+        get_read_delay: impl Fn(u16) -> Duration,
+    ) -> Box<Exchange> {
+        let site = self.workload.site;
+        let address = *site
+            .target
+            .addresses
+            .choose(&mut self.random)
+            .expect("a site has an edge");
+        let mut exchange = self.start_exchange(request, ConnectionState::New);
+        exchange.edge = Some(address);
+        let result = self
+            .open_connection(address)
+            .map_err(classify_error)
+            .and_then(|mut connection| {
+                (connection.send_request(site, &exchange.request, true)).map_err(classify_error)?;
+                let response = exchange
+                    .response
+                    .insert(connection.read_head(self.workload.recorder)?);
+                let status = response.status;
+                connection.read_body(&exchange.request, response, || get_read_delay(status))?;
+                connection.read_end()
+            });
+        exchange.failure = result.err();
+        exchange
     }
 
     fn draw_path(&mut self, image_probability: f64) -> &'static str {
@@ -228,7 +336,7 @@ impl<'a> Client<'a> {
                     self.validators
                         .insert(exchange.request.path.clone(), validators);
                 }
-                connection.read_body(&exchange.request, response, read_delay)?;
+                connection.read_body(&exchange.request, response, || read_delay)?;
                 if closing_index == Some(index) {
                     connection.read_end()?;
                 }

@@ -70,6 +70,11 @@ impl<'a> Committer<'a> {
             .map(drop)
     }
 
+    /// Keeps rollbacks and exports from the earlier generations, in which a takedown hid a path.
+    pub fn discard_earlier_trees(&mut self) {
+        self.recent_trees.truncate(1);
+    }
+
     pub fn attempt_forbidden_write(&self, arguments: &[&str]) -> Result<()> {
         let write = run_write(self.workload, arguments, self.generation + 1, false, None)?;
         self.workload
@@ -268,7 +273,7 @@ fn create_admin_command(workload: &Workload, arguments: &[&str]) -> Command {
         .arg("--config")
         .arg(&workload.site.admin_config);
     // Shorter than many faults, so that commands also end with a failure or an unknown outcome.
-    if matches!(arguments[0], "publish" | "remove" | "rollback") {
+    if matches!(arguments[0], "publish" | "remove" | "rollback" | "takedown") {
         command.arg("--timeout=2s");
     }
     if matches!(arguments[0], "publish" | "rollback" | "export") {

@@ -13,6 +13,7 @@ use splitkey_harness::read_head;
 use splitkey_harness::{content::Verifier, http::format_request, tls::create_session};
 
 use super::Site;
+use super::administrator::VERSION_HEADER;
 use super::multipart::parse_multipart;
 use super::tree::get_content_name;
 use crate::recorder::Recorder;
@@ -175,6 +176,8 @@ impl Connection {
             last_modified: head.get_header("last-modified").and_then(parse_date),
             cache_control: head.get_header("cache-control").map(Into::into),
             content_length: parse_number("content-length"),
+            location: head.get_header("location").map(Into::into),
+            settings_version: parse_number(VERSION_HEADER),
             retry_after: parse_number("retry-after"),
             is_session_resumable: session.is_some_and(|session| !session.id().is_empty()),
             content_range: head.get_header("content-range").map(Into::into),
@@ -187,7 +190,7 @@ impl Connection {
         &mut self,
         request: &Request,
         response: &mut Response,
-        read_delay: Duration,
+        get_read_delay: impl Fn() -> Duration,
     ) -> Result<(), Failure> {
         if request.is_head || response.status == 304 {
             return Ok(());
@@ -219,7 +222,7 @@ impl Connection {
                     Err(mismatch) => Body::Mismatch(mismatch.offset),
                 };
             }
-            std::thread::sleep(read_delay);
+            std::thread::sleep(get_read_delay());
         }
         if is_listing && response.status == 200 {
             response.body = Body::Listing(parse_listing(&String::from_utf8_lossy(&text)));

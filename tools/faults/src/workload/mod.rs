@@ -1,5 +1,6 @@
 //! Clients and a publisher that use a running site, and the checks that follow the last fault.
 
+mod administrator;
 mod client;
 mod committer;
 mod connection;
@@ -13,13 +14,15 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use administrator::Administrator;
 use anyhow::{Context, Result};
 use client::Client;
+use parking_lot::Mutex;
 use publisher::Publisher;
 use rayon::prelude::*;
 use splitkey_checker::history::{ClientKind, Event, OriginSample};
 use splitkey_harness::Target;
-use splitkey_harness::{Metrics, ProcessGroup, find_binary, wait_until};
+use splitkey_harness::{Metrics, ProcessGroup, wait_until};
 
 use crate::recorder::Recorder;
 
@@ -42,6 +45,10 @@ const OFFLOAD_DOWNLOAD_COUNT: usize = 100;
 /// The checks after the last fault use one thread for each group of edges. Every mode is tried on
 /// the first group, and `split` mode on the others.
 const EDGE_GROUP_SIZE: usize = 4;
+const SETTINGS_INTERVAL: Duration = Duration::from_millis(500);
+/// A long download of this age must outlive its origin.
+const TAKEOVER_AGE: Duration = Duration::from_secs(10);
+const SPLIT_CLIENT_KINDS: [ClientKind; 2] = [ClientKind::SplitSha1, ClientKind::SplitSha256];
 const SENT_BYTES_METRIC: &str = "splitkey_origin_sent_bytes_total";
 
 #[derive(clap::Args)]
@@ -61,12 +68,20 @@ pub struct Site {
     /// have existed. Their downloads must end first, because the origin share is measured last
     #[arg(long)]
     pub prefix: Option<String>,
+    /// Some nodes run release 0.2.0, at least at first
+    #[arg(long)]
+    pub previous_release: bool,
     /// One more edge, which need not serve after the faults.
     #[arg(skip)]
     pub revocable_edge: Option<SocketAddr>,
 }
 
 impl Site {
+    /// A takedown applies to the whole site, and release 0.2.0 may commit a repeated one twice.
+    fn allows_takedowns(&self) -> bool {
+        self.prefix.is_none() && !self.previous_release
+    }
+
     /// The absolute path on the site of `path`, which is relative to the prefix.
     fn resolve_path(&self, path: &str) -> String {
         match &self.prefix {
@@ -96,6 +111,7 @@ pub struct Workload<'a> {
     site: &'a Site,
     recorder: &'a Recorder,
     binary: PathBuf,
+    pub administrator: Mutex<Administrator>,
     group: ProcessGroup,
     proxy_address: SocketAddr,
     /// A write that is still repeated after this time is an outage.
@@ -103,13 +119,19 @@ pub struct Workload<'a> {
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(site: &'a Site, recorder: &'a Recorder, commit_timeout: Duration) -> Result<Self> {
+    pub fn new(
+        site: &'a Site,
+        recorder: &'a Recorder,
+        binary: PathBuf,
+        commit_timeout: Duration,
+    ) -> Result<Self> {
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let proxy_address = (Ipv4Addr::LOCALHOST, group.reserve_ports(1)?).into();
         let workload = Self {
             site,
             recorder,
-            binary: find_binary("splitkey")?,
+            binary,
+            administrator: Mutex::default(),
             group,
             proxy_address,
             commit_timeout,
@@ -131,6 +153,13 @@ impl<'a> Workload<'a> {
         inject_faults: impl FnOnce(&AtomicBool) -> Result<()>,
     ) -> Result<()> {
         let mut publisher = Publisher::start(self, options.seed)?;
+        // Settings apply to the whole site.
+        let owns_site = self.site.prefix.is_none();
+        let change_settings =
+            || (self.administrator.lock()).confirm_next_version(self, &self.site.admin_config);
+        if owns_site {
+            change_settings()?;
+        }
         let is_stopped = &AtomicBool::new(false);
         let repeat_step = |step: &mut dyn FnMut() -> Result<()>| {
             while !is_stopped.load(SeqCst) {
@@ -140,10 +169,13 @@ impl<'a> Workload<'a> {
         };
         std::thread::scope(|scope| {
             let mut threads = vec![scope.spawn(|| {
-                // Expiry and snapshots are drawn rarely, and even a short run must have them.
+                // Expiry, snapshots and takedowns are drawn rarely, and even a short run must have them.
                 // This period is long enough to show an early expiry on a slow machine.
                 publisher.expire_path(tree::IMMUTABLE_PATH, 6)?;
                 publisher.attempt_forbidden_write(true)?;
+                if self.site.allows_takedowns() {
+                    publisher.take_down_and_restore(tree::CONSTANT_PATH)?;
+                }
                 repeat_step(&mut || publisher.commit_random_change(options.max_write_delay))
             })];
             let kinds = HTTP_CLIENT_KINDS.into_iter().cycle().take(options.clients);
@@ -155,6 +187,33 @@ impl<'a> Workload<'a> {
                     repeat_step(&mut || client.send_random_requests(max_delay))
                 }));
             }
+            for (kind, seed) in SPLIT_CLIENT_KINDS.into_iter().zip(options.seed << 16..) {
+                threads.push(scope.spawn(move || {
+                    let mut client = Client::new(self, kind, seed)?;
+                    repeat_step(&mut || {
+                        client.download_long_file(&AtomicBool::default(), is_stopped);
+                        std::thread::sleep(MAX_REQUEST_DELAYS[1]);
+                        Ok(())
+                    })
+                }));
+                threads.extend(owns_site.then(|| {
+                    scope.spawn(move || {
+                        let mut client = Client::new(self, kind, seed)?;
+                        repeat_step(&mut || {
+                            client.reuse_redirected_copy(SETTINGS_INTERVAL);
+                            Ok(())
+                        })
+                    })
+                }));
+            }
+            threads.extend(owns_site.then(|| {
+                scope.spawn(|| {
+                    repeat_step(&mut || {
+                        std::thread::sleep(SETTINGS_INTERVAL);
+                        change_settings()
+                    })
+                })
+            }));
             for origin_index in 0..self.site.origin_metrics.len() {
                 threads.push(scope.spawn(move || {
                     repeat_step(&mut || {
@@ -173,6 +232,42 @@ impl<'a> Workload<'a> {
         self.wait_for_recovery(&mut publisher)?;
         self.measure_offload(&mut publisher)?;
         publisher.committer.export_recent_generations()
+    }
+
+    /// Runs `inject_faults` during long downloads, all of which must then complete.
+    pub fn run_during_long_downloads(
+        &self,
+        seed: u64,
+        inject_faults: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let (start_flags, is_unthrottled) = (<[AtomicBool; 4]>::default(), &AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            for (index, has_started) in start_flags.iter().enumerate() {
+                let kind = SPLIT_CLIENT_KINDS[index % SPLIT_CLIENT_KINDS.len()];
+                let mut client = Client::new(self, kind, seed ^ index as u64)?;
+                scope.spawn(move || {
+                    while !has_started.load(SeqCst) && !is_unthrottled.load(SeqCst) {
+                        std::thread::sleep(MAX_REQUEST_DELAYS[1]);
+                        let exchange = client.download_long_file(has_started, is_unthrottled);
+                        if let Some(response) = &exchange.response
+                            && has_started.load(SeqCst)
+                        {
+                            let size = response.content_length.unwrap_or(u64::MAX);
+                            self.recorder
+                                .record_event(Event::TakeoverDownload { size, exchange });
+                        }
+                    }
+                });
+            }
+            let have_started = || start_flags.iter().all(|flag| flag.load(SeqCst));
+            let result =
+                wait_until("the long downloads have started", have_started).and_then(|()| {
+                    std::thread::sleep(TAKEOVER_AGE);
+                    inject_faults()
+                });
+            is_unthrottled.store(true, SeqCst);
+            result
+        })
     }
 
     fn sample_origin(&self, origin_index: usize) {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::prelude::*;
 use splitkey_checker::history::{Event, FileVersion};
 use splitkey_harness::Content;
@@ -37,6 +37,7 @@ impl<'a> Publisher<'a> {
             .recorder
             .record_event(Event::ImmutablePrefix(IMMUTABLE_PREFIX.into()));
         publisher.publish_tree(true)?;
+        publisher.publish_file(LONG_FILE_PATH)?;
         Ok(publisher)
     }
 
@@ -53,17 +54,44 @@ impl<'a> Publisher<'a> {
             20..35 => self.committer.commit_random_rollback(),
             35..55 => {
                 let path = format!("{ARCHIVE_DIRECTORY}/{}", self.random.next_u64());
-                let (file, directory) = self.write_new_version(&path)?;
-                tree.insert(path, file);
-                self.committer
-                    .commit_tree(&tree, &["publish", &directory.path().to_string_lossy()])
+                self.publish_file(&path)
             }
             55..60 => {
                 let has_padding = self.random.random_ratio(1, 20);
                 self.attempt_forbidden_write(has_padding)
             }
+            60..64 if tree.contains_key(package_path) && self.workload.site.allows_takedowns() => {
+                self.take_down_and_restore(package_path)
+            }
             choice => self.publish_tree(choice >= 96),
         }
+    }
+
+    fn publish_file(&mut self, path: &str) -> Result<()> {
+        let (file, directory) = self.write_new_version(path)?;
+        let mut tree = self.committer.copy_current_tree();
+        tree.insert(path.into(), file);
+        (self.committer).commit_tree(&tree, &["publish", &directory.path().to_string_lossy()])
+    }
+
+    /// Takes the content of `path` down, lifts that, and uploads the content again.
+    pub fn take_down_and_restore(&mut self, path: &str) -> Result<()> {
+        let mut tree = self.committer.copy_current_tree();
+        let file = tree
+            .remove(path)
+            .with_context(|| format!("{path} is not published"))?;
+        (self.committer)
+            .commit_tree(&tree, &["takedown", &self.workload.site.resolve_path(path)])?;
+        std::thread::sleep(Duration::from_secs(1).mul_f64(self.random.random()));
+        tree.insert(path.into(), file.clone());
+        (self.committer).commit_tree(&tree, &["takedown", "--lift", &file.hash])?;
+        tree.insert(
+            INDEX_PATHS[0].into(),
+            create_version(&mut self.random, INDEX_PATHS[0]),
+        );
+        self.publish_directory(tree, None, &[])?;
+        self.committer.discard_earlier_trees();
+        Ok(())
     }
 
     /// Tries to replace the immutable file. Padding makes the origins write snapshots.

@@ -16,8 +16,12 @@ pub const IMMUTABLE_PATH: &str = "by-hash/index";
 pub const IMMUTABLE_PREFIX: &str = "by-hash/";
 /// Its files are uploaded once, so no later publish can hide the loss of one.
 pub const ARCHIVE_DIRECTORY: &str = "archive";
+/// Long enough for any origin to take its downloads over. It is never replaced.
+pub const LONG_FILE_PATH: &str = "archive/long";
+/// The settings redirect it to one of [`RELEASE_PATHS`].
+pub const REDIRECTED_PATH: &str = "latest/release";
 
-/// Every requested path but the image.
+/// The paths that every client requests, apart from the image.
 pub fn list_small_paths() -> Vec<&'static str> {
     [
         &INDEX_PATHS[..],
@@ -31,6 +35,7 @@ pub fn list_small_paths() -> Vec<&'static str> {
 pub fn get_minimum_size(path: &str) -> u64 {
     match path {
         IMAGE_PATH => 8 << 20,
+        LONG_FILE_PATH => 64 << 20,
         _ if path.starts_with(LISTING_PATH) => 100 << 10,
         _ => 4 << 10,
     }
@@ -38,5 +43,6 @@ pub fn get_minimum_size(path: &str) -> u64 {
 
 /// Content is seeded by the file name, which a symlink shares with its targets.
 pub fn get_content_name(path: &str) -> &str {
+    let path = path.split_once('?').map_or(path, |(path, _)| path);
     path.rsplit_once('/').map_or(path, |(_, name)| name)
 }
