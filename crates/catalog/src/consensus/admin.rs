@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::{
     catalog::Catalog,
-    errors::ProposeError,
+    errors::{ProposeError, Reply},
     node::Node,
     recovery::report::{find_cluster_report, list_diverged_origins},
     transport::{retry_until, run_with_timeout},
@@ -49,7 +49,7 @@ macro_rules! declare_rpcs {
                 limits: Limits::TRUSTED,
             };
             type Request = $request;
-            type Reply = Result<$output, String>;
+            type Reply = Reply<$output>;
         }
     )*};
 }
@@ -244,7 +244,7 @@ impl Catalog {
         handle: fn(Arc<Node>, Option<RequestId>, R::Request) -> Handling,
     ) -> Routes
     where
-        R: Rpc<Reply = Result<Output, String>>,
+        R: Rpc<Reply = Reply<Output>>,
         Output: Send + 'static,
         Handling: Future<Output = anyhow::Result<Output>> + Send + 'static,
     {
@@ -254,12 +254,12 @@ impl Catalog {
                 .runtime
                 .spawn(handle(catalog.node.clone(), id, request));
             let result = task.await.context("the origin is stopping").flatten();
-            Ok(result.map_err(|error| format!("{error:#}")))
+            Ok(result.map_err(Into::into))
         })
     }
 }
 
-async fn call_origin<R: Rpc<Reply = Result<Output, String>>, Output>(
+async fn call_origin<R: Rpc<Reply = Reply<Output>>, Output>(
     client: &Client,
     origin: &Endpoint,
     rpc: R,
@@ -268,7 +268,7 @@ async fn call_origin<R: Rpc<Reply = Result<Output, String>>, Output>(
     call_origin_with_id(client, origin, rpc, None, request).await
 }
 
-async fn call_origin_with_id<R: Rpc<Reply = Result<Output, String>>, Output>(
+async fn call_origin_with_id<R: Rpc<Reply = Reply<Output>>, Output>(
     client: &Client,
     origin: &Endpoint,
     _rpc: R,
@@ -277,7 +277,7 @@ async fn call_origin_with_id<R: Rpc<Reply = Result<Output, String>>, Output>(
 ) -> anyhow::Result<Output> {
     let call = async { Ok(client.invoke_with_id::<R>(origin, id, request).await?) };
     let reply = run_with_timeout(REQUEST_TIMEOUT, call).await?;
-    reply.map_err(anyhow::Error::msg)
+    Ok(reply?)
 }
 
 /// Returns `None` if the origin lacks the route.
@@ -294,7 +294,7 @@ fn allow_unknown_route<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>
 async fn find_origin<'a>(
     client: &Client,
     origins: &'a [Endpoint],
-    probe: impl Rpc<Request = (), Reply = Result<(), String>> + Copy,
+    probe: impl Rpc<Request = (), Reply = Reply<()>> + Copy,
 ) -> anyhow::Result<&'a Endpoint> {
     let probes = origins.iter().map(|origin| {
         Box::pin(async move {
@@ -318,7 +318,7 @@ async fn choose_origin<'a>(
     }
 }
 
-async fn call_any_origin<R: Rpc<Reply = Result<Output, String>>, Output>(
+async fn call_any_origin<R: Rpc<Reply = Reply<Output>>, Output>(
     client: &Client,
     origins: &[Endpoint],
     rpc: R,

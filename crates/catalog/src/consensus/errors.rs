@@ -13,3 +13,36 @@ pub enum ProposeError {
     #[error("outcome unknown: {0}")]
     Unknown(String),
 }
+
+/// Why an origin did not execute a request. It is encoded as its message, which release 0.2.0 expects.
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+pub enum RequestError {
+    #[error("the origin is loading or recovering its catalog")]
+    Loading,
+    #[error("the addressed incarnation has stopped")]
+    IncarnationStopped,
+    #[error("{0}")]
+    Failed(String),
+}
+
+pub type Reply<T> = Result<T, RequestError>;
+
+impl From<anyhow::Error> for RequestError {
+    fn from(error: anyhow::Error) -> Self {
+        format!("{error:#}").into()
+    }
+}
+
+impl From<String> for RequestError {
+    fn from(message: String) -> Self {
+        let mut variants = [Self::Loading, Self::IncarnationStopped].into_iter();
+        (variants.find(|variant| variant.to_string() == message)).unwrap_or(Self::Failed(message))
+    }
+}
+
+impl From<RequestError> for String {
+    fn from(error: RequestError) -> Self {
+        error.to_string()
+    }
+}

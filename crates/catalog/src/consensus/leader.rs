@@ -14,7 +14,7 @@ use super::{
     node::{Node, Raft},
     storage::Applied,
     transport::RETRY_INTERVAL,
-    types::{Proposal, RaftMetrics},
+    types::{NodeId, Proposal, RaftMetrics},
 };
 use crate::state::{Command, OrderedCommand, Outcome};
 
@@ -196,6 +196,11 @@ impl Node {
 
     /// If this origin is the leader, hands over to the reachable voter with the longest log.
     pub async fn transfer_leadership(&self) {
+        self.transfer_leadership_to(|_| true).await
+    }
+
+    /// Like [`Self::transfer_leadership`], among the voters that satisfy `is_candidate`.
+    pub async fn transfer_leadership_to(&self, is_candidate: impl Fn(&NodeId) -> bool) {
         let Some((raft, metrics)) = self.get_leadership() else {
             return;
         };
@@ -207,7 +212,9 @@ impl Node {
         } = &metrics;
         let successor = membership_config
             .voter_ids()
-            .filter(|voter| voter != id && self.is_responsive(&metrics, *voter))
+            .filter(|voter| {
+                voter != id && is_candidate(voter) && self.is_responsive(&metrics, *voter)
+            })
             .max_by_key(|voter| {
                 replication
                     .as_ref()

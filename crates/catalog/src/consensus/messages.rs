@@ -9,22 +9,29 @@ use splitkey_link::{Endpoint, rpc::RequestId};
 use super::types::{LogId, NodeId, Proposal, Types, Vote};
 use crate::state::Command;
 
-/// The reply to each request is a `Result<_, String>`.
+/// The reply to each request is a [`Reply`](super::errors::Reply).
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     GetPosition,
+    /// Only release 0.2.0 sends it.
     GetReport,
     AppendEntries(NodeId, AppendEntriesRequest<Types>),
     Recover(RecoveryOverride),
     ToLeader(LeaderRequest),
     /// Refused by every other incarnation of the origin.
     ToIncarnation(NodeId, IncarnationRequest),
-    /// Release 0.1.0 closes the connection at this request and at all below it.
     GetLatestFormat,
     GetDetailedReport,
     /// Tells a member of a read group, or its successor, that an entry is committed.
     AcknowledgeEntry(NodeId, Option<LogId>),
+    /// Succeeds if the origin reaches a majority and every read group. Release 0.2.0 closes the
+    /// connection at this request.
+    ProbeReadGroups,
 }
+
+/// Keeps the index of a variant that no supported release sends.
+#[derive(Serialize, Deserialize)]
+pub enum Reserved {}
 
 #[derive(Serialize, Deserialize)]
 pub enum IncarnationRequest {
@@ -33,8 +40,7 @@ pub enum IncarnationRequest {
     TransferLeader(TransferLeaderRequest<Types>),
     /// Followed on the stream by a snapshot in its file format.
     InstallSnapshot(Vote),
-    /// From or to release 0.1.0, whose coordinators do not wait for every known origin.
-    FenceUnchecked(Fence),
+    Reserved(Reserved),
     DiscardStorage,
     Fence(Fence),
     /// Release 0.2.0 closes the connection at this request.
@@ -46,8 +52,7 @@ pub enum LeaderRequest {
     Propose(Proposal),
     AddOrigin(Endpoint),
     RemoveOrigin(String),
-    /// Commits `command` after every read group has acknowledged a `Prepare`. Like the next
-    /// variant, it is sent only while groups exist, which release 0.1.0 prevents.
+    /// Commits `command` after every read group has acknowledged a `Prepare`.
     PrepareAndPropose {
         command: Command,
         voters_version: Option<u64>,

@@ -27,6 +27,7 @@ use splitkey_link::Endpoint;
 use tokio_util::io::SyncIoBridge;
 
 use super::{
+    errors::Reply,
     messages::{IncarnationRequest, Request},
     metrics::METRICS,
     position::SharedPosition,
@@ -207,7 +208,7 @@ impl AppendPipeline<'_> {
                 let may_send = self.unanswered_count < MAX_UNANSWERED_APPENDS;
                 tokio::select! {
                     biased;
-                    reply = stream.receive_message::<Result<_, String>>() => return Ok(reply?),
+                    reply = stream.receive_message::<Reply<_>>() => return Ok(reply?),
                     Some(request) = self.requests.next(), if may_send => next_request = Some(request),
                 }
             }
@@ -223,7 +224,7 @@ impl AppendPipeline<'_> {
             0 => transport.release_connection(&self.client.endpoint, stream),
             _ => self.connection = Some(stream),
         }
-        reply.map(Some).map_err(anyhow::Error::msg)
+        Ok(Some(reply?))
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Node {
     /// The origin that an operator is removing through this leader.
     pub leaving_origin: Mutex<Option<(String, Option<RequestId>)>>,
     /// Why the last attempt at recovery did not proceed.
-    pub recovery_obstacle: Mutex<Option<String>>,
+    pub recovery_failure: Mutex<Option<String>>,
     /// The origins that have been members together with an incarnation of this process.
     pub observed_members: Mutex<BTreeSet<String>>,
     /// Held by the leader from a `Prepare` to its `Commit`.
@@ -102,7 +102,7 @@ impl Node {
             blob_check: OnceLock::new(),
             unchecked_incarnation: Mutex::default(),
             leaving_origin: Mutex::default(),
-            recovery_obstacle: Mutex::default(),
+            recovery_failure: Mutex::default(),
             observed_members: Mutex::default(),
             raft: Mutex::default(),
             restart_lock: AsyncMutex::default(),
@@ -332,8 +332,8 @@ impl Node {
             "the catalog is loading, recovering or closed".into()
         } else if self.find_leader().is_some() {
             "this origin is catching up with the leader".into()
-        } else if let Some(obstacle) = self.recovery_obstacle.lock().clone() {
-            obstacle
+        } else if let Some(failure) = self.recovery_failure.lock().clone() {
+            failure
         } else {
             "a majority of the voters is unreachable".into()
         }

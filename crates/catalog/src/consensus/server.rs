@@ -2,7 +2,6 @@
 
 use std::{os::fd::AsFd, sync::Arc};
 
-use anyhow::Context;
 use futures::{StreamExt, stream::FuturesOrdered};
 use openraft::{
     RaftLogReader,
@@ -14,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio_util::io::SyncIoBridge;
 
 use super::{
+    errors::RequestError,
     messages::{IncarnationRequest, Request},
     network::AppendReply,
     node::{Node, Raft},
@@ -29,7 +29,7 @@ async fn send_reply(
     connection: &mut ServerConnection,
     result: anyhow::Result<impl Serialize>,
 ) -> std::io::Result<()> {
-    let reply = result.map_err(|error| format!("{error:#}"));
+    let reply = result.map_err(RequestError::from);
     connection.send_message(&reply).await
 }
 
@@ -68,6 +68,9 @@ impl Node {
                     self.position.lock().acknowledge_entry(member, log_id);
                     send_reply(output, Ok(())).await?
                 }
+                Request::ProbeReadGroups => {
+                    send_reply(output, self.wait_for_read_groups().await).await?
+                }
                 Request::Recover(options) => {
                     send_reply(
                         output,
@@ -89,7 +92,7 @@ impl Node {
 
     fn find_incarnation(&self, node_id: NodeId) -> anyhow::Result<Raft> {
         let raft = self.get_raft().filter(|raft| *raft.node_id() == node_id);
-        raft.with_context(|| format!("node {node_id} has stopped"))
+        Ok(raft.ok_or(RequestError::IncarnationStopped)?)
     }
 
     async fn serve_incarnation_request(
@@ -119,9 +122,6 @@ impl Node {
             }
             IncarnationRequest::Fence(fence) => {
                 send_reply(output, self.handle_fence(node_id, fence).await).await?
-            }
-            IncarnationRequest::FenceUnchecked(fence) => {
-                send_reply(output, self.handle_unchecked_fence(node_id, fence).await).await?
             }
             IncarnationRequest::Recover(options) => {
                 send_reply(output, self.recover(node_id, &options).await).await?
@@ -183,6 +183,7 @@ impl Node {
 mod tests {
     use std::time::Duration;
 
+    use anyhow::Context;
     use openraft::EntryPayload;
     use splitkey_link::{Authority, Endpoint, Role};
 

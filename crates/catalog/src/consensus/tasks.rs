@@ -29,6 +29,7 @@ impl Node {
             self.run_promotion(),
             self.run_format_upgrade(),
             self.run_read_groups(),
+            self.run_leader_placement(),
             self.run_timeout_adjustment(),
         );
     }

@@ -18,6 +18,7 @@ use tokio_util::codec::{Decoder, Encoder, Framed, LengthDelimitedCodec};
 
 use super::{
     encoding::{MAX_COMMAND_LENGTH, decode_message, encode_message},
+    errors::Reply,
     messages::Request,
     metrics::METRICS,
 };
@@ -43,7 +44,7 @@ fn encode_payload(message: &impl Serialize) -> Bytes {
 }
 
 fn decode_reply<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
-    decode_message::<Result<T, String>>(payload)?.map_err(anyhow::Error::msg)
+    Ok(decode_message::<Reply<T>>(payload)??)
 }
 
 /// Returns `message` with its length prefix, for a non-blocking socket.
@@ -88,8 +89,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     pub async fn receive_reply<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
-        let reply: Result<T, String> = self.receive_message().await?;
-        reply.map_err(anyhow::Error::msg)
+        Ok(self.receive_message::<Reply<T>>().await??)
     }
 
     /// Returns the unframed bytes that follow the last message.
@@ -197,14 +197,14 @@ impl Transport {
     ) -> anyhow::Result<T> {
         let exchange = async {
             stream.send_message(request).await?;
-            Ok(stream.receive_message::<Result<T, String>>().await?)
+            Ok(stream.receive_message::<Reply<T>>().await?)
         };
         let reply = run_with_timeout(timeout, exchange)
             .await
             .inspect_err(|_| self.close_idle_connections(endpoint))
             .with_context(|| format!("request to {} failed", endpoint.name))?;
         self.release_connection(endpoint, stream);
-        reply.map_err(anyhow::Error::msg)
+        Ok(reply?)
     }
 
     pub async fn call<T: DeserializeOwned>(

@@ -16,7 +16,6 @@ use super::{
 };
 use crate::state::{Command, FormatVersion};
 
-/// An origin of release 0.1.0 closes the connection of each probe.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Node {
@@ -31,9 +30,6 @@ impl Node {
         origins: impl IntoIterator<Item = &'a Endpoint>,
         version: FormatVersion,
     ) -> anyhow::Result<()> {
-        if version == FormatVersion::FIRST {
-            return Ok(());
-        }
         let peers = (origins.into_iter()).filter(|origin| origin.name != self.endpoint.name);
         let probes = peers.map(async |peer| {
             let (request, timeout) = (Request::GetLatestFormat, self.transport.request_timeout);
@@ -74,18 +70,18 @@ impl Node {
     /// As the leader, raises the format as soon as possible, so that an origin that fails later
     /// blocks no command.
     pub async fn run_format_upgrade(&self) {
-        let mut previous_obstacle = None;
+        let mut previous_failure = None;
         loop {
             if self.get_leadership().is_some() {
                 let result = self.require_format(FormatVersion::LATEST).await;
-                let obstacle = result.err().map(|error| format!("{error:#}"));
-                if let Some(obstacle) = &obstacle
-                    && Some(obstacle) != previous_obstacle.as_ref()
+                let failure = result.err().map(|error| format!("{error:#}"));
+                if let Some(failure) = &failure
+                    && Some(failure) != previous_failure.as_ref()
                 {
-                    tracing::info!("the catalog format is not raised yet: {obstacle}");
+                    tracing::info!("the catalog format is not raised yet: {failure}");
                 }
-                previous_obstacle = obstacle;
-                if previous_obstacle.is_some() {
+                previous_failure = failure;
+                if previous_failure.is_some() {
                     tokio::time::sleep(PROBE_INTERVAL).await;
                 }
             }

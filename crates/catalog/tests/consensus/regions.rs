@@ -211,3 +211,24 @@ async fn group_with_a_lease_is_evicted_and_refuses() {
     wait_for_generation(&cluster, 5, generation).await;
     wait_for_groups(&cluster, &[&[3, 4], &[5, 6]]).await;
 }
+
+#[tokio::test]
+async fn publishing_continues_if_only_the_leader_loses_its_links_to_a_region() {
+    let cluster = start_cluster(None).await;
+    let group = [5, 6];
+    for is_two_way in [true, false] {
+        let leader = cluster.find_leader().await;
+        let outgoing = group.map(|member| (leader, member));
+        let incoming = group.map(|member| (member, leader));
+        cluster.block_links(
+            outgoing
+                .into_iter()
+                .chain(incoming.into_iter().filter(|_| is_two_way)),
+        );
+        let other = (0..3).find(|index| *index != leader).unwrap();
+        let generation = publish_until_confirmed(cluster.get_catalog(other)).await;
+        for member in group {
+            wait_for_generation(&cluster, member, generation).await;
+        }
+    }
+}

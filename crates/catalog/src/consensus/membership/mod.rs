@@ -147,8 +147,7 @@ impl Node {
                 .await?;
             let history = &applied.progress.history;
             let needs_discard = !history.has_prefix(report.applied);
-            let has_all_commands = (report.details.as_ref())
-                .is_some_and(|details| history.has_prefix(details.last_command));
+            let has_all_commands = history.has_prefix(report.details.last_command);
             if report.has_diverged_from(name, history, current)
                 || needs_discard && !has_all_commands
             {

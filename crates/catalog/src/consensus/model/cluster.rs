@@ -12,7 +12,7 @@ use crate::consensus::{
     messages::RecoveryOverride,
     position::Position,
     recovery::{
-        plan::{Obstacle, Plan, plan_recovery},
+        plan::{Plan, RecoveryError, plan_recovery},
         report::Report,
     },
     storage::DiskCondition,
@@ -407,7 +407,7 @@ impl Cluster {
     pub fn make_plan<'a>(
         &self,
         disks: impl Iterator<Item = (&'a Id, &'a Disk)>,
-    ) -> Result<Plan, Obstacle> {
+    ) -> Result<Plan, RecoveryError> {
         let reports = BTreeMap::from_iter(disks.map(|(id, disk)| {
             let report = Report {
                 node_id: convert_id(*id),
@@ -416,7 +416,7 @@ impl Cluster {
                 last_log_id: get_last_log_id(&disk.log),
                 applied: None,
                 membership: convert_membership(&disk.log),
-                details: None,
+                details: Default::default(),
             };
             (id.0.to_string(), report)
         }));

@@ -12,7 +12,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use crate::consensus::{
     messages::RecoveryOverride,
     recovery::{
-        plan::{Obstacle, Plan, plan_recovery},
+        plan::{Plan, RecoveryError, plan_recovery},
         report::{Report, ReportDetails, Reports, find_newest_report},
     },
     storage::DiskCondition,
@@ -20,7 +20,7 @@ use crate::consensus::{
 };
 
 type Origins = BTreeSet<usize>;
-type Planner = fn(&Reports) -> Result<Plan, Obstacle>;
+type Planner = fn(&Reports) -> Result<Plan, RecoveryError>;
 
 /// A log entry, as the membership that is in force at it.
 #[derive(Clone, Debug, Hash, PartialEq)]
@@ -174,10 +174,10 @@ impl History {
             membership: last_index
                 .map(|index| self.log[index].to_membership())
                 .unwrap_or_default(),
-            details: Some(ReportDetails {
+            details: ReportDetails {
                 configured: configured.copied().map(create_endpoint).collect(),
                 ..Default::default()
-            }),
+            },
         }
     }
 
@@ -320,22 +320,22 @@ impl Model for HistoryModel {
     }
 }
 
-fn plan_with_shipped_rule(reports: &Reports) -> Result<Plan, Obstacle> {
+fn plan_with_shipped_rule(reports: &Reports) -> Result<Plan, RecoveryError> {
     plan_recovery(reports, &RecoveryOverride::default())
 }
 
-/// The rule of version 0.1.0: it waits for the voters of the newest reported membership, and for
+/// A defective rule: it waits for the voters of the newest reported membership, and for
 /// configured nonmembers only if they are at least as many as the origins that answer.
-fn plan_with_reported_voters(reports: &Reports) -> Result<Plan, Obstacle> {
+fn plan_with_reported_voters(reports: &Reports) -> Result<Plan, RecoveryError> {
     let silent = match plan_with_shipped_rule(reports) {
-        Err(Obstacle::Unreachable(silent)) => silent,
+        Err(RecoveryError::Unreachable(silent)) => silent,
         result => return result,
     };
     let (_, newest) = find_newest_report(reports).unwrap();
     let members = get_newest_members(&newest.membership);
     let nonmembers = (silent.iter()).filter(|name| !members.contains_key(name.as_str()));
     if nonmembers.count() >= reports.len() || silent.iter().any(|name| newest.is_voter(name)) {
-        return Err(Obstacle::Unreachable(silent));
+        return Err(RecoveryError::Unreachable(silent));
     }
     let options = RecoveryOverride {
         lost_origins: silent.into_iter().collect(),

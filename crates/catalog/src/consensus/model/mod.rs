@@ -10,7 +10,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use self::cluster::{
     Cluster, Design, DiskFault, Role, Step, convert_membership, get_last_log_id, get_voter_sets,
 };
-use super::{barrier::rule::is_fresh, recovery::plan::Obstacle};
+use super::{barrier::rule::is_fresh, recovery::plan::RecoveryError};
 
 const NO_LOSS: &str = "no committed entry is lost";
 const NO_STALE_READ: &str = "no barrier accepts a stale state";
@@ -147,7 +147,7 @@ fn can_heal(mut cluster: Cluster) -> bool {
             );
             take_steps(&mut cluster, index, Step::Fence, &[Step::FinishRecovery]);
         }
-        Err(Obstacle::QuorumIsRunning) => {}
+        Err(RecoveryError::QuorumIsRunning) => {}
         Err(_) => return false,
     }
     (0..count).any(|index| {

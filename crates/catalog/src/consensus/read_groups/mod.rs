@@ -1,6 +1,7 @@
 //! The leader's side of regional barriers: it keeps the read groups current, and commits a change of
 //! responses only after every group has acknowledged a `Prepare`.
 
+mod leader_placement;
 mod plan;
 
 use std::{
@@ -302,7 +303,7 @@ impl Node {
 
     /// As the leader, makes the read groups follow the members and closes an abandoned `Prepare`.
     pub async fn run_read_groups(&self) {
-        let (mut regions, mut previous_obstacle) = (BTreeMap::new(), None);
+        let (mut regions, mut previous_failure) = (BTreeMap::new(), None);
         loop {
             let applied = self.storage.state.get_applied();
             let read_groups = applied.catalog.get_read_groups();
@@ -320,12 +321,11 @@ impl Node {
             drop(applied);
             if let Some((raft, metrics)) = leadership {
                 let result = self.update_read_groups(&raft, &metrics, &mut regions).await;
-                let obstacle = result.err().map(|error| format!("{error:#}"));
-                if let Some(obstacle) = obstacle.as_ref().filter(|_| obstacle != previous_obstacle)
-                {
-                    tracing::warn!("the read groups are not updated: {obstacle}");
+                let failure = result.err().map(|error| format!("{error:#}"));
+                if let Some(failure) = failure.as_ref().filter(|_| failure != previous_failure) {
+                    tracing::warn!("the read groups are not updated: {failure}");
                 }
-                previous_obstacle = obstacle;
+                previous_failure = failure;
             }
             self.wait_for_tick().await;
         }
@@ -363,10 +363,9 @@ impl Node {
                     let mut region = known_regions.get(&node_id).cloned();
                     if health == Health::CaughtUp && region.is_none() {
                         let report = self.fetch_report(&member.endpoint).await.ok();
-                        let details = report
+                        region = report
                             .filter(|report| report.node_id == node_id)
-                            .and_then(|report| report.details);
-                        region = details.map(|details| details.region);
+                            .map(|report| report.details.region);
                         health = region.as_ref().map_or(Health::Behind, |_| health);
                     }
                     Candidate {

@@ -18,7 +18,7 @@ use splitkey_link::Endpoint;
 use tokio::time::Instant;
 
 use self::{
-    plan::{Obstacle, Plan, plan_bootstrap, plan_recovery},
+    plan::{Plan, RecoveryError, plan_bootstrap, plan_recovery},
     report::{Report, Reports, describe_divergence, list_diverged_origins},
     survey::Survey,
 };
@@ -58,13 +58,13 @@ impl Node {
     /// Attempts a recovery whenever there is no leader.
     pub async fn run_recovery(&self) {
         loop {
-            let (mut obstacle, mut is_diverged) = (None, false);
+            let (mut failure, mut is_diverged) = (None, false);
             if self.find_leader().is_none() {
                 let survey = self.survey_origins(&[]).await;
                 let options = RecoveryOverride::default();
                 let make_plan = |reports: &_| plan_recovery(reports, &options);
                 is_diverged = list_diverged_origins(&survey.reports).contains(&self.endpoint.name);
-                obstacle = match make_plan(&survey.reports) {
+                failure = match make_plan(&survey.reports) {
                     _ if self.find_leader().is_some() => None,
                     Ok(plan) if plan.coordinator == self.endpoint.name => {
                         let result = self
@@ -74,17 +74,16 @@ impl Node {
                             .err()
                             .map(|error| format!("recovery was interrupted: {error:#}"))
                     }
-                    Ok(_) | Err(Obstacle::QuorumIsRunning) => {
+                    Ok(_) | Err(RecoveryError::QuorumIsRunning) => {
                         is_diverged.then(|| describe_divergence(&self.endpoint.name))
                     }
-                    Err(obstacle) => Some(obstacle.to_string()),
+                    Err(failure) => Some(failure.to_string()),
                 };
             }
             METRICS.is_diverged.set(is_diverged.into());
-            let previous = std::mem::replace(&mut *self.recovery_obstacle.lock(), obstacle.clone());
-            if let Some(obstacle) = obstacle.filter(|obstacle| Some(obstacle) != previous.as_ref())
-            {
-                tracing::warn!("no quorum: {obstacle}");
+            let previous = std::mem::replace(&mut *self.recovery_failure.lock(), failure.clone());
+            if let Some(failure) = failure.filter(|failure| Some(failure) != previous.as_ref()) {
+                tracing::warn!("no quorum: {failure}");
             }
             self.wait_for_tick().await;
         }
@@ -110,11 +109,15 @@ impl Node {
                 survey.endpoints.contains_key(name),
                 "{name} is not an origin of this cluster"
             );
+            ensure!(
+                !survey.loading_origins.contains(name),
+                RecoveryError::NotLost(name.clone())
+            );
         }
         // A single origin restarts by itself, even from a backup, so only the record is left to make.
         if options.accept_data_loss
             && survey.endpoints.len() == 1
-            && let Err(Obstacle::QuorumIsRunning) = plan_recovery(&survey.reports, options)
+            && let Err(RecoveryError::QuorumIsRunning) = plan_recovery(&survey.reports, options)
         {
             let proposal = Proposal::new(&create_history_loss_command()?, None);
             let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
@@ -166,7 +169,7 @@ impl Node {
         let survey = self.survey_origins(origins).await;
         let origins = Vec::from_iter(survey.endpoints.values().cloned());
         let make_plan = |reports: &_| plan_bootstrap(reports, &origins, &self.endpoint.name);
-        if let Err(Obstacle::AlreadyBootstrapped(_)) = make_plan(&survey.reports) {
+        if let Err(RecoveryError::AlreadyBootstrapped(_)) = make_plan(&survey.reports) {
             return Ok(false);
         }
         self.start_epoch(survey, true, history, make_plan).await?;
@@ -178,17 +181,13 @@ impl Node {
         Survey {
             endpoints,
             mut reports,
+            ..
         }: Survey,
         is_bootstrap: bool,
         site_history: SiteHistory,
-        make_plan: impl Fn(&Reports) -> Result<Plan, Obstacle>,
+        make_plan: impl Fn(&Reports) -> Result<Plan, RecoveryError>,
     ) -> anyhow::Result<()> {
         let plan = make_plan(&reports)?;
-        if site_history == SiteHistory::Lost {
-            let origins = Vec::from_iter(reports.keys().map(|name| &endpoints[name]));
-            self.check_format_support(origins, FormatVersion::SECOND)
-                .await?;
-        }
         let epoch = 1 + reports
             .values()
             .map(|report| report.epoch)
@@ -201,21 +200,19 @@ impl Node {
         let old_node_id = reports[&plan.coordinator].node_id;
         let append_membership = async {
             let fence_origin = async |name: String| {
-                let request = match reports[&name].details {
-                    Some(_) => IncarnationRequest::Fence(fence),
-                    None => IncarnationRequest::FenceUnchecked(fence),
-                };
+                let request = IncarnationRequest::Fence(fence);
                 let request = Request::ToIncarnation(reports[&name].node_id, request);
                 let report = match name == plan.coordinator {
                     true => self.enter_epoch(fence).await?,
-                    false => {
-                        self.transport
+                    false => Report {
+                        details: reports[&name].details.clone(),
+                        ..self
+                            .transport
                             .call(&endpoints[&name], &request, FENCE_TIMEOUT)
                             .await?
-                    }
+                    },
                 };
-                let details = report.details.or_else(|| reports[&name].details.clone());
-                anyhow::Ok((name, Report { details, ..report }))
+                anyhow::Ok((name, report))
             };
             let fenced = Reports::from_iter(
                 try_join_all(plan.participants.clone().into_iter().map(fence_origin)).await?,
@@ -276,22 +273,6 @@ impl Node {
     pub async fn handle_fence(&self, node_id: NodeId, fence: Fence) -> anyhow::Result<Report> {
         self.restart_incarnation(node_id, self.enter_epoch(fence))
             .await?
-    }
-
-    /// Makes the check that a coordinator of release 0.1.0 omits, so that one upgraded voter protects
-    /// the cluster. Such a coordinator does not say which origins an operator has declared lost.
-    pub async fn handle_unchecked_fence(
-        &self,
-        node_id: NodeId,
-        fence: Fence,
-    ) -> anyhow::Result<Report> {
-        let silent = self.list_silent_origins().await;
-        ensure!(
-            silent.is_empty(),
-            "recovery waits for {}; to recover without an origin, first upgrade all others",
-            silent.join(", ")
-        );
-        self.handle_fence(node_id, fence).await
     }
 
     /// Durably promises to reject leaders of earlier epochs. Raft must be stopped.

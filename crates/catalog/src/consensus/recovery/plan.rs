@@ -14,7 +14,7 @@ use crate::consensus::{
 };
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-pub enum Obstacle {
+pub enum RecoveryError {
     #[error(
         "no reachable origin has a catalog; if this is a new cluster, run `splitkey bootstrap`"
     )]
@@ -68,25 +68,23 @@ pub fn list_known_origins(reports: &Reports) -> BTreeMap<&str, &Endpoint> {
     let members = (find_newest_report(reports).into_iter())
         .flat_map(|(_, newest)| get_newest_members(&newest.membership).into_values())
         .map(|(_, member)| &member.endpoint);
-    let configured = (reports.values())
-        .flat_map(|report| &report.details)
-        .flat_map(|details| &details.configured);
+    let configured = (reports.values()).flat_map(|report| &report.details.configured);
     (members.chain(configured))
         .map(|endpoint| (endpoint.name.as_str(), endpoint))
         .collect()
 }
 
-pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Plan, Obstacle> {
-    let (coordinator, newest) = find_newest_report(reports).ok_or(Obstacle::NoCatalog)?;
+pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Plan, RecoveryError> {
+    let (coordinator, newest) = find_newest_report(reports).ok_or(RecoveryError::NoCatalog)?;
     if reports
         .values()
         .any(|report| report.can_win_election(reports))
     {
-        return Err(Obstacle::QuorumIsRunning);
+        return Err(RecoveryError::QuorumIsRunning);
     }
     let is_lost = |name: &String| options.lost_origins.contains(name);
     if let Some(name) = reports.keys().find(|name| is_lost(name)) {
-        return Err(Obstacle::NotLost(name.clone()));
+        return Err(RecoveryError::NotLost(name.clone()));
     }
     let members = get_newest_members(&newest.membership);
     let mut voter_sets = get_voter_names(&newest.membership);
@@ -97,7 +95,7 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
     let silent =
         Vec::from_iter(known_names.filter(|name| !reports.contains_key(name) && !is_lost(name)));
     if !silent.is_empty() {
-        return Err(Obstacle::Unreachable(silent));
+        return Err(RecoveryError::Unreachable(silent));
     }
 
     let diverged = list_diverged_origins(reports);
@@ -114,7 +112,7 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
         || (voter_sets.iter())
             .any(|voters| lacks_majority(voters) && !is_majority(voters, lacks_data));
     if needs_operator && !options.accept_data_loss {
-        return Err(Obstacle::Diverged {
+        return Err(RecoveryError::Diverged {
             diverged,
             newest: coordinator.clone(),
         });
@@ -125,7 +123,7 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
         .find(|voters| is_majority(voters, lacks_data))
         && !options.accept_data_loss
     {
-        return Err(Obstacle::MajorityLost(
+        return Err(RecoveryError::MajorityLost(
             voters
                 .iter()
                 .filter(|name| lacks_data(name))
@@ -159,19 +157,19 @@ pub fn plan_bootstrap(
     reports: &Reports,
     origins: &[Endpoint],
     coordinator: &str,
-) -> Result<Plan, Obstacle> {
+) -> Result<Plan, RecoveryError> {
     if let Some((name, _)) = reports
         .iter()
         .find(|(_, report)| report.last_log_id.is_some())
     {
-        return Err(Obstacle::AlreadyBootstrapped(name.clone()));
+        return Err(RecoveryError::AlreadyBootstrapped(name.clone()));
     }
     for origin in origins {
         let report = reports
             .get(&origin.name)
-            .ok_or_else(|| Obstacle::BootstrapIncomplete(origin.to_string()))?;
+            .ok_or_else(|| RecoveryError::BootstrapIncomplete(origin.to_string()))?;
         if report.condition == DiskCondition::Damaged {
-            return Err(Obstacle::Damaged(origin.name.clone()));
+            return Err(RecoveryError::Damaged(origin.name.clone()));
         }
     }
     let mut names = Vec::from_iter(origins.iter().map(|origin| origin.name.clone()));

@@ -22,9 +22,9 @@ pub struct Report {
     pub applied: Option<LogId>,
     /// The last membership in the log, committed or not.
     pub membership: Membership,
-    /// A message of its own, which an origin of version 0.1.0 does not send.
+    /// Encoded separately, and absent from the reply to a fence.
     #[serde(skip)]
-    pub details: Option<ReportDetails>,
+    pub details: ReportDetails,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -68,11 +68,11 @@ impl Report {
         history: &LogHistory,
         membership: &Membership,
     ) -> bool {
-        let Some(ReportDetails {
+        let ReportDetails {
             history: own_history,
             last_command: Some(command),
             ..
-        }) = &self.details
+        } = &self.details
         else {
             return false;
         };
@@ -88,9 +88,7 @@ impl Report {
     /// Returns whether an operator chose to continue this log without the disk of the origin `name`,
     /// and that origin, which sent `report`, has started no epoch of its own since.
     pub fn has_left_out(&self, name: &str, report: &Report) -> bool {
-        let (Some(own), Some(other)) = (&self.details, &report.details) else {
-            return false;
-        };
+        let (own, other) = (&self.details, &report.details);
         let members = get_newest_members(&self.membership);
         let was_absent =
             (members.get(name)).is_some_and(|(node_id, _)| is_placeholder_id(*node_id));
@@ -113,19 +111,12 @@ pub fn find_newest_report(reports: &Reports) -> Option<(&String, &Report)> {
 /// Returns the report that stands for the cluster: that of a running quorum or, without one, the
 /// most up-to-date log.
 pub fn find_cluster_report(reports: &Reports) -> Option<&Report> {
-    reports.values().max_by_key(|report| {
-        let has_details = report.details.is_some();
-        (
-            report.can_win_election(reports),
-            report.last_log_id,
-            has_details,
-        )
-    })
+    (reports.values()).max_by_key(|report| (report.can_win_election(reports), report.last_log_id))
 }
 
 pub fn list_diverged_origins(reports: &Reports) -> Vec<String> {
     let Some(Report {
-        details: Some(details),
+        details,
         membership,
         ..
     }) = find_cluster_report(reports)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use splitkey_link::Endpoint;
 
@@ -11,29 +11,26 @@ use super::{
     report::{Report, ReportDetails, Reports},
 };
 use crate::consensus::{
-    messages::Request, node::Node, position::Position, transport::run_with_timeout,
-    types::get_newest_members,
+    errors::RequestError, messages::Request, node::Node, types::get_newest_members,
 };
 
 /// The origins that one origin knows of, by name, and the reports of those that answered.
 pub struct Survey {
     pub endpoints: BTreeMap<String, Endpoint>,
     pub reports: Reports,
+    /// They run, but have no report yet.
+    pub loading_origins: Vec<String>,
 }
 
 impl Node {
     pub fn get_report(&self) -> anyhow::Result<Report> {
-        ensure!(
-            self.get_raft().is_some(),
-            "{} is loading or recovering its catalog",
-            self.endpoint.name
-        );
+        ensure!(self.get_raft().is_some(), RequestError::Loading);
         Ok(self.build_report())
     }
 
     pub fn get_detailed_report(&self) -> anyhow::Result<(Report, Option<ReportDetails>)> {
         let mut report = self.get_report()?;
-        let details = report.details.take();
+        let details = Some(std::mem::take(&mut report.details));
         Ok((report, details))
     }
 
@@ -62,12 +59,12 @@ impl Node {
             last_log_id: log.get_last_log_id().max(progress.log_id),
             applied: progress.log_id,
             membership: membership.unwrap_or_else(|| progress.membership.membership().clone()),
-            details: Some(ReportDetails {
+            details: ReportDetails {
                 configured: configured.cloned().collect(),
                 history,
                 last_command,
                 region: self.config.region.clone(),
-            }),
+            },
         }
     }
 
@@ -75,40 +72,13 @@ impl Node {
         if endpoint.name == self.endpoint.name {
             return self.get_report();
         }
-        let transport = &self.transport;
-        let mut stream = transport.acquire_connection(endpoint).await?;
-        // Version 0.1.0 answers the first request and closes the connection at the second. Both
-        // go to one process, so a restart between them cannot pass for that version.
-        let exchange = async {
-            stream.send_message(&Request::GetReport).await?;
-            stream.send_message(&Request::GetDetailedReport).await?;
-            let report = stream.receive_reply().await?;
-            let Ok(reply) = stream.receive_message::<Result<_, String>>().await else {
-                return Ok(report);
-            };
-            transport.release_connection(endpoint, stream);
-            let (report, details) = reply.map_err(anyhow::Error::msg)?;
-            Ok(Report { details, ..report })
-        };
-        run_with_timeout(transport.request_timeout, exchange)
-            .await
-            .inspect_err(|_| transport.close_idle_connections(endpoint))
-    }
-
-    /// Returns the known origins that do not run. Unlike a report, a position is available during a fence.
-    pub(super) async fn list_silent_origins(&self) -> Vec<String> {
-        let reports = Reports::from([(self.endpoint.name.clone(), self.build_report())]);
-        let mut peers = list_known_origins(&reports);
-        peers.remove(self.endpoint.name.as_str());
-        let probes = peers.into_values().map(async |peer| {
-            let (request, timeout) = (Request::GetPosition, self.transport.request_timeout);
-            let reply = self
-                .transport
-                .call::<Position>(peer, &request, timeout)
-                .await;
-            reply.is_err().then(|| peer.name.clone())
-        });
-        join_all(probes).await.into_iter().flatten().collect()
+        let (request, timeout) = (Request::GetDetailedReport, self.transport.request_timeout);
+        let (report, details): (Report, Option<_>) =
+            self.transport.call(endpoint, &request, timeout).await?;
+        Ok(Report {
+            details: details.context("the report has no details")?,
+            ..report
+        })
     }
 
     /// Asks the members, the configured origins and `other_origins` for their reports, and then the
@@ -122,18 +92,29 @@ impl Node {
             .map(|endpoint| (endpoint.name.clone(), endpoint.clone()))
             .collect();
         let (mut endpoints, mut reports) = (BTreeMap::new(), Reports::new());
+        let mut loading_origins = Vec::new();
         while !unasked.is_empty() {
-            let requests = unasked.values().map(async |endpoint| {
-                let report = self.fetch_report(endpoint).await.ok()?;
-                Some((endpoint.name.clone(), report))
-            });
-            reports.extend(join_all(requests).await.into_iter().flatten());
+            let results =
+                join_all(unasked.values().map(|endpoint| self.fetch_report(endpoint))).await;
+            for (name, result) in unasked.keys().cloned().zip(results) {
+                match result {
+                    Ok(report) => drop(reports.insert(name, report)),
+                    Err(error) if error.downcast_ref() == Some(&RequestError::Loading) => {
+                        loading_origins.push(name)
+                    }
+                    Err(_) => {}
+                }
+            }
             endpoints.append(&mut unasked);
             unasked = (list_known_origins(&reports).into_iter())
                 .filter(|(name, _)| !endpoints.contains_key(*name))
                 .map(|(name, endpoint)| (name.to_owned(), endpoint.clone()))
                 .collect();
         }
-        Survey { endpoints, reports }
+        Survey {
+            endpoints,
+            reports,
+            loading_origins,
+        }
     }
 }
