@@ -262,12 +262,12 @@ impl Machines {
 
     fn start_process(&self, node: &Node) -> Result<()> {
         remove_faketime_files(node.get_process().pid);
-        node.start_command(&mut self.create_node_command(node))
+        node.start_command(&mut self.create_node_command(node)?)
     }
 
     /// Starts a process with `--take-over`, and returns its predecessor.
     pub fn start_successor(&self, node: &Node) -> Result<Arc<Process>> {
-        node.replace_process(self.create_node_command(node).arg("--take-over"))
+        node.replace_process(self.create_node_command(node)?.arg("--take-over"))
     }
 
     pub fn set_previous_release_scope(&self, scope: PreviousReleaseScope) {
@@ -279,7 +279,7 @@ impl Machines {
         *self.previous_release_scope.lock() == PreviousReleaseScope::FirstNodes
     }
 
-    fn create_node_command(&self, node: &Node) -> Command {
+    fn create_node_command(&self, node: &Node) -> Result<Command> {
         let previous_binary =
             (self.previous_binary.as_ref()).filter(|_| match *self.previous_release_scope.lock() {
                 PreviousReleaseScope::AllNodes => true,
@@ -291,6 +291,10 @@ impl Machines {
         } else {
             "origin"
         };
+        if subcommand == "origin" && previous_binary.is_none() {
+            // Between the sizes of the image and of the long file. Release 0.2.0 lacks the key.
+            node.set_config("tagging.min_takeover_size", "32MiB")?;
+        }
         let libraries = format!(
             "{} {FAKETIME_LIBRARY}",
             self.get_clock_library_path().display()
@@ -306,7 +310,7 @@ impl Machines {
             )
             .env("FAKETIME_TIMESTAMP_FILE", self.get_file_path(node, "clock"))
             .env("FAKETIME_CACHE_DURATION", "1");
-        command
+        Ok(command)
     }
 
     /// Sets back the monotonic clock of a node that has been paused for at least `duration`.

@@ -60,12 +60,15 @@ impl<'a> Committer<'a> {
         Ok(())
     }
 
-    /// Does nothing if another publisher commits first.
+    /// Does nothing if another publisher commits first, or if the tree would not change.
     pub fn commit_random_rollback(&mut self) -> Result<()> {
         let max_age = (self.generation - self.oldest_rollback_generation) as usize;
         let age = max_age.min(self.random.random_range(..self.recent_trees.len()));
         let generation = (self.generation - age as u64).to_string();
         let tree = self.recent_trees[age].clone();
+        if self.recent_trees.front() == Some(&tree) {
+            return Ok(());
+        }
         self.commit_next_generation(&tree, &["rollback", &generation])
             .map(drop)
     }

@@ -105,10 +105,15 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
         let attempt = || {
             let result = publish_new_content(cluster);
             publish_count.fetch_add(1, SeqCst);
-            result.is_ok()
+            result.inspect_err(|error| println!("{error:#}")).is_ok()
         };
         let publisher = scope.spawn(move || measure_gaps(is_finished, attempt));
-        sleep(Duration::from_millis(rand::random_range(700..1500)));
+        // The fault hits a random phase of the third publish.
+        wait_until("a publish ends", || publish_count.load(SeqCst) >= 1)?;
+        let start_time = Instant::now();
+        wait_until("a publish ends", || publish_count.load(SeqCst) >= 2)?;
+        sleep(start_time.elapsed().mul_f64(rand::random()));
+        let fault_time = Instant::now();
         match fault {
             Fault::Kill => leader.kill()?,
             Fault::Pause => leader.pause(),
@@ -122,6 +127,17 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
                 sleep(BLACKOUT_TIME);
                 proxies.iter().for_each(|proxy| proxy.set_discarding(false));
             }
+        }
+        let has_new_term = || {
+            (0..cluster.origins.len())
+                .any(|other| other != index && read_gauge(other, "term") > term)
+        };
+        if matches!(fault, Fault::Kill | Fault::Pause) {
+            wait_until("a new leader commits", has_new_term)?;
+            print!(
+                "A new leader committed after {:.2?}. ",
+                fault_time.elapsed()
+            );
         }
         let final_count = publish_count.load(SeqCst) + 3;
         wait_until("publishing resumes", || {
