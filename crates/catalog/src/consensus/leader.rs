@@ -87,34 +87,49 @@ impl Node {
         outcome.ok_or_else(|| ProposeError::NotCommitted("the voters or the leader changed".into()))
     }
 
+    /// Repeats `request` at the next leader, which is harmless for every request.
     pub async fn call_leader(
         &self,
         request: LeaderRequest,
     ) -> Result<Option<Outcome>, ProposeError> {
         let deadline = Instant::now() + LEADER_TIMEOUT.max(3 * self.get_election_timeout());
+        let is_proposal = matches!(
+            request,
+            LeaderRequest::Propose(_) | LeaderRequest::PrepareAndPropose { .. }
+        );
+        // Set once a former leader may have executed the request.
+        let mut unknown_outcome = None;
         while Instant::now() < deadline {
             if let Some(leader) = self.find_leader() {
-                let reply = tokio::select! {
-                    reply = self.send_to_leader(&leader, request.clone()) => reply,
-                    () = self.wait_for_leader_loss(&leader) => {
-                        LeaderReply::from_unknown_outcome(format!("{} is no longer the leader", leader.name))
+                tokio::select! {
+                    reply = self.send_to_leader(&leader, request.clone()) => {
+                        if let LeaderReply::Finished(result) = reply {
+                            let has_effect = result.as_ref().is_ok_and(|outcome| outcome.is_some() || !is_proposal);
+                            return unknown_outcome.filter(|_| !has_effect).map_or(result, Err);
+                        }
                     }
-                };
-                if let LeaderReply::Finished(result) = reply {
-                    return result;
+                    () = self.wait_for_leader_loss(&leader) => {
+                        unknown_outcome = Some(ProposeError::Unknown(format!("{} is no longer the leader", leader.name)));
+                    }
                 }
             }
             sleep(RETRY_INTERVAL).await;
         }
-        Err(ProposeError::NotCommitted(self.describe_unavailability()))
+        Err(unknown_outcome
+            .unwrap_or_else(|| ProposeError::NotCommitted(self.describe_unavailability())))
     }
 
-    /// Leaves a former leader time to reply for entries that its successor commits.
+    /// Returns once another origin leads, or none has for half an election timeout.
     async fn wait_for_leader_loss(&self, leader: &Endpoint) {
-        while self.find_leader().as_ref() == Some(leader) {
-            self.wait_for_tick().await;
+        let mut contact_time = Instant::now();
+        while contact_time.elapsed() < self.get_election_timeout() / 2 {
+            sleep(RETRY_INTERVAL).await;
+            match self.find_leader() {
+                Some(current) if current == *leader => contact_time = Instant::now(),
+                Some(_) => return,
+                None => {}
+            }
         }
-        sleep(self.get_election_timeout() / 2).await;
     }
 
     async fn send_to_leader(&self, leader: &Endpoint, request: LeaderRequest) -> LeaderReply {

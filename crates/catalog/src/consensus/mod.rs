@@ -18,6 +18,7 @@ mod types;
 // The disk, the network and the read barrier.
 mod barrier;
 mod network;
+mod silence;
 mod storage;
 mod transport;
 mod view;

@@ -20,9 +20,9 @@ use super::{
     barrier::Barrier,
     config::{ConsensusConfig, build_raft_config},
     errors::Unavailable,
-    messages::Request,
     network::Network,
     position::{Position, SharedPosition},
+    silence::SilenceProbes,
     storage::{Applied, StateMachine, Storage},
     transport::Transport,
     types::{Membership, NodeId, RaftMetrics, Types, Vote, generate_node_id},
@@ -56,6 +56,7 @@ pub struct Node {
     /// The read groups that did not acknowledge this leader's last `Prepare`.
     pub silent_regions: Mutex<BTreeSet<String>>,
     pub position: SharedPosition,
+    pub silence_probes: SilenceProbes,
     start_time: std::time::Instant,
     election_timeout: Mutex<Duration>,
     /// The vote under which this origin last led, and when it was first seen leading under it.
@@ -95,6 +96,7 @@ impl Node {
             config,
             position,
             barrier: Arc::new(barrier),
+            silence_probes: SilenceProbes::default(),
             change_lock: AsyncMutex::default(),
             silent_regions: Mutex::default(),
             start_time: std::time::Instant::now(),
@@ -176,9 +178,12 @@ impl Node {
     pub async fn wait_until_silent(&self, origin: &Endpoint) {
         loop {
             sleep(self.config.get_heartbeat_interval()).await;
-            let (transport, limit) = (&self.transport, self.get_election_timeout());
-            let request = transport.call::<Position>(origin, &Request::GetPosition, limit);
-            if request.await.is_err() {
+            let timeout = self.get_election_timeout();
+            if !self
+                .silence_probes
+                .join_probe(&self.transport, origin, timeout)
+                .await
+            {
                 return;
             }
         }

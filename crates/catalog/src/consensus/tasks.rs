@@ -6,7 +6,10 @@ use futures::future::join_all;
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 
 use super::{
-    metrics::METRICS, node::Node, storage::DiskCondition, types::generate_node_id,
+    metrics::METRICS,
+    node::Node,
+    storage::DiskCondition,
+    types::{generate_node_id, get_newest_members},
     view::ClusterView,
 };
 
@@ -96,7 +99,7 @@ impl Node {
         }
     }
 
-    /// Replaces an incarnation whose Raft has failed, and keeps a connection open between voters,
+    /// Replaces an incarnation whose Raft has failed, and keeps connections open between members,
     /// so that an election waits for no handshake.
     async fn run_supervisor(&self) {
         loop {
@@ -112,16 +115,11 @@ impl Node {
                 let _ = self.restart_incarnation(*raft.node_id(), async {}).await;
             }
             let membership = self.storage.state.get_applied().progress.membership.clone();
-            let voters = membership
-                .voter_ids()
-                .filter_map(|id| membership.get_node(&id));
-            let peers = voters.filter(|voter| voter.endpoint.name != self.endpoint.name);
-            join_all(peers.map(async |peer| {
-                if let Ok(stream) = self.transport.acquire_connection(&peer.endpoint).await {
-                    self.transport.release_connection(&peer.endpoint, stream);
-                }
-            }))
-            .await;
+            let members = get_newest_members(membership.membership()).into_values();
+            let peers = members
+                .map(|(_, member)| &member.endpoint)
+                .filter(|peer| peer.name != self.endpoint.name);
+            join_all(peers.map(|peer| self.transport.replenish_connections(peer))).await;
         }
     }
 }

@@ -26,6 +26,8 @@ use super::{
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_MESSAGE_LENGTH: usize = 2 * MAX_COMMAND_LENGTH;
 const LENGTH_PREFIX_SIZE: usize = 4;
+/// A new leader needs one for heartbeats and one for entries.
+const MIN_IDLE_CONNECTIONS_PER_PEER: usize = 2;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 
 fn create_codec() -> LengthDelimitedCodec {
@@ -95,6 +97,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     /// Returns the unframed bytes that follow the last message.
     pub fn read_unframed(&mut self) -> impl AsyncRead + Unpin {
         io::Cursor::new(self.0.read_buffer_mut().split()).chain(self.0.get_mut())
+    }
+
+    /// Returns false if the peer has sent a message or closed the connection.
+    fn is_idle(&mut self) -> bool {
+        self.0.next().now_or_never().is_none()
     }
 
     /// No input may be buffered.
@@ -167,7 +174,7 @@ impl Transport {
     pub async fn acquire_connection(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
         let pop_idle = || self.idle_connections.lock().get_mut(endpoint)?.pop();
         while let Some(mut stream) = pop_idle() {
-            if stream.0.next().now_or_never().is_none() {
+            if stream.is_idle() {
                 return Ok(stream);
             }
         }
@@ -179,6 +186,19 @@ impl Transport {
         let streams = idle_connections.entry(endpoint.clone()).or_default();
         if streams.len() < MAX_IDLE_CONNECTIONS_PER_PEER {
             streams.push(stream);
+        }
+    }
+
+    /// Opens a connection to `endpoint` if too few are idle.
+    pub async fn replenish_connections(&self, endpoint: &Endpoint) {
+        let idle_count = (self.idle_connections.lock().get_mut(endpoint)).map_or(0, |streams| {
+            streams.retain_mut(Connection::is_idle);
+            streams.len()
+        });
+        if idle_count < MIN_IDLE_CONNECTIONS_PER_PEER
+            && let Ok(stream) = self.connect(endpoint).await
+        {
+            self.release_connection(endpoint, stream);
         }
     }
 
