@@ -316,7 +316,13 @@ fn run_write(
     let outcome = match output.status.code() {
         Some(0) => {
             let stdout = String::from_utf8_lossy(&output.stdout);
-            let confirmed_generation = stdout.split(' ').nth(1).and_then(|word| word.parse().ok());
+            let confirmed_generation = (stdout.lines()).find_map(|line| {
+                line.strip_prefix("generation ")?
+                    .split(' ')
+                    .next()?
+                    .parse()
+                    .ok()
+            });
             WriteOutcome::Confirmed(
                 confirmed_generation.with_context(|| format!("no generation in {stdout:?}"))?,
             )

@@ -169,13 +169,8 @@ impl<'a> Workload<'a> {
         };
         std::thread::scope(|scope| {
             let mut threads = vec![scope.spawn(|| {
-                // Expiry, snapshots and takedowns are drawn rarely, and even a short run must have them.
-                // This period is long enough to show an early expiry on a slow machine.
-                publisher.expire_path(tree::IMMUTABLE_PATH, 6)?;
-                publisher.attempt_forbidden_write(true)?;
-                if self.site.allows_takedowns() {
-                    publisher.take_down_and_restore(tree::CONSTANT_PATH)?;
-                }
+                (publisher.commit_rare_changes())
+                    .inspect_err(|_| is_stopped.store(true, SeqCst))?;
                 repeat_step(&mut || publisher.commit_random_change(options.max_write_delay))
             })];
             let kinds = HTTP_CLIENT_KINDS.into_iter().cycle().take(options.clients);

@@ -41,6 +41,17 @@ impl<'a> Publisher<'a> {
         Ok(publisher)
     }
 
+    /// Expiry, snapshots and takedowns are drawn rarely, and even a short run must have them.
+    pub fn commit_rare_changes(&mut self) -> Result<()> {
+        // This period is long enough to show an early expiry on a slow machine.
+        self.expire_path(IMMUTABLE_PATH, 6)?;
+        self.attempt_forbidden_write(true)?;
+        if self.workload.site.allows_takedowns() {
+            self.take_down_and_restore(CONSTANT_PATH)?;
+        }
+        Ok(())
+    }
+
     pub fn commit_random_change(&mut self, max_delay: Duration) -> Result<()> {
         std::thread::sleep(max_delay.mul_f64(self.random.random()));
         let mut tree = self.committer.copy_current_tree();
@@ -75,7 +86,7 @@ impl<'a> Publisher<'a> {
     }
 
     /// Takes the content of `path` down, lifts that, and uploads the content again.
-    pub fn take_down_and_restore(&mut self, path: &str) -> Result<()> {
+    fn take_down_and_restore(&mut self, path: &str) -> Result<()> {
         let mut tree = self.committer.copy_current_tree();
         let file = tree
             .remove(path)
@@ -95,7 +106,7 @@ impl<'a> Publisher<'a> {
     }
 
     /// Tries to replace the immutable file. Padding makes the origins write snapshots.
-    pub fn attempt_forbidden_write(&mut self, has_padding: bool) -> Result<()> {
+    fn attempt_forbidden_write(&mut self, has_padding: bool) -> Result<()> {
         let (_, directory) = self.write_new_version(IMMUTABLE_PATH)?;
         if has_padding {
             // It sorts before the immutable file, so it is staged before the rejection.
@@ -141,7 +152,7 @@ impl<'a> Publisher<'a> {
     }
 
     /// Omits `path` from a publish with `--delete-after`, and waits for its removal.
-    pub fn expire_path(&mut self, path: &str, period_seconds: u64) -> Result<()> {
+    fn expire_path(&mut self, path: &str, period_seconds: u64) -> Result<()> {
         let mut tree = self.committer.copy_current_tree();
         let index = create_version(&mut self.random, INDEX_PATHS[0]);
         tree.insert(INDEX_PATHS[0].into(), index);

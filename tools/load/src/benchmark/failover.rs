@@ -9,7 +9,7 @@ use std::{
 
 use crate::generator::{Load, LoadOptions};
 use anyhow::{Context, Result, ensure};
-use splitkey_harness::{Cluster, Direction, Mode, Proxy, wait_until, write_file};
+use splitkey_harness::{Cluster, ClusterOptions, Direction, Mode, Proxy, wait_until, write_file};
 
 const CONNECTION_COUNT: usize = 24;
 const BLACKOUT_TIME: Duration = Duration::from_secs(1);
@@ -22,6 +22,12 @@ pub struct FailoverOptions {
     /// Round-trip time between origins
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     round_trip: Duration,
+    /// Number of origin processes
+    #[arg(long, default_value_t = 3)]
+    origins: usize,
+    /// Number of regions of the origins. The round-trip time applies within a region too
+    #[arg(long)]
+    origin_regions: Option<usize>,
     /// Number of trials
     #[arg(long, default_value_t = 6)]
     trials: usize,
@@ -82,7 +88,7 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
         })
     };
     sleep(Duration::from_secs(2));
-    let index = (0..3)
+    let index = (0..cluster.origins.len())
         .find(|index| read_gauge(*index, "is_leader") == 1.0)
         .context("no leader")?;
     let (leader, term) = (&cluster.origins[index], read_gauge(index, "term"));
@@ -177,7 +183,10 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
 }
 
 pub fn run_trials(options: &FailoverOptions) -> Result<()> {
-    let cluster = Cluster::start(3, 1)?;
+    let cluster = Cluster::start_with(ClusterOptions {
+        origin_regions: options.origin_regions,
+        ..ClusterOptions::new(options.origins, 1)
+    })?;
     let load: LoadOptions = "--packages 100 --images 0 --rate 300 --duration 1h".parse()?;
     cluster.publish_corpus(&load.corpus, 1)?;
     let proxies = cluster.delay_paths_to_origins(&cluster.origins, options.round_trip)?;
