@@ -14,6 +14,8 @@ pub struct Model<'a> {
     pub foreign_generations: BTreeSet<u64>,
     /// The time of each edge's first confirmed revocation.
     pub revocation_times: HashMap<SocketAddr, u64>,
+    /// Before this time, some nodes ran release 0.2.0.
+    pub upgrade_time: u64,
     immutable_prefix: Option<&'a str>,
     /// For each request path, the generations that changed it.
     changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
@@ -30,6 +32,8 @@ impl<'a> Model<'a> {
                 Event::ForeignGeneration(generation) => {
                     model.foreign_generations.extend([generation])
                 }
+                Event::Upgrade(time) => model.upgrade_time = time,
+                Event::PreviousRelease if model.upgrade_time == 0 => model.upgrade_time = u64::MAX,
                 Event::ImmutablePrefix(ref prefix) => model.immutable_prefix = Some(prefix),
                 Event::Revocation { time, edge } => model.revocation_times.extend([(edge, time)]),
                 _ => {}
@@ -117,7 +121,7 @@ impl<'a> Model<'a> {
     ) -> bool {
         let request = &exchange.request;
         if request.path.ends_with('/') {
-            return self.allows_listing(request, response, generation);
+            return self.allows_listing(exchange, response, generation);
         }
         let Some(file) = self.get_file(&request.path, generation) else {
             return response.status == 404;
@@ -168,7 +172,8 @@ impl<'a> Model<'a> {
             }
     }
 
-    fn allows_listing(&self, request: &'a Request, response: &Response, generation: u64) -> bool {
+    fn allows_listing(&self, exchange: &'a Exchange, response: &Response, generation: u64) -> bool {
+        let request = &exchange.request;
         let Some(etag) = &response.etag else {
             return false;
         };
@@ -179,7 +184,11 @@ impl<'a> Model<'a> {
                 .eq(listing.iter().map(|(name, size)| (name.as_str(), *size)))
         };
         let tagged_listing = self.listings.get(&(request.path.as_str(), etag.as_str()));
-        response.status == evaluate_condition(request, etag, response)
+        // Settings have no date during an upgrade, so an upgraded origin trusts no listing's date.
+        let ignores_date = exchange.request_time < self.upgrade_time
+            && matches!(request.condition, Some(Condition::IfModifiedSince(_)));
+        (response.status == evaluate_condition(request, etag, response)
+            || ignores_date && response.status == 200)
             && tagged_listing.is_none_or(|listing| is_current(listing))
             && !matches!(&response.body, Body::Listing(listing) if !is_current(listing))
     }

@@ -158,7 +158,9 @@ pub fn check_responses<'a>(
                 .next_back()
                 .is_none_or(|other| model.find_last_change(path, other) == last_change)
         {
-            dates.insert((path, last_change, date));
+            // The settings can change a listing.
+            let settings_version = response.settings_version.filter(|_| path.ends_with('/'));
+            dates.insert((path, last_change, date, settings_version));
         }
     }
 
@@ -168,7 +170,7 @@ pub fn check_responses<'a>(
             continue;
         }
         let is_valid = if earlier.1 == later.1 {
-            false
+            earlier.2 == later.2 || earlier.3 < later.3
         } else if model.has_same_content(earlier.0, earlier.1, later.1) {
             earlier.2 == later.2
         } else {
@@ -176,7 +178,7 @@ pub fn check_responses<'a>(
         };
         if !is_valid {
             let description = format!(
-                "expected one, increasing Last-Modified per change of content; (path, generation, date) are {earlier:?} and {later:?}"
+                "expected one, increasing Last-Modified per change of content; (path, generation, date, settings) are {earlier:?} and {later:?}"
             );
             report.add_violation(Guarantee::Validators, description);
         }

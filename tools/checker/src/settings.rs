@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use crate::history::{Body, Event, Exchange, RedirectedRequest, Response};
+use crate::history::{Body, Condition, Event, Exchange, RedirectedRequest, Request, Response};
 use crate::model::Model;
 use crate::ordering::Timeline;
 use crate::{Guarantee, Report};
@@ -19,11 +19,9 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
     let (mut possible, mut observed) = (Timeline::default(), Timeline::default());
     let (mut targets, mut exchanges, mut redirected_requests) =
         (HashMap::new(), Vec::new(), Vec::new());
-    let mut start_time = 0;
+    let start_time = model.upgrade_time;
     for event in history {
         match event {
-            Event::PreviousRelease => start_time = u64::MAX,
-            Event::Upgrade(time) => start_time = *time,
             Event::SettingsWrite(write) => {
                 targets.insert(write.version, write.redirect_target.as_str());
                 possible.record_generation(write.time.start, write.version);
@@ -76,7 +74,7 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
     }
 }
 
-/// Returns the status of the target's answer, or the violated rule. `targets` is by version of the
+/// Returns the final status, or the violated rule. `targets` is by version of the
 /// settings, and no publish changes one. A copy from before `start_time` is not checked.
 fn check_redirect(
     request: &RedirectedRequest,
@@ -87,6 +85,14 @@ fn check_redirect(
     let Some(redirect) = get_answer(&request.redirect) else {
         return Ok(None);
     };
+    let Request {
+        ranges, condition, ..
+    } = &request.redirect.request;
+    // The resume guard needs an entity tag, or a date after the redirect's last change.
+    let is_guarded = !ranges.is_empty() && !matches!(condition, Some(Condition::IfRangeTag(_)));
+    if is_guarded && redirect.status == 412 {
+        return Ok(Some(412));
+    }
     let location =
         (redirect.location.as_ref()).and_then(|url| url.split('?').next()?.strip_prefix('/'));
     let path = (redirect
@@ -107,7 +113,7 @@ fn check_redirect(
     match response.status {
         206 | 304 if has_other_copy => Err("the client extends or keeps a copy of other content"),
         200 | 206 | 304 if is_file => Ok(Some(response.status)),
-        412 if !request.redirect.request.ranges.is_empty() => Ok(Some(412)),
+        412 if is_guarded => Ok(Some(412)),
         _ => Err("expected the target's content"),
     }
 }

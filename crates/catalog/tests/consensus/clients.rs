@@ -10,7 +10,8 @@ use std::{
 use futures::FutureExt;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use splitkey_catalog::{
-    BarrierHandle, Catalog, Command, FreshState, ProposeError, Unavailable, state::PublicationId,
+    BarrierHandle, Catalog, Command, FreshState, ProposeError, Unavailable,
+    state::{CatalogPath, Change, Content, PublicationId},
 };
 use tokio::task::spawn_blocking;
 
@@ -79,14 +80,28 @@ pub async fn publish(catalog: &Catalog) -> Result<u64, ProposeError> {
         base_generation: state.generation(),
         nonce: rand::random(),
     };
+    // Each generation advances the dates by a second, and they may not get far ahead of this clock.
+    let time = id.base_generation;
+    let change = Change::Put(
+        CatalogPath::parse(id.nonce.to_string().as_str()).unwrap(),
+        Content::Directory.into(),
+    );
+    let stage = Command::Stage {
+        id,
+        batch_index: 0,
+        changes: [change].into(),
+    };
     let commit = Command::Commit {
         id,
-        batch_count: 0,
+        batch_count: 1,
         durability_epoch: state.get_durability_epoch(),
-        time: 0,
+        time,
         description: String::new(),
     };
-    let outcome = catalog.propose(Command::Begin { id, time: 0 }).await?;
-    outcome.map_err(|error| convert_error(&error))?;
-    (catalog.propose(commit).await?).map_err(|error| convert_error(&error))
+    for command in [Command::Begin { id, time }, stage] {
+        (catalog.propose(command).await?).map_err(|error| convert_error(&error))?;
+    }
+    let generation = (catalog.propose(commit).await?).map_err(|error| convert_error(&error))?;
+    assert!(generation > id.base_generation);
+    Ok(generation)
 }

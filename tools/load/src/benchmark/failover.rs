@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use splitkey_harness::{Cluster, ClusterOptions, Direction, Mode, Proxy, wait_until, write_file};
 
 const CONNECTION_COUNT: usize = 24;
+const PUBLISHER_DELAY: Duration = Duration::from_millis(25);
 const BLACKOUT_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -28,6 +29,9 @@ pub struct FailoverOptions {
     /// Number of regions of the origins. The round-trip time applies within a region too
     #[arg(long)]
     origin_regions: Option<usize>,
+    /// Publish through the leader instead of a follower
+    #[arg(long)]
+    publish_at_leader: bool,
     /// Number of trials
     #[arg(long, default_value_t = 6)]
     trials: usize,
@@ -80,7 +84,13 @@ fn set_blocked(proxies: &[Proxy], is_blocked: bool) {
     }
 }
 
-fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
+fn run_trial(
+    cluster: &Cluster,
+    proxies: &[Proxy],
+    publisher_proxies: &[Proxy],
+    fault: Fault,
+    options: &FailoverOptions,
+) -> Result<()> {
     let read_gauge = |index: usize, name: &str| {
         let metrics = cluster.origins[index].read_metrics();
         metrics.map_or(0.0, |metrics| {
@@ -92,6 +102,11 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
         .find(|index| read_gauge(*index, "is_leader") == 1.0)
         .context("no leader")?;
     let (leader, term) = (&cluster.origins[index], read_gauge(index, "term"));
+    // A publisher uses the origin that answers first.
+    let nearest_index = (index + usize::from(!options.publish_at_leader)) % options.origins;
+    for (other, proxy) in publisher_proxies.iter().enumerate() {
+        proxy.set_delay(PUBLISHER_DELAY * u32::from(other != nearest_index));
+    }
     let clients = (0..CONNECTION_COUNT).map(|_| cluster.connect(0, Mode::Sha256));
     let clients = clients.collect::<Result<Vec<_>>>()?;
     let (is_finished, publish_count) = (&AtomicBool::new(false), &AtomicUsize::new(0));
@@ -120,6 +135,7 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
         wait_until("a publish ends", || publish_count.load(SeqCst) >= 2)?;
         sleep(start_time.elapsed().mul_f64(rand::random()));
         let fault_time = Instant::now();
+        publisher_proxies[(index + 1) % options.origins].set_delay(Duration::ZERO);
         match fault {
             Fault::Kill => leader.kill()?,
             Fault::Pause => leader.pause(),
@@ -182,6 +198,23 @@ fn run_trial(cluster: &Cluster, proxies: &[Proxy], fault: Fault) -> Result<()> {
     })
 }
 
+/// Returns one proxy for each origin.
+fn insert_publisher_proxies(cluster: &Cluster) -> Result<Vec<Proxy>> {
+    let (mut config, mut proxies) = (std::fs::read_to_string(&cluster.admin_config)?, Vec::new());
+    for origin in &cluster.origins {
+        let address: String = origin.read_config()?["link_address"].clone().try_into()?;
+        let proxy = Proxy::start(address.parse()?)?;
+        ensure!(
+            config.contains(&address),
+            "the publisher does not use {address}"
+        );
+        config = config.replace(&address, &proxy.address.to_string());
+        proxies.push(proxy);
+    }
+    std::fs::write(&cluster.admin_config, config)?;
+    Ok(proxies)
+}
+
 pub fn run_trials(options: &FailoverOptions) -> Result<()> {
     let cluster = Cluster::start_with(ClusterOptions {
         origin_regions: options.origin_regions,
@@ -190,9 +223,10 @@ pub fn run_trials(options: &FailoverOptions) -> Result<()> {
     let load: LoadOptions = "--packages 100 --images 0 --rate 300 --duration 1h".parse()?;
     cluster.publish_corpus(&load.corpus, 1)?;
     let proxies = cluster.delay_paths_to_origins(&cluster.origins, options.round_trip)?;
+    let publisher_proxies = insert_publisher_proxies(&cluster)?;
     let load = Load::start(&cluster.get_target(), &load)?;
     for fault in options.faults.iter().cycle().take(options.trials) {
-        run_trial(&cluster, &proxies, *fault)?;
+        run_trial(&cluster, &proxies, &publisher_proxies, *fault, options)?;
     }
     load.stop_and_report()?.ensure_correct()
 }
