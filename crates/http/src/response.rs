@@ -1,13 +1,13 @@
 //! Response heads and descriptions of bodies.
 
-use std::{borrow::Cow, fmt::Display, io::Write};
+use std::{borrow::Cow, fmt::Display, io::Write, sync::Arc};
 
 use http::StatusCode;
 use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
 
 use super::{
-    ListingBody, Request,
+    ListingBody, Request, Settings,
     framing::{CHUNKED_BODY_END, Framing, encode_chunks},
 };
 
@@ -47,6 +47,8 @@ pub struct Response {
     /// The response must not start without a `Digest` field, and the catalog lacks the blob's SHA-256.
     pub needs_digest: bool,
     pub(super) cache_control: Cow<'static, str>,
+    /// The settings of the state that selected it. The worker's may change before it starts.
+    pub(super) settings: Option<Arc<Settings>>,
     head: Vec<u8>,
 }
 
@@ -62,6 +64,7 @@ impl Response {
             body,
             needs_digest: false,
             cache_control: REVALIDATE_CACHE_CONTROL.into(),
+            settings: None,
             head,
         }
     }

@@ -15,7 +15,7 @@ pub struct Site {
     /// The catalog's settings as of the last response.
     stored_settings: Arc<str>,
     /// `None` if this release cannot parse `stored_settings`.
-    settings: Option<Settings>,
+    settings: Option<Arc<Settings>>,
     unix_time: u64,
 }
 
@@ -30,7 +30,7 @@ impl Site {
         Ok(Self {
             config: config.clone(),
             stored_settings: Arc::default(),
-            settings: Some(Settings::default()),
+            settings: Some(Arc::default()),
             unix_time: 0,
         })
     }
@@ -66,9 +66,8 @@ impl Site {
         request: &Request,
         date: &str,
     ) -> (Vec<u8>, Body) {
-        if let Some(settings) = self
-            .settings
-            .as_ref()
+        let settings = response.settings.take();
+        if let Some(settings) = (settings.as_ref().or(self.settings.as_ref()))
             .filter(|settings| settings.has_locations())
         {
             let path = Target::parse(request.target).map_or(Vec::new(), |target| target.path);
@@ -88,8 +87,14 @@ impl Site {
     pub(super) fn select_response(&mut self, request: &Request, state: &CatalogState) -> Response {
         if !Arc::ptr_eq(&self.stored_settings, state.get_site_settings()) {
             self.stored_settings = state.get_site_settings().clone();
-            self.settings = Settings::parse(&self.stored_settings).ok();
+            self.settings = Settings::parse(&self.stored_settings).ok().map(Arc::new);
         }
+        let mut response = self.select_with_current_settings(request, state);
+        response.settings.clone_from(&self.settings);
+        response
+    }
+
+    fn select_with_current_settings(&self, request: &Request, state: &CatalogState) -> Response {
         let Some(settings) = &self.settings else {
             let message = "This origin's release cannot parse the site's settings.";
             return Response::with_message(StatusCode::INTERNAL_SERVER_ERROR, message);

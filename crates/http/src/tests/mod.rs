@@ -499,3 +499,20 @@ proptest! {
         prop_assert!(matches!(get("/file", &[&field]).status, 200 | 206 | 416));
     }
 }
+
+#[test]
+fn response_that_starts_late_has_the_fields_of_its_own_settings() {
+    let request = Request::parse(b"GET /absent HTTP/1.1\r\nHost: h\r\n\r\n")
+        .unwrap()
+        .unwrap();
+    let mut site = Site::new(&HttpConfig::default()).unwrap();
+    let (old_state, mut new_state) = (create_state(), create_state());
+    settings::apply_settings(
+        &mut new_state,
+        "[[location]]\nprefix = '/'\nheaders.X-Version = 'new'",
+    );
+    let response = site.select_response(&request, &new_state);
+    site.select_response(&request, &old_state);
+    let (head, _) = site.finish_response(response, &request, "date");
+    assert!(String::from_utf8(head).unwrap().contains("X-Version: new"));
+}
