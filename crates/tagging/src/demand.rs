@@ -65,6 +65,8 @@ pub(super) struct Demand {
     pub urgent: u64,
     /// Below this, the connection starts a sweep.
     pub due: u64,
+    /// Tags from here on need no write of their own to the link. Not in order with the others.
+    pub deferrable: u64,
     /// A sweep that the connection starts goes at least this far, unless it is late.
     pub refill: u64,
     /// Below this, tagging may continue in order to share work with other connections.
@@ -97,6 +99,7 @@ impl Demand {
         Self {
             urgent: self.urgent.max(end),
             due: self.due.max(end),
+            deferrable: self.deferrable.max(end),
             refill: self.refill.max(end),
             shared_limit: self.shared_limit.max(end),
             ..self
@@ -105,11 +108,12 @@ impl Demand {
 
     /// Converts stream positions to blob offsets, given that `position` corresponds to `offset`.
     pub fn convert_to_offsets(self, position: u64, offset: u64) -> Self {
-        let convert = |threshold: u64| (threshold + offset).saturating_sub(position);
+        let convert = |threshold: u64| threshold.saturating_add(offset).saturating_sub(position);
         Self {
             drained: convert(self.drained),
             urgent: convert(self.urgent),
             due: convert(self.due),
+            deferrable: convert(self.deferrable),
             refill: convert(self.refill),
             shared_limit: convert(self.shared_limit),
             limit: convert(self.limit),
@@ -213,21 +217,27 @@ impl DrainMeter {
         let lookahead = (INITIAL_LOOKAHEAD + self.burst_length + earned)
             .min(max_lookahead.max(INITIAL_LOOKAHEAD));
         let ideal_reserve = MIN_RESERVE + self.recent_bytes as u64;
-        // Only a client that has shown its speed is owed the burst. A new one gets it from spare
+        // Only a client that has shown its speed requires the burst. A new one gets it from spare
         // capacity, since most of a release day's clients would need minutes to read it.
-        let owed_burst = self.burst_length.min(2 * self.recent_bytes as u64);
+        let required_burst = self.burst_length.min(2 * self.recent_bytes as u64);
         let optional_burst = if self.age < BUFFER_FILL_TIME {
-            self.burst_length - owed_burst
+            self.burst_length - required_burst
         } else {
             0
         };
-        let reserve = (ideal_reserve + owed_burst).min(lookahead / 2);
+        let reserve = (ideal_reserve + required_burst).min(lookahead / 2);
         let shared_lookahead =
             INITIAL_SHARED_LOOKAHEAD + earned - earned.min(SLOW_GROWTH_LENGTH) / 2;
         Demand {
             drained,
             urgent: drained + (MIN_RESERVE / 2).max(reserve / 16),
             due: drained + reserve,
+            // The rate of a new connection is unknown.
+            deferrable: if self.age < BUFFER_FILL_TIME {
+                u64::MAX
+            } else {
+                drained + reserve
+            },
             refill: drained + 2 * reserve,
             shared_limit: drained + shared_lookahead.clamp(2 * reserve, lookahead),
             limit: drained + lookahead,
@@ -283,7 +293,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_fast_client_is_owed_its_burst() {
+    fn burst_is_required_only_for_a_fast_client() {
         const BURST_LENGTH: u64 = 8 << 20;
         let config = TaggingConfig {
             outage_reserve: Duration::ZERO,

@@ -46,8 +46,17 @@ static TAGGED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
 pub trait TagSink {
     /// One record whose plaintext the edge does not have.
     fn on_literal(&mut self, token: u64, content_type: ContentType, plaintext: &[u8], tag: &[u8]);
-    /// At most 1 MiB of a blob, with one tag for each of its records.
-    fn on_splice(&mut self, token: u64, blob: BlobRef, offset: u64, length: u32, tags: &[u8]);
+    /// At most 1 MiB of a blob, with one tag for each of its records. If `can_wait`, the edge does
+    /// not need them before its next credit.
+    fn on_splice(
+        &mut self,
+        token: u64,
+        blob: BlobRef,
+        offset: u64,
+        length: u32,
+        tags: &[u8],
+        can_wait: bool,
+    );
     /// Everything that was pushed to the stream has been emitted.
     fn on_idle(&mut self, token: u64);
     /// The stream can emit nothing more, not even an alert, and must be closed.
@@ -503,6 +512,7 @@ impl TagHandle {
                     fragment.range.start,
                     length,
                     &self.splice_tags,
+                    false,
                 );
             } else {
                 for (plaintext, tag) in records {

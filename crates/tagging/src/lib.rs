@@ -22,7 +22,6 @@ mod task;
 mod tests;
 
 use std::{
-    collections::VecDeque,
     io,
     sync::{
         Arc,
@@ -35,6 +34,7 @@ use std::{
 
 use bytes::Bytes;
 use bytesize::ByteSize;
+use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobRef, BlobStore};
@@ -118,8 +118,9 @@ struct TaggingState {
     scheduler: Mutex<Scheduler>,
     capacity_meter: Mutex<CapacityMeter>,
     bulk_task_ready: PerQueue<Condvar>,
-    load_tasks: Mutex<VecDeque<LoadTask>>,
-    load_task_ready: Condvar,
+    /// `None` ends one loader thread.
+    load_sender: Sender<Option<LoadTask>>,
+    load_receiver: Receiver<Option<LoadTask>>,
     is_stopped: AtomicBool,
 }
 
@@ -132,6 +133,7 @@ impl Tagging {
     }
 
     fn create(config: &TaggingConfig, store: BlobStore, has_inline_loads: bool) -> Self {
+        let (load_sender, load_receiver) = crossbeam_channel::unbounded();
         let shared = Arc::new(TaggingState {
             descriptors: DescriptorTable::new(store.clone()),
             cache: ChunkCache::new(store, config.memory_cache_size.as_u64()),
@@ -140,8 +142,8 @@ impl Tagging {
             scheduler: Mutex::default(),
             capacity_meter: Mutex::new(CapacityMeter::new(1)),
             bulk_task_ready: PerQueue::default(),
-            load_tasks: Mutex::default(),
-            load_task_ready: Condvar::new(),
+            load_sender,
+            load_receiver,
             is_stopped: AtomicBool::new(false),
         });
         Self {
@@ -199,7 +201,7 @@ impl Tagging {
     /// Runs at most one load and one task of each queue on the calling thread. Returns false if there was none.
     pub fn run_background_work(&self, now: Instant) -> bool {
         let cache = &self.shared.cache;
-        let load_task = self.shared.load_tasks.lock().pop_front();
+        let load_task = self.shared.load_receiver.try_recv().ok().flatten();
         let mut had_work = load_task.map(|task| task.execute(cache)).is_some();
         let mut executor = BulkExecutor::default();
         for queue in Queue::ALL {
@@ -253,8 +255,8 @@ impl TaggingState {
     }
 
     fn submit_load(&self, task: LoadTask) {
-        self.load_tasks.lock().push_back(task);
-        self.load_task_ready.notify_one();
+        // This holds a receiver too, so the channel is connected.
+        let _ = self.load_sender.send(Some(task));
     }
 
     fn run_bulk_thread(&self, queue: Queue) {
@@ -293,24 +295,22 @@ impl TaggingState {
     }
 
     fn run_loader_thread(&self) {
-        let mut tasks = self.load_tasks.lock();
-        while !self.is_stopped.load(Ordering::Relaxed) {
-            match tasks.pop_front() {
-                Some(task) => MutexGuard::unlocked(&mut tasks, || task.execute(&self.cache)),
-                None => self.load_task_ready.wait(&mut tasks),
-            }
+        while let Ok(Some(task)) = self.load_receiver.recv() {
+            task.execute(&self.cache);
         }
     }
 }
 
 impl Drop for StopGuard {
     fn drop(&mut self) {
-        // Holding both locks keeps a thread from missing the flag between its check and its wait.
-        let _locks = (self.0.scheduler.lock(), self.0.load_tasks.lock());
+        // Holding the lock keeps a thread from missing the flag between its check and its wait.
+        let _scheduler = self.0.scheduler.lock();
         self.0.is_stopped.store(true, Ordering::Relaxed);
         for task_ready in &self.0.bulk_task_ready {
             task_ready.notify_all();
         }
-        self.0.load_task_ready.notify_all();
+        for _ in 0..LOADER_THREAD_COUNT {
+            let _ = self.0.load_sender.send(None);
+        }
     }
 }

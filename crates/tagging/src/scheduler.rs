@@ -14,7 +14,8 @@
 //!
 //! Sweeps for the outage reserve are *optional*: they run only while no other sweep waits, are never
 //! late, and give way to a required sweep when their download runs low. A saturated origin therefore
-//! behaves as if it kept no reserve.
+//! behaves as if it kept no reserve. Each at most doubles its download's tags, so all downloads get the
+//! few seconds that a takeover needs before any gets minutes.
 //!
 //! A sweep that reaches uncached content moves to a second queue, which has its own threads, so
 //! that a slow disk does not delay cached content.
@@ -44,12 +45,13 @@ use super::{
 /// Tasks end at the multiples of this blob offset.
 const TASK_SIZE: u64 = 4 * CHUNK_SIZE;
 /// Bounds a task's duration to about 10 ms.
-const MAX_MEMBER_COUNT: usize = 48;
-/// With this many members, the shared part of a task is too small to justify more lookahead.
-const TARGET_MEMBER_COUNT: usize = 16;
+const MAX_MEMBER_COUNT: usize = 64;
+/// With this many members, the shared part of a task is too small to justify more lookahead. Only
+/// members with the same MAC share a message schedule.
+const TARGET_MEMBER_COUNT: usize = 24;
 /// How far a download follows other sweeps beyond its refill, in mean distances between downloads.
 /// It must exceed [`TARGET_MEMBER_COUNT`], or a leader would finish its sweep alone.
-const FOLLOWER_REACH: u64 = 32;
+const FOLLOWER_REACH: u64 = 64;
 /// The greatest distance over which downloads catch up with one that builds its outage reserve.
 const MAX_CATCH_UP_LENGTH: u64 = 64 << 20;
 /// An edge that has received this many more bytes of work cannot join another edge's late sweep.
@@ -433,6 +435,11 @@ impl Scheduler {
         let refill_seconds = (demand.refill.min(end) - cursor) as f64 / GUARANTEED_RATE;
         // A reserve that is only being topped up lacks a credit interval of its length.
         let urgent_eighths = if is_optional { 7 } else { 4 };
+        let max_offset = if is_optional {
+            end.min(cursor + cursor.saturating_sub(demand.drained).max(TASK_SIZE))
+        } else {
+            end
+        };
         let sweep = Sweep {
             is_optional,
             virtual_finish_time: deadline
@@ -441,8 +448,8 @@ impl Scheduler {
             leader_index: index,
             is_urgent: cursor
                 <= demand.drained + (demand.due - demand.drained) / 8 * urgent_eighths,
-            min_goal: demand.due.min(end),
-            max_goal: demand.refill.max(last_cursor).min(end),
+            min_goal: demand.due.min(max_offset),
+            max_goal: demand.refill.max(last_cursor).min(max_offset),
             queue: Queue::Memory,
         };
         self.end_sweep(index);

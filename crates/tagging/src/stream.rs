@@ -101,6 +101,8 @@ enum State {
 struct ScheduledRange {
     blob: BlobRef,
     unemitted: Range<u64>,
+    /// Tags from this offset on can wait for the next credit.
+    deferrable_offset: u64,
     download_index: usize,
     recipient: Arc<Recipient>,
     /// Results that arrived before their predecessors, by start offset.
@@ -387,6 +389,7 @@ impl Stream {
         self.state = State::Scheduled(Box::new(ScheduledRange {
             blob,
             unemitted: range,
+            deferrable_offset: demand.deferrable,
             download_index,
             recipient,
             reorder_buffer: BTreeMap::new(),
@@ -412,7 +415,7 @@ impl Stream {
     }
 
     /// Returns the same as [`Self::handle_credit`].
-    pub fn update_demand(&self, shared: &TaggingState, now: Instant) -> bool {
+    pub fn update_demand(&mut self, shared: &TaggingState, now: Instant) -> bool {
         let State::Scheduled(scheduled) = &self.state else {
             return false;
         };
@@ -425,6 +428,9 @@ impl Stream {
         shared.update_scheduler(|scheduler| {
             scheduler.set_demand(scheduled.download_index, demand, now)
         });
+        if let State::Scheduled(scheduled) = &mut self.state {
+            scheduled.deferrable_offset = demand.deferrable;
+        }
         offset < demand.add_outage_reserve().due
     }
 
@@ -448,7 +454,15 @@ impl Stream {
             scheduled.reorder_buffer.remove(&scheduled.unemitted.start)
         {
             let length = (range.end - range.start) as u32;
-            sink.on_splice(self.token, scheduled.blob, range.start, length, &tags);
+            let can_wait = range.start >= scheduled.deferrable_offset;
+            sink.on_splice(
+                self.token,
+                scheduled.blob,
+                range.start,
+                length,
+                &tags,
+                can_wait,
+            );
             scheduled.unemitted.start = range.end;
         }
         let emitted_length = scheduled.unemitted.start - start;

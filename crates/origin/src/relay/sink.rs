@@ -17,6 +17,10 @@ use crate::{
     metrics::SentKind,
 };
 
+/// Up to this many bytes of tags that can wait are written with the link's next input or tick. A
+/// write costs as much as tagging 100 KiB.
+const MAX_DEFERRED_LENGTH: usize = 32 << 10;
+
 pub(super) struct FrameSink<'a> {
     pub links: &'a mut Slab<Link>,
     pub connections: &'a mut SlotMap<ConnectionKey, (LinkIndex, Connection)>,
@@ -28,14 +32,20 @@ pub(super) struct FrameSink<'a> {
 
 impl FrameSink<'_> {
     #[inline]
-    fn emit(&mut self, token: u64, emit_frame: impl FnOnce(&mut RecordOutput, &mut Peer)) {
+    fn emit(
+        &mut self,
+        token: u64,
+        can_wait: bool,
+        emit_frame: impl FnOnce(&mut RecordOutput, &mut Peer),
+    ) {
         let (index, connection) = &mut self.connections[KeyData::from_ffi(token).into()];
         let Some(output) = connection.get_record_output() else {
             return;
         };
         let link = &mut self.links[*index];
         emit_frame(output, &mut link.peer);
-        if !std::mem::replace(&mut link.is_dirty, true) {
+        let is_deferred = can_wait && link.peer.output.get_unsent().len() < MAX_DEFERRED_LENGTH;
+        if !is_deferred && !std::mem::replace(&mut link.is_dirty, true) {
             self.dirty_links.push(*index);
         }
     }
@@ -53,13 +63,21 @@ impl TagSink for FrameSink<'_> {
             tag,
             plaintext,
         };
-        self.emit(token, |output, peer| {
+        self.emit(token, false, |output, peer| {
             output.emit(SentKind::Literal, frame, plaintext.len(), peer)
         });
     }
 
-    fn on_splice(&mut self, token: u64, blob: BlobRef, offset: u64, length: u32, tags: &[u8]) {
-        self.emit(token, |output, peer| {
+    fn on_splice(
+        &mut self,
+        token: u64,
+        blob: BlobRef,
+        offset: u64,
+        length: u32,
+        tags: &[u8],
+        can_wait: bool,
+    ) {
+        self.emit(token, can_wait, |output, peer| {
             output.emit_splice(blob, offset, length, tags, peer)
         });
     }

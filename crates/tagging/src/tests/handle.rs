@@ -141,7 +141,15 @@ impl TagSink for Checker<'_> {
         assert!(batch.sign().eq([tag]), "wrong tag for token {token}");
     }
 
-    fn on_splice(&mut self, token: u64, blob: BlobRef, offset: u64, length: u32, tags: &[u8]) {
+    fn on_splice(
+        &mut self,
+        token: u64,
+        blob: BlobRef,
+        offset: u64,
+        length: u32,
+        tags: &[u8],
+        _: bool,
+    ) {
         let mut tags = tags.chunks(self.get_client(token).reference.algorithm().tag_length());
         for record in split_into_records(offset..offset + u64::from(length)) {
             let plaintext =

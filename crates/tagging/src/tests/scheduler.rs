@@ -402,3 +402,17 @@ fn blocked_disk_does_not_delay_cached_content() {
     let task = (simulation.scheduler).take_task(Queue::Disk, simulation.now, |_, _| false);
     assert_eq!(task.unwrap().blob.size, UNCACHED_BLOB_SIZE);
 }
+
+#[test]
+fn scarce_capacity_gives_every_download_a_short_reserve_before_any_a_long_one() {
+    // No two clients share a blob. Each could get 15 s of tags, or one in eight its whole reserve.
+    let mut simulation = Simulation::new(0.5e9);
+    let link_index = simulation.scheduler.add_link("edge", Arc::default());
+    for index in 0..100 {
+        simulation.add_clients(1, link_index, (1 << 40) + index, 1.25e6);
+    }
+    simulation.run_seconds(15);
+    simulation.capacity = 0.0;
+    let totals = simulation.run_seconds(4);
+    assert!(totals.shortfall == 0.0, "{totals:?}");
+}
