@@ -6,11 +6,12 @@
 //!
 //! Sweeps run in the order of their *virtual finish time*, which favours early deadlines and short
 //! refills, so a package does not queue behind fast image downloads. Once a deadline is missed, the
-//! edge that has received the least work goes first, so false credits gain an edge no more than an
-//! equal share.
+//! edge that has received the least work goes first, so false credits cannot starve other edges. A
+//! quarter of the work still goes to the most overdue sweep.
 //!
-//! The later a sweep is, the less lookahead its tasks add. On a saturated origin, every download
-//! therefore receives a short refill every few seconds, instead of a long one after a long stall.
+//! The later a sweep is, the shorter it is. On a saturated origin, every download therefore receives
+//! a short refill every few seconds, instead of a long one after a long stall. Followers keep their
+//! whole lookahead, because a saturated origin needs sharing most.
 //!
 //! Sweeps for the outage reserve are *optional*: they run only while no other sweep waits, are never
 //! late, and give way to a required sweep when their download runs low. A saturated origin therefore
@@ -56,6 +57,10 @@ const FOLLOWER_REACH: u64 = 64;
 const MAX_CATCH_UP_LENGTH: u64 = 64 << 20;
 /// An edge that has received this many more bytes of work cannot join another edge's late sweep.
 const FAIRNESS_TOLERANCE: u64 = 4 << 30;
+/// When sweeps are late, this many bytes are tagged in the order of edges for each in the order of
+/// sweeps. Without the latter, an edge whose downloads get its whole share by following others
+/// would never run a sweep, and those that no sweep passes would starve.
+const FAIR_TURN_FACTOR: u64 = 3;
 /// A sweep's virtual finish time is its deadline plus the duration of its refill at this rate in
 /// bytes per second (100 Mbit/s). Faster downloads slow down to it before any is refused.
 const GUARANTEED_RATE: f64 = 12.5e6;
@@ -171,6 +176,8 @@ pub(super) struct Scheduler {
     next_sweeps: PerQueue<FxHashMap<usize, Sweep>>,
     edges: Slab<Edge>,
     edge_indexes: FxHashMap<String, usize>,
+    /// The work that goes by edge before the most overdue sweep has its next turn.
+    fair_turn_lengths: PerQueue<u64>,
     /// The highest virtual time at which an edge was chosen.
     virtual_times: PerQueue<u64>,
 }
@@ -299,6 +306,12 @@ impl Scheduler {
             .chain(followers)
             .take(MAX_MEMBER_COUNT)
             .collect();
+        let length = (end - start) * indexes.len() as u64;
+        let turn_length = &mut self.fair_turn_lengths[queue as usize];
+        *turn_length = match *turn_length {
+            0 => FAIR_TURN_FACTOR * length,
+            remaining_length => remaining_length.saturating_sub(length),
+        };
         let members = indexes
             .into_iter()
             .map(|index| self.advance_download(index, end, &sweep, now))
@@ -321,10 +334,11 @@ impl Scheduler {
                     .fetch_max(lateness, Ordering::Relaxed);
             }
         }
+        let is_fair_turn = is_any_late && self.fair_turn_lengths[queue as usize] > 0;
         let (&link_index, &sweep) = next_sweeps.iter().min_by_key(|&(&link_index, sweep)| {
             (
                 sweep.is_optional,
-                is_any_late.then(|| self.get_virtual_time(link_index, queue)),
+                is_fair_turn.then(|| self.get_virtual_time(link_index, queue)),
                 sweep,
             )
         })?;
@@ -351,10 +365,9 @@ impl Scheduler {
         } else {
             download.demand
         };
-        let max_offset = demand
+        let limit = demand
             .shared_limit
             .min(demand.refill.saturating_add(useful_lookahead));
-        let limit = leader.limit_lookahead(demand.due, max_offset, now);
         let has_excess_share = self.get_virtual_time(download.link_index, leader.queue)
             > self.virtual_times[leader.queue as usize] + FAIRNESS_TOLERANCE;
         let has_sweep = sweep.is_some_and(|sweep| sweep.is_optional <= leader.is_optional);

@@ -416,3 +416,25 @@ fn scarce_capacity_gives_every_download_a_short_reserve_before_any_a_long_one() 
     let totals = simulation.run_seconds(4);
     assert!(totals.shortfall == 0.0, "{totals:?}");
 }
+
+#[test]
+fn overload_starves_no_download_of_a_busy_edge_and_keeps_work_shared() {
+    // The clients need 5 GB/s, and the busiest edge has several times as many as the others.
+    let mut simulation = Simulation {
+        scan_cost: 3.0,
+        ..Simulation::new(5e9)
+    };
+    let add_link =
+        |index| (simulation.scheduler).add_link(&format!("edge-{index}"), Arc::default());
+    let links = Vec::from_iter((0..20).map(add_link));
+    for _ in 0..40 {
+        for index in 0..100 {
+            simulation.add_clients(1, links[index * index / 500], 2 << 30, 1.25e6);
+        }
+        simulation.run_seconds(1);
+    }
+    let totals = simulation.run_seconds(40);
+    assert!(totals.shortfall > 0.1 * totals.drained, "{totals:?}");
+    assert!(totals.longest_stall < Duration::from_secs(5), "{totals:?}");
+    assert!(totals.tagged > 10.0 * totals.scanned, "{totals:?}");
+}
