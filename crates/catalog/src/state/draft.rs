@@ -6,6 +6,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, Rejection,
+    former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
     prefix_set::PrefixSet,
@@ -345,11 +346,11 @@ impl Draft {
             ..
         } = self.site;
         merged.tree.replace_subtree(prefix, tree, self.date, date);
-        merged.former_contents = SortedMap::merge(
+        merged.former_contents = Arc::new(FormerContents::merge(
             &self.base.former_contents,
-            former_contents,
-            merged.former_contents,
-        );
+            &former_contents,
+            &current.former_contents,
+        ));
         merged.symlink_targets = SortedMap::merge(
             &self.base.symlink_targets,
             symlink_targets,

@@ -50,7 +50,7 @@ fn hash_path(path: &[u8]) -> u64 {
 
 impl Site {
     pub fn get_former_content(&self, path: &CatalogPath) -> Option<FormerContent> {
-        (self.former_contents.get(&hash_path(path.as_bytes()))).copied()
+        (self.former_contents.get(hash_path(path.as_bytes()))).copied()
     }
 
     /// Tells whether `path` or one of its parents has ever been a symlink.
@@ -99,7 +99,7 @@ impl Site {
 
     fn record_former_content(&mut self, path: &[u8], mut content: FormerContent) {
         let path_hash = hash_path(path);
-        let earlier = self.former_contents.get(&path_hash);
+        let earlier = self.former_contents.get(path_hash);
         if earlier.is_some_and(|earlier| earlier.fingerprint != content.fingerprint) {
             content.fingerprint |= SEVERAL_CONTENTS;
         }
@@ -156,7 +156,7 @@ impl Site {
                 Some(Kind::Directory(..)) => true,
                 Some(Kind::Symlink(..)) | None => path.is_empty(),
             };
-            let former = self.former_contents.get(&hash_path(&path));
+            let former = self.former_contents.get(hash_path(&path));
             if holds_content
                 || former.is_some_and(|former| Some(former.fingerprint) != ignored_fingerprint)
             {

@@ -4,6 +4,7 @@ mod command;
 mod draft;
 mod extensions;
 mod format;
+mod former_contents;
 mod generations;
 mod history;
 mod limits;

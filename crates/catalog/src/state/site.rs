@@ -5,19 +5,15 @@ use std::{collections::BTreeSet, sync::Arc};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Tree,
-    history::{FormerContent, SymlinkTargets},
-    prefix_set::PrefixSet,
-    sorted_map::SortedMap,
-    symlink_dates::SymlinkDates,
+    CatalogPath, Tree, former_contents::FormerContents, history::SymlinkTargets,
+    prefix_set::PrefixSet, sorted_map::SortedMap, symlink_dates::SymlinkDates,
 };
 
 /// Cloning is O(1).
 #[derive(Clone, Default)]
 pub(super) struct Site {
     pub tree: Tree,
-    /// Keyed by the hash of a path. This is never pruned, hence 24 bytes per path.
-    pub former_contents: Arc<SortedMap<u64, FormerContent>>,
+    pub former_contents: Arc<FormerContents>,
     /// Every target that a symlink at the path has had, including the current one.
     pub symlink_targets: Arc<SortedMap<CatalogPath, SymlinkTargets>>,
     pub symlink_dates: Arc<SortedMap<CatalogPath, Arc<SymlinkDates>>>,
