@@ -1,12 +1,16 @@
 use std::{fs, process::Command};
 
 use anyhow::Result;
-use splitkey_harness::{Cluster, Mode, RunCommand};
+use splitkey_harness::{Cluster, ClusterOptions, Mode, RunCommand, wait_until};
+use splitkey_link::{CredentialFiles, Credentials, Grant};
 
-use crate::assert_contains;
+use crate::{assert_contains, assert_failure};
 
-/// Written by `create-data-fixture`, in the same directory.
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.1.0.tar.gz");
+/// Written by `create-data-0.1.0`, in the same directory.
+const FIRST_FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.1.0.tar.gz");
+/// Written by `create-data-0.2.0`.
+const SECOND_FIXTURE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.2.0.tar.gz");
 
 #[test]
 fn data_directories_of_the_first_release_open_whole() -> Result<()> {
@@ -17,7 +21,7 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
         fs::remove_dir_all(&node.data_directory)?;
     }
     Command::new("tar")
-        .args(["-xzf", FIXTURE_PATH, "-C"])
+        .args(["-xzf", FIRST_FIXTURE_PATH, "-C"])
         .arg(&cluster.state_directory)
         .run_checked()?;
     nodes.iter().try_for_each(|node| node.restart())?;
@@ -121,5 +125,128 @@ fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
     )?;
     let expected_digest = "SHA-256=DQNsek7dyHlmuirohgkWcRU1P2MhF+IihVEidxnBjVY=";
     assert_eq!(response.get_header("digest"), Some(expected_digest));
+    Ok(())
+}
+
+fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    for (path, expected) in [
+        ("/debian/index", "third"),
+        ("/debian/omitted", "first"),
+        ("/debian/latest/same", "first"),
+        ("/debian/pool/image", &"splitkey\n".repeat(250_000)),
+    ] {
+        assert!(client.get(path, &[])?.get_text() == expected, "{path}");
+    }
+    for path in ["/fedora/unlawful", "/fedora/later", "/padding/"] {
+        assert_eq!(client.get(path, &[])?.status, 404, "{path}");
+    }
+    assert_eq!(
+        client.get("/fedora/index", &[])?.get_header("x-archive"),
+        Some("fedora")
+    );
+    assert_eq!(
+        client
+            .get("/debian/index", &[("Range", "bytes=1-")])?
+            .status,
+        412
+    );
+    let validators = fs::read_to_string(cluster.state_directory.join("validators"))?;
+    assert_eq!(validators.lines().count(), 6);
+    for line in validators.lines() {
+        let fields = Vec::from_iter(line.split('\t'));
+        for condition in [
+            ("If-None-Match", fields[1]),
+            ("If-Modified-Since", fields[2]),
+        ] {
+            assert_eq!(client.get(fields[0], &[condition])?.status, 304, "{line}");
+        }
+    }
+    Ok(())
+}
+
+fn assert_second_fixture_grants_apply(cluster: &Cluster) -> Result<()> {
+    let admin_config: toml::Table = fs::read_to_string(&cluster.admin_config)?.parse()?;
+    let create_publisher_command = |name: &str, command_line: &str| {
+        // This cluster has other ports than the one that wrote the fixture.
+        let path = cluster.state_directory.join(name).join("admin.toml");
+        let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
+        config["origins"] = admin_config["origins"].clone();
+        fs::write(&path, config.to_string())?;
+        let mut command = Command::new(&cluster.binary);
+        command
+            .args(command_line.split(' '))
+            .arg("--config")
+            .arg(path);
+        anyhow::Ok(command)
+    };
+    assert_failure(
+        &mut create_publisher_command("sync", "remove fedora")?,
+        &["may change only /debian"],
+    )?;
+    assert_failure(
+        &mut create_publisher_command("retired", "history --timeout 0s")?,
+        &[],
+    )?;
+    create_publisher_command("sync", "rollback 3 --prefix debian")?.run_checked()?;
+    assert_eq!(cluster.get(0, "/debian/index")?.get_text(), "second");
+    let [ca_certificate, certificate, private_key] = ["cluster-ca.pem", "edge.pem", "edge.key"]
+        .map(|name| cluster.state_directory.join("spare").join(name));
+    let edge = Credentials::load(&CredentialFiles {
+        ca_certificate,
+        certificate,
+        private_key,
+    })?
+    .identity();
+    assert!(matches!(&*edge.grant, Grant::Placement(placement) if placement.region == "north"));
+    Ok(())
+}
+
+#[test]
+fn data_directories_and_credentials_of_the_second_release_open_whole() -> Result<()> {
+    let options = ClusterOptions {
+        origin_regions: Some(2),
+        ..ClusterOptions::new(4, 1)
+    };
+    let cluster = Cluster::start_from_archive(options, SECOND_FIXTURE_PATH)?;
+    let sum_metric = |name| {
+        cluster
+            .read_metrics()
+            .map_or(f64::NAN, |metrics| metrics.sum(name))
+    };
+    wait_until("every origin is in a read group", || {
+        sum_metric("splitkey_consensus_in_read_group") == 4.0
+    })?;
+    assert_second_fixture_is_served(&cluster)?;
+    assert_eq!(sum_metric("splitkey_edge_fill_received_bytes_total"), 0.0);
+    assert_eq!(sum_metric("splitkey_origin_replication_bytes_total"), 0.0);
+
+    let run_admin = |arguments| cluster.create_admin_command(arguments).run_checked();
+    let history: serde_json::Value = serde_json::from_str(&run_admin("history --json")?)?;
+    let change_counts =
+        Vec::from_iter((0..9).map(|index| history["generations"][index]["change_count"].clone()));
+    assert_eq!(change_counts, [11, 4, 3, 1, 301, 301, 1, 0, 1]);
+    assert_eq!(history["generations"][2]["author"], "sync");
+    assert_eq!(history["immutable_prefixes"][0], "/debian/pool");
+    assert_eq!(run_admin("takedown --list")?.lines().count(), 2);
+    assert_contains(&run_admin("status --json")?, &["retired"]);
+    assert_second_fixture_grants_apply(&cluster)?;
+    // This needs catalog format 3.
+    run_admin("hold debian")?;
+
+    // The lease that origin 0 has saved keeps its copy of the image.
+    run_admin("takedown debian/pool/image debian/index")?;
+    let has_blob = |origin_index: usize, shard| {
+        let path = cluster.origins[origin_index]
+            .data_directory
+            .join("blobs")
+            .join(shard);
+        path.read_dir()
+            .is_ok_and(|mut files| files.next().is_some())
+    };
+    wait_until("the blobs without a lease are deleted", || {
+        !has_blob(0, "cd") && !has_blob(1, "5e")
+    })?;
+    assert!(has_blob(0, "5e"));
     Ok(())
 }

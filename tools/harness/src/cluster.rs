@@ -40,7 +40,20 @@ impl Cluster {
     }
 
     pub fn start_with(options: ClusterOptions) -> Result<Self> {
+        Self::start_in_group(options, ProcessGroup::create(&std::env::temp_dir())?)
+    }
+
+    /// Starts from a state directory that holds the files of the tar `archive`.
+    pub fn start_from_archive(options: ClusterOptions, archive: &str) -> Result<Self> {
         let group = ProcessGroup::create(&std::env::temp_dir())?;
+        Command::new("tar")
+            .args(["-xzf", archive, "--one-top-level=state"])
+            .current_dir(&group.directory)
+            .run_checked()?;
+        Self::start_in_group(options, group)
+    }
+
+    fn start_in_group(options: ClusterOptions, group: ProcessGroup) -> Result<Self> {
         let empty_tree = tempfile::tempdir_in(&group.directory)?.keep();
         DevCluster::start(&find_binary("splitkey")?, &options, &empty_tree, group).map(Self)
     }
