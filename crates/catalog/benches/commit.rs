@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use splitkey_catalog::state::{
-    CatalogPath, CatalogState, Change, Command, Content, FileAttributes, Provenance, PublicationId,
+    CatalogPath, CatalogState, Change, Command, Content, FileAttributes, FormatVersion, Provenance,
+    PublicationId,
 };
 use splitkey_store::BlobRef;
 
@@ -96,10 +97,34 @@ fn time_commit(state: &mut CatalogState, commit: Command, description: &str) {
     );
 }
 
+fn create_state() -> CatalogState {
+    let mut state = CatalogState::default();
+    state
+        .apply(Command::RaiseFormat(FormatVersion::LATEST))
+        .unwrap();
+    state
+}
+
 fn main() {
+    let state = &mut create_state();
+    for version in 0..2 {
+        publish_changes(
+            state,
+            "a",
+            &list_files(&format!("a/v{version}"), 50_000, 1 - version, 1),
+        );
+        let target = format!("../a/v{version}");
+        let symlinks = (0..400).map(|index| create_symlink(&format!("b/{index}"), &target));
+        let commit = stage_changes(state, "b", &Vec::from_iter(symlinks));
+        time_commit(
+            state,
+            commit,
+            &format!("400 symlinks to version {version} of 50,000 files"),
+        );
+    }
     for count in [400_000, 2_000_000] {
         println!("{count} files");
-        let state = &mut CatalogState::default();
+        let state = &mut create_state();
         let commit = stage_changes(state, "a", &list_files("a/v0", count, 0, 1));
         time_commit(state, commit, "new files");
 
@@ -126,7 +151,7 @@ fn main() {
             "replaced files, after another archive's commit",
         );
     }
-    let state = &mut CatalogState::default();
+    let state = &mut create_state();
     publish_changes(state, "a", &list_files("a", 2, 0, 1));
     for index in 0..2 {
         let target = format!("pool/00000/package_{index:07}_amd64.deb");

@@ -17,6 +17,8 @@ pub(super) struct Inventory {
     missing: Mutex<FxHashSet<BlobRef>>,
     /// Blobs reported as missing or corrupt, which may not be retained.
     damaged: Mutex<FxHashSet<BlobRef>>,
+    /// Held while `protected` is set.
+    deletion_lock: Mutex<()>,
     /// While an audit runs, the blobs that were reported present since it began.
     protected: Mutex<Option<FxHashSet<BlobRef>>>,
     /// The blobs that any audit has seen taken down, and so may have deleted.
@@ -46,6 +48,7 @@ impl Inventory {
             checked_state: Mutex::default(),
             missing: Mutex::default(),
             damaged: Mutex::default(),
+            deletion_lock: Mutex::default(),
             protected: Mutex::default(),
             taken_down: Mutex::default(),
         }
@@ -96,7 +99,8 @@ impl Inventory {
         } else {
             state.visit_retained_blobs(&checked_state, |blob| candidates.push(blob));
         }
-        let has_expired = checked_state.get_expiry_version() < state.get_expiry_version();
+        let has_expired = checked_state.get_expiry_version() < state.get_expiry_version()
+            || checked_state.get_takedown_version() < state.get_takedown_version();
         if has_expired || checked_state.generation() < state.generation() {
             *checked_state = state.clone();
         }
@@ -134,15 +138,49 @@ impl Inventory {
     /// Deletes the blobs that no generation, publication or response refers to, returns their
     /// count, and finds retained blobs whose files have vanished. `read_state` must be a
     /// linearizable read: its state then has every reservation made before the audit began, and
-    /// `find_missing` protects the blobs of later ones. Only one audit may run at a time.
+    /// `find_missing` protects the blobs of later ones.
     pub fn run_audit(
         &self,
         read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
     ) -> anyhow::Result<usize> {
+        self.run_with_protection(|| Ok(self.audit_state(&read_state()?)?))
+    }
+
+    /// Like [`Self::run_audit`], but it only deletes those of `blobs` that are still taken down.
+    /// Returns those that it could not delete yet.
+    pub fn delete_taken_down(
+        &self,
+        mut blobs: Vec<BlobRef>,
+        read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
+    ) -> anyhow::Result<Vec<BlobRef>> {
+        self.run_with_protection(|| {
+            let state = read_state()?;
+            blobs.retain(|blob| state.get_takedowns().contains(blob));
+            self.taken_down.lock().extend(&blobs);
+            let mut remaining = Vec::new();
+            for blob in blobs {
+                if !self.delete_unless_protected(blob)? {
+                    remaining.push(blob);
+                }
+            }
+            Ok(remaining)
+        })
+    }
+
+    fn run_with_protection<T>(&self, delete: impl FnOnce() -> T) -> T {
+        let _deletion = self.deletion_lock.lock();
         *self.protected.lock() = Some(FxHashSet::default());
-        let result = read_state().and_then(|state| Ok(self.audit_state(&state)?));
+        let result = delete();
         *self.protected.lock() = None;
         result
+    }
+
+    fn delete_unless_protected(&self, blob: BlobRef) -> io::Result<bool> {
+        // The lock is held during the removal.
+        match &*self.protected.lock() {
+            Some(protected) if !protected.contains(&blob) => self.store.remove(blob),
+            _ => Ok(false),
+        }
     }
 
     fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
@@ -164,13 +202,8 @@ impl Inventory {
         let mut deleted_count = 0;
         for blob in self.store.list() {
             let blob = blob?;
-            // The lock is held during the removal.
-            if !is_retained(blob)
-                && !is_reserved(blob)
-                && let Some(protected) = &*self.protected.lock()
-                && !protected.contains(&blob)
-            {
-                deleted_count += usize::from(self.store.remove(blob)?);
+            if !is_retained(blob) && !is_reserved(blob) {
+                deleted_count += usize::from(self.delete_unless_protected(blob)?);
             }
         }
 

@@ -1,8 +1,8 @@
 //! Background tasks that keep every retained blob, and nothing else, on every origin.
 
 use std::{
-    collections::HashMap,
-    sync::{Arc, LazyLock},
+    collections::{BTreeSet, HashMap},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -16,13 +16,14 @@ use splitkey_link::Endpoint;
 use splitkey_store::{BlobRef, ReadError};
 use tokio::time::{sleep, timeout};
 
-use super::{Replicator, peer_api::ReportMissing};
+use super::{Replicator, peer_api::ReportMissing, replicator::ReplicatorState};
 
 const MAX_REPORTED_BLOBS: usize = 100_000;
 /// A catch-up reports its progress after this many blobs.
 const REPAIR_BATCH_LENGTH: usize = 32_768;
 const MAX_URGENT_REPAIRS: usize = 64;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const TAKEDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 const REPAIR_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -132,37 +133,25 @@ async fn abort_abandoned_publications(replicator: &Replicator) {
     }
 }
 
-/// Also audits at once when disk space is short, and after a takedown.
+fn read_fresh_state(inner: &ReplicatorState) -> anyhow::Result<CatalogState> {
+    let state = futures::executor::block_on(inner.catalog.read_barrier())?;
+    Ok(CatalogState::clone(&state))
+}
+
+/// Also audits at once when disk space is short.
 pub(super) async fn audit_periodically(replicator: Replicator) {
-    let mut states = replicator.0.catalog.subscribe();
-    let (mut takedowns, mut audit_duration) = (Default::default(), Duration::ZERO);
+    let mut audit_duration = Duration::ZERO;
     loop {
         let wait_for_early_audit = async {
             sleep(MIN_RETRY_DELAY.max(AUDIT_PAUSE_FACTOR * audit_duration)).await;
-            let takedown = async {
-                let has_new_takedown =
-                    |state: &Arc<CatalogState>| !state.get_takedowns().is_subset(&takedowns);
-                states.wait_for(has_new_takedown).await.is_ok()
-            };
-            tokio::select! {
-                true = takedown => {}
-                () = replicator.0.free_space.shortage_signal.notified() => {
-                    abort_abandoned_publications(&replicator).await;
-                }
-            }
+            replicator.0.free_space.shortage_signal.notified().await;
+            abort_abandoned_publications(&replicator).await;
         };
         let interval = replicator.0.config.audit_interval.max(MIN_RETRY_DELAY);
         let _ = timeout(interval, wait_for_early_audit).await;
-        takedowns = states.borrow().get_takedowns().clone();
         let started_at = Instant::now();
-        let audit = replicator.run_blocking(|inner| {
-            let read_state = || {
-                Ok(CatalogState::clone(&*futures::executor::block_on(
-                    inner.catalog.read_barrier(),
-                )?))
-            };
-            inner.inventory.run_audit(read_state)
-        });
+        let audit =
+            replicator.run_blocking(|inner| inner.inventory.run_audit(|| read_fresh_state(inner)));
         match audit.await {
             Ok(0) => {}
             Ok(deleted_count) => tracing::info!(deleted_count, "deleted unreferenced blobs"),
@@ -170,6 +159,36 @@ pub(super) async fn audit_periodically(replicator: Replicator) {
         }
         audit_duration = started_at.elapsed();
         replicator.0.repair_signal.notify_one();
+    }
+}
+
+/// Deletes each blob that is taken down as soon as no response pins it.
+pub(super) async fn delete_taken_down_blobs(replicator: Replicator) {
+    let states = replicator.0.catalog.subscribe();
+    let (mut version, mut takedowns, mut pending) = (0, BTreeSet::new(), Vec::new());
+    loop {
+        sleep(TAKEDOWN_CHECK_INTERVAL).await;
+        let state = states.borrow().clone();
+        if state.get_takedown_version() != version {
+            pending.extend(state.get_takedowns().difference(&takedowns));
+            (version, takedowns) = (state.get_takedown_version(), state.get_takedowns().clone());
+        }
+        if pending.is_empty() {
+            continue;
+        }
+        let blobs = pending.clone();
+        let deletion = replicator.run_blocking(|inner| {
+            inner
+                .inventory
+                .delete_taken_down(blobs, || read_fresh_state(inner))
+        });
+        match deletion.await {
+            Ok(remaining) => pending = remaining,
+            Err(error) => {
+                tracing::warn!("cannot delete the blobs that are taken down: {error:#}");
+                sleep(MAX_RETRY_DELAY).await;
+            }
+        }
     }
 }
 

@@ -120,6 +120,7 @@ impl Replicator {
             .set_blob_check(move |voters| repair::check_voters(checker.clone(), voters).boxed());
         splitkey_link::spawn_supervised(repair::repair_missing_blobs(replicator.clone()));
         splitkey_link::spawn_supervised(repair::audit_periodically(replicator.clone()));
+        splitkey_link::spawn_supervised(repair::delete_taken_down_blobs(replicator.clone()));
         splitkey_link::spawn_supervised(repair::scrub_periodically(replicator.clone()));
         splitkey_link::spawn_supervised(expiry::expire_periodically(replicator.clone()));
         replicator

@@ -41,3 +41,38 @@ fn apt_reports_an_unreachable_site_only_with_its_error_mode_set() -> Result<()> 
     }
     Ok(())
 }
+
+/// A mirror cannot sign the restored index with a later date, so apt keeps the withdrawn one.
+#[test]
+fn apt_with_the_withdrawn_index_downloads_its_packages_after_a_rollback() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    for (package, date) in [("good", "Mon, 01"), ("bad", "Tue, 02")] {
+        let tree = cluster.create_directory()?;
+        write_apt_repository(&tree, &[(package, 10)], 1)?;
+        let release = tree.join("dists/stable/Release");
+        fs::write(
+            &release,
+            fs::read_to_string(&release)?.replace("Mon, 01", date),
+        )?;
+        (cluster
+            .create_admin_command("publish --prefix debian --delete")
+            .arg(tree))
+        .run_checked()?;
+    }
+    let url = cluster.get_url(0, "/debian");
+    let configure_apt =
+        || Apt::configure(&url, &cluster.ca_certificate, cluster.create_directory()?);
+    let updated_apt = configure_apt()?;
+    updated_apt.create_command(&["update"]).run_checked()?;
+    (cluster.create_admin_command("rollback 1 --prefix debian --delete-after 1d")).run_checked()?;
+    for (apt, package) in [(&updated_apt, "bad"), (&configure_apt()?, "good")] {
+        apt.create_command(&["update", "--error-on=any"])
+            .run_checked()?;
+        apt.create_command(&["download", package]).run_checked()?;
+    }
+    let listing = cluster
+        .create_admin_command("ls debian/pool")
+        .run_checked()?;
+    assert_eq!(listing.matches("expires").count(), 1, "{listing}");
+    Ok(())
+}

@@ -202,3 +202,35 @@ fn publish_right_after_a_lifted_takedown_uploads_the_file() -> Result<()> {
     assert_eq!(cluster.get(0, "/file")?.get_text(), "content");
     Ok(())
 }
+
+#[test]
+fn due_paths_are_staged_once_while_a_read_group_is_paused() -> Result<()> {
+    let cluster = start_regional_cluster(3)?;
+    let directory = cluster.create_directory()?;
+    cluster.publish_files(&[("/index", "1"), ("/omitted/path-that-is-due", "1")])?;
+    fs::write(directory.join("index"), "1")?;
+    (cluster
+        .create_admin_command("publish --delete-after 4s")
+        .arg(directory))
+    .run_checked()?;
+    let region = &cluster.origins[4..];
+    region.iter().for_each(Node::pause);
+    wait_until("three commits of the removal have failed", || {
+        let logs = cluster.group.read_logs(1000);
+        let is_failure =
+            |line: &&str| line.contains("expiry is postponed") && line.contains("read group");
+        logs.lines().filter(is_failure).count() >= 3
+    })?;
+    // One log entry writes the path, one sets its expiry time, and one removes it.
+    let log = fs::read(cluster.origins[0].data_directory.join("catalog/log"))?;
+    assert_eq!(
+        String::from_utf8_lossy(&log)
+            .matches("path-that-is-due")
+            .count(),
+        3
+    );
+    region.iter().for_each(Node::resume);
+    wait_until("the path is removed", || {
+        (cluster.get(0, "/omitted/path-that-is-due")).is_ok_and(|response| response.status == 404)
+    })
+}

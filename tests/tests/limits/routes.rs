@@ -17,7 +17,7 @@ use splitkey_link::{
     fill::{
         SEGMENT_ROUTE,
         distance::{MeasureDistance, PADDING_ROUTE},
-        takedown::PollTakedowns,
+        takedown::{PollTakedownChanges, PollTakedowns},
     },
     fleet::{AnnounceVersion, SendHeartbeat},
     revocation::PollRevocations,
@@ -77,6 +77,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         RenewCertificate::ROUTE,
         ProbeQuorum::ROUTE,
         PollTakedowns::ROUTE,
+        PollTakedownChanges::ROUTE,
         PollRevocations::ROUTE,
         MeasureDistance::ROUTE,
         SEGMENT_ROUTE,

@@ -135,7 +135,7 @@ fn publisher_changes_nothing_outside_its_prefixes() -> Result<()> {
     Ok(())
 }
 
-fn has_file_with(directory: &Path, text: &str) -> bool {
+pub fn has_file_with(directory: &Path, text: &str) -> bool {
     let mut grep = Command::new("grep");
     grep.args(["-rqsF", text]).arg(directory);
     grep.run_unchecked().unwrap().status.success()

@@ -8,8 +8,10 @@ mod commands;
 mod durability;
 mod packs;
 mod quotas;
+mod requests;
 mod segments;
 mod sources;
+mod withdrawals;
 
 use std::{
     collections::BTreeSet,

@@ -31,3 +31,24 @@ impl Rpc for PollTakedowns {
     type Request = u64;
     type Reply = Option<TakedownList>;
 }
+
+/// The step from one version of the list to `version`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TakedownChange {
+    pub version: u64,
+    pub added_blobs: Vec<BlobRef>,
+    pub lifted_blobs: Vec<BlobRef>,
+}
+
+/// Takes the version that the edge has, and returns the later changes in order, or `None` if the
+/// origin does not have them all. Origins of release 0.2.0 lack this route.
+pub struct PollTakedownChanges;
+
+impl Rpc for PollTakedownChanges {
+    const ROUTE: Route = Route {
+        path: "/edge/takedown-changes",
+        ..PollTakedowns::ROUTE
+    };
+    type Request = u64;
+    type Reply = Option<Vec<TakedownChange>>;
+}

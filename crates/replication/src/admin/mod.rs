@@ -3,6 +3,7 @@
 mod commit;
 mod publications;
 mod queries;
+mod takedowns;
 mod transfers;
 
 use std::{io, time::Duration};
@@ -13,7 +14,6 @@ use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{ProposeError, Unavailable, state::Rejection};
 use splitkey_link::{
     PeerIdentity,
-    fill::takedown::{PollTakedowns, TakedownList},
     rpc::{self, Routes},
 };
 use splitkey_store::BlobRef;
@@ -128,15 +128,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         replicator.create_peer_routes(),
         |routes, (route, handler)| routes.add_route(route, handler.with_state(replicator.clone())),
     );
-    let states = replicator.0.catalog.subscribe();
-    let routes = routes.add_rpc(PollTakedowns, async move |_, known_version| {
-        let state = states.borrow().clone();
-        let version = state.get_takedown_version();
-        Ok((version > known_version).then(|| TakedownList {
-            version,
-            blobs: state.get_takedowns().iter().copied().collect(),
-        }))
-    });
+    let routes = takedowns::add_routes(routes, replicator.0.catalog.subscribe());
     RouteBuilder { replicator, routes }
         .add_handler(queries::get_generation)
         .add_handler(queries::get_capabilities)
