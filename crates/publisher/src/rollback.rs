@@ -3,7 +3,7 @@
 use splitkey_admin_api::publishing::{GetAttributes, GetProvenances, Scope};
 use splitkey_catalog::state::{CatalogPath, Change, Content};
 
-use super::{Deletion, Plan, Planner, PublishError, Result};
+use super::{Deletion, PatternSet, Plan, Planner, PublishError, Result, skipped::is_secret};
 
 impl Planner<'_> {
     /// Without `prefix`, it restores the whole site, unless that would revert another archive.
@@ -12,6 +12,7 @@ impl Planner<'_> {
         target_generation: u64,
         prefix: Option<&CatalogPath>,
         deletion: Deletion,
+        included_secrets: &PatternSet,
     ) -> Result<Plan> {
         let Self {
             session,
@@ -47,7 +48,7 @@ impl Planner<'_> {
             let scope = Scope::ChangedSince(generation);
             differences.extend(
                 session
-                    .list_entries(target_generation, prefix, scope)
+                    .list_entries(target_generation, prefix.clone(), scope)
                     .await?,
             );
         }
@@ -59,6 +60,7 @@ impl Planner<'_> {
         };
         let attributes = session.call_in_batches(&paths, request).await?;
         let (mut plan, mut replaced, mut omitted) = (Plan::default(), Vec::new(), Vec::new());
+        let mut skipped_secret = None::<CatalogPath>;
         for (((path, target), current), attributes) in
             differences.into_iter().zip(current_entries).zip(attributes)
         {
@@ -66,6 +68,27 @@ impl Planner<'_> {
                 omitted.extend(current.map(|current| (path, current)));
                 continue;
             };
+            // Descendants follow their parent.
+            if skipped_secret
+                .as_ref()
+                .is_some_and(|secret| secret.contains(&path))
+            {
+                continue;
+            }
+            let relative_path = prefix.strip_from(path.as_bytes()).unwrap_or_default();
+            if current.is_none()
+                && is_secret(
+                    relative_path,
+                    target.content == Content::Directory,
+                    included_secrets,
+                )
+            {
+                eprintln!(
+                    "warning: skipped {path}: only --include-secret restores a well-known secret"
+                );
+                skipped_secret = Some(path);
+                continue;
+            }
             if let Some(current) = current
                 && current.content == Content::Directory
                 && target.content != Content::Directory

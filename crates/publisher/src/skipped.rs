@@ -4,7 +4,7 @@ use std::path::Path;
 
 use splitkey_catalog::state::CatalogPath;
 
-use super::source::SourceDirectory;
+use super::{PatternSet, source::SourceDirectory};
 
 const MAX_REPORTED_COUNT: usize = 100;
 
@@ -37,13 +37,19 @@ const SECRET_NAMES: [&str; 23] = [
 ];
 
 /// A name with a leading dot also matches with a suffix, as in `.env.local` or `.htpasswd~`.
-pub(super) fn is_secret_name(name: &[u8]) -> bool {
+fn is_secret_name(name: &[u8]) -> bool {
     SECRET_NAMES
         .iter()
         .any(|secret| match name.strip_prefix(secret.as_bytes()) {
             Some([b'.' | b'~', ..]) => secret.starts_with('.'),
             suffix => suffix == Some(&[]),
         })
+}
+
+/// `path` is relative to the command's prefix. Its parents are not tested.
+pub(super) fn is_secret(path: &[u8], is_directory: bool, included_secrets: &PatternSet) -> bool {
+    let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+    is_secret_name(name) && !included_secrets.is_match(path, is_directory)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

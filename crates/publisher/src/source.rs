@@ -20,7 +20,7 @@ use splitkey_store::{BlobHash, BlobRef};
 
 use super::{
     PatternSet, SymlinkMapper,
-    skipped::{SkipReason, is_secret_name, report_confidential_paths},
+    skipped::{SkipReason, is_secret, report_confidential_paths},
 };
 
 /// Where `rsync --delay-updates` keeps files until its transfer ends.
@@ -170,8 +170,7 @@ impl Scanner<'_> {
     ) -> Option<SkipReason> {
         let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
         let is_excluded = self.exclusions.is_match(relative_path, is_directory);
-        let name = relative_path.rsplit(|byte| *byte == b'/').next()?;
-        if is_secret_name(name) && !self.included_secrets.is_match(relative_path, is_directory) {
+        if is_secret(relative_path, is_directory, self.included_secrets) {
             return Some(SkipReason::Secret { is_excluded });
         }
         is_excluded.then_some(SkipReason::Excluded)

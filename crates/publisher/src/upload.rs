@@ -43,12 +43,8 @@ pub(super) async fn upload_blobs(
         && blob.size > pack::MAX_PACK_SIZE
         && is_segmented(blob)
     {
-        let result = upload_stripes(session, origin, *blob, file, report_progress.clone()).await;
-        match result.inspect_err(revert_progress) {
-            // An origin of release 0.1.0 takes only packs.
-            Err(error) if error.is_unknown_route() => {}
-            result => return result,
-        }
+        let result = upload_stripes(session, origin, *blob, file, report_progress).await;
+        return result.inspect_err(revert_progress);
     }
     let (blobs, files): (Vec<_>, Vec<_>) = sources.iter().copied().cloned().unzip();
     let body = pack::encode_pack(&blobs, move |index, output| {

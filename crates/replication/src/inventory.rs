@@ -163,6 +163,7 @@ impl Inventory {
                     remaining.push(blob);
                 }
             }
+            self.store.erase_removed_blobs()?;
             Ok(remaining)
         })
     }

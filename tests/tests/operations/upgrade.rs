@@ -155,11 +155,14 @@ fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
     assert_eq!(validators.lines().count(), 6);
     for line in validators.lines() {
         let fields = Vec::from_iter(line.split('\t'));
-        for condition in [
+        let conditions = [
             ("If-None-Match", fields[1]),
             ("If-Modified-Since", fields[2]),
-        ] {
-            assert_eq!(client.get(fields[0], &[condition])?.status, 304, "{line}");
+        ];
+        // Under settings of that release, which have no date, only its ETag validates a listing.
+        let condition_count = if fields[0].ends_with('/') { 1 } else { 2 };
+        for condition in &conditions[..condition_count] {
+            assert_eq!(client.get(fields[0], &[*condition])?.status, 304, "{line}");
         }
     }
     Ok(())

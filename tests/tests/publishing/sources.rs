@@ -14,7 +14,7 @@ use std::{
 use anyhow::Result;
 use splitkey_harness::{Cluster, RunCommand, write_file};
 
-use crate::{Source, expect_failure, fetch_text, list_paths};
+use crate::{Source, expect_failure, fetch_text, list_paths, run_admin};
 
 #[test]
 fn exported_tree_equals_the_source() -> Result<()> {
@@ -363,5 +363,8 @@ fn well_known_secrets_are_published_only_on_request() -> Result<()> {
             (["404"; 4].map(String::from), ["1"; 4].map(String::from))
         );
     }
+    // Generation 3 has every secret.
+    run_admin(&cluster, "rollback 3 --include-secret id_rsa")?;
+    assert_eq!(fetch_all(secrets), ["404", "404", "404", "1"]);
     Ok(())
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{
-    CommitOptions, PublishRequest, ReplacementOptions, build_path_parser, publish_plan,
+    CommitOptions, PatternSet, PublishRequest, ReplacementOptions, build_path_parser, publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// Also keep `publish` from changing the prefix, until `splitkey hold --release`
     #[arg(long, requires = "prefix")]
     hold: bool,
+    /// Also restore the well-known secrets, such as .git or .htpasswd, that match this rsync pattern
+    #[arg(long, value_name = "PATTERN")]
+    include_secret: Vec<String>,
     #[command(flatten)]
     replacement: ReplacementOptions,
     #[command(flatten)]
@@ -37,10 +41,13 @@ pub async fn run(
         prefix,
         delete_after,
         hold,
+        include_secret,
         replacement,
         commit,
     }: Arguments,
 ) -> anyhow::Result<()> {
+    let included_secrets =
+        PatternSet::parse(&include_secret).context("invalid --include-secret")?;
     let location = prefix.as_ref().map(|prefix| format!(" at {prefix}"));
     let request = PublishRequest {
         description: format!(
@@ -55,7 +62,7 @@ pub async fn run(
     Ok(publish_plan(&session, &commit, request, async |planner| {
         let deletion = planner.schedule_deletion(delete_after.unwrap_or_default());
         let mut plan = planner
-            .plan_rollback(generation, prefix.as_ref(), deletion)
+            .plan_rollback(generation, prefix.as_ref(), deletion, &included_secrets)
             .await?;
         if let Some(prefix) = prefix.as_ref().filter(|_| hold) {
             plan.changes
