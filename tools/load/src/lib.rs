@@ -1,4 +1,4 @@
-//! Load generator that checks every byte, and the benchmark against nginx.
+//! Load generator that checks every byte, and the benchmarks.
 
 #![forbid(unsafe_code)]
 
@@ -7,3 +7,4 @@ pub mod generator;
 pub mod history;
 pub mod refusals;
 pub mod report;
+pub mod tag_load;

@@ -13,6 +13,7 @@ use splitkey_load::benchmark::digest::{DigestBenchmarkOptions, run_digest_benchm
 use splitkey_load::benchmark::{BenchmarkOptions, failover, fleet, origin, publish, run_benchmark};
 use splitkey_load::generator::{LoadOptions, LoadProcesses, run_child_process};
 use splitkey_load::report::Report;
+use splitkey_load::tag_load;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// With glibc's allocator, the generator spends a seventh of its time in allocation.
@@ -64,6 +65,8 @@ enum Command {
     BenchOrigin { scenario: origin::Scenario },
     /// Measures how long clients and publishers wait when the leader fails
     BenchFailover(failover::FailoverOptions),
+    /// Acts as edges that move no content, to measure how fast origins tag a corpus
+    TagLoad(Box<tag_load::Arguments>),
     #[command(hide = true)]
     Child,
 }
@@ -151,6 +154,7 @@ fn main() -> Result<()> {
         Command::BenchFleet(arguments) => fleet::run_scenario(&arguments),
         Command::BenchOrigin { scenario } => origin::run_scenario(scenario),
         Command::BenchFailover(options) => failover::run_trials(&options),
+        Command::TagLoad(arguments) => tag_load::run_tag_load(*arguments),
         Command::Child => run_child_process(),
     }
 }

@@ -69,7 +69,8 @@ impl fmt::Display for Phase {
 /// The bytes that a cold phase requests, as a multiple of the corpus.
 fn get_cold_multiple(traffic: Traffic) -> f64 {
     match traffic {
-        Traffic::Packages | Traffic::SmallFiles => 10.0,
+        Traffic::Packages => 5.0,
+        Traffic::SmallFiles => 10.0,
         Traffic::LongTail => 2.0,
         // No cache then holds more than if the corpus were ten times the memory.
         Traffic::LargeCorpus => 0.1,

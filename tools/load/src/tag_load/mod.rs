@@ -2,8 +2,6 @@
 //! responses at a set rate. It verifies a sample of the tags and moves no content, so it measures
 //! tag capacity, not delivered bytes.
 
-#![forbid(unsafe_code)]
-
 mod client;
 mod link;
 
@@ -19,7 +17,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use clap::Parser;
 use openssl::ssl::SslContext;
 use splitkey_harness::{
     corpus::Corpus,
@@ -30,8 +27,8 @@ use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role};
 use tokio::task::JoinSet;
 
 /// Measures how fast origins tag the images of a corpus that `splitkey-load` generated.
-#[derive(Parser)]
-struct Arguments {
+#[derive(clap::Args)]
+pub struct Arguments {
     /// An edge's configuration, of which only `credentials` and `origins` are read; repeat for more edges
     #[arg(long, required = true)]
     edge_config: Vec<PathBuf>,
@@ -246,8 +243,7 @@ async fn measure_interval(run: &Run, idle: &Usage) -> Result<()> {
 }
 
 #[tokio::main]
-async fn main() -> Result<()> {
-    let arguments = Arguments::parse();
+pub async fn run_tag_load(arguments: Arguments) -> Result<()> {
     ensure!(
         !arguments.modes.contains(&Mode::Tls13),
         "--modes: tls13 has no tags"

@@ -14,7 +14,7 @@ use splitkey_link::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Run, client::Client};
+use super::{Run, client::Client};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// As on a real edge, all connections report their credits together at this interval.

@@ -21,7 +21,7 @@ use splitkey_harness::{
 use splitkey_link::frame::{Attach, DescriptorId, EdgeFrame, OriginFrame, Splice};
 use splitkey_record::{CHUNK_LENGTH, ContentType, count_records, split_into_records};
 
-use crate::{RESERVE_SECONDS, Run};
+use super::{RESERVE_SECONDS, Run};
 
 /// The thresholds at which a real edge sends a credit early.
 const MIN_URGENT_CREDIT: u64 = 128 << 10;

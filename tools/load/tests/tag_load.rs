@@ -1,4 +1,4 @@
-//! Runs `splitkey-tag-load` against a real origin.
+//! Runs `splitkey-load tag-load` against a real origin.
 
 use std::process::{Command, Output};
 
@@ -25,7 +25,8 @@ fn run_tag_load(arguments: &str) -> Result<Output> {
         group,
     )?;
     let origin = &cluster.origins[0];
-    Ok(Command::new(env!("CARGO_BIN_EXE_splitkey-tag-load"))
+    Ok(Command::new(env!("CARGO_BIN_EXE_splitkey-load"))
+        .arg("tag-load")
         .args(format!("{CORPUS_ARGUMENTS} {LOAD_ARGUMENTS} {arguments}").split(' '))
         .arg("--cacert")
         .arg(&cluster.ca_certificate)
