@@ -126,10 +126,11 @@ pub fn decode_pack(
 pub fn store_pack(
     body: Body,
     store: &BlobStore,
+    may_use_pack_file: bool,
     check_space: impl Fn(u64) -> io::Result<()>,
 ) -> io::Result<Vec<BlobRef>> {
     let (blobs, mut input) = decode_body::<Vec<BlobRef>>(body)?;
-    let mut batch = BatchWriter::create(store, &blobs)?;
+    let mut batch = BatchWriter::create(store, if may_use_pack_file { &blobs } else { &[] })?;
     let result = blobs.iter().try_for_each(|&blob| {
         check_space(blob.size)?;
         batch.write_blob(blob, |output| {

@@ -429,8 +429,12 @@ impl Replicator {
     /// Stores a pack durably and returns its blobs. After a failure, the complete ones are kept.
     pub(super) async fn receive_pack(&self, body: Body) -> io::Result<Arc<[BlobRef]>> {
         self.run_blocking(|inner| {
-            pack::store_pack(body, &inner.store, |size| inner.free_space.check_size(size))
-                .map(Arc::from)
+            // Until every origin is upgraded, this one must be able to return to release 0.2.0.
+            let is_upgraded = inner.catalog.subscribe().borrow().has_third_format();
+            pack::store_pack(body, &inner.store, is_upgraded, |size| {
+                inner.free_space.check_size(size)
+            })
+            .map(Arc::from)
         })
         .await
     }

@@ -51,7 +51,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     loop {
         let missing = (retained.difference(&lost)).filter(|blob| !store.contains(**blob));
         let (missing, output) = (Vec::from_iter(missing.copied()), store.clone());
-        let store_pack = move |body| pack::store_pack(body, &output, |_| Ok(())).map(drop);
+        let store_pack = move |body| pack::store_pack(body, &output, true, |_| Ok(())).map(drop);
         let result = session.download_blobs(&missing, store_pack).await;
         let (copied, absent): (Vec<_>, Vec<_>) =
             missing.into_iter().partition(|blob| store.contains(*blob));
