@@ -75,7 +75,6 @@ pub(super) struct Link {
     probe: Probe,
     /// Value and send time of the latest ping.
     last_ping: (u64, Instant),
-    min_round_trip: Option<Duration>,
 }
 
 enum Probe {
@@ -101,7 +100,6 @@ impl Link {
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
             last_ping: (LOAD_PING_FLAG | VERSION_PING_FLAG, now),
-            min_round_trip: None,
         };
         link.send_ping(now);
         link
@@ -196,9 +194,7 @@ impl Link {
         self.has_successor |= value == SUCCESSOR_PONG;
         let (expected_value, sent_at) = self.last_ping;
         if value == expected_value {
-            let sample = now - sent_at;
-            self.min_round_trip = Some(self.min_round_trip.map_or(sample, |min| min.min(sample)));
-            self.candidate.record_round_trip(sample);
+            self.candidate.record_round_trip(now - sent_at);
             if self.candidate.needs_samples() {
                 self.send_ping(now);
             }
@@ -217,7 +213,7 @@ impl Link {
         start_time
             + match self.liveness {
                 Liveness::Responsive => {
-                    config.failover_timeout + 2 * self.min_round_trip.unwrap_or_default()
+                    config.failover_timeout + 2 * self.candidate.round_trip.unwrap_or_default()
                 }
                 Liveness::Unresponsive => silence_timeout.saturating_sub(config.failover_timeout),
                 Liveness::Silent => unavailable_timeout - silence_timeout,
@@ -244,7 +240,7 @@ impl Link {
     fn send_ping(&mut self, now: Instant) {
         // The first samples may include the wait for a busy origin that has just started.
         let is_wide_area =
-            self.last_ping.0 as u32 > 2 && self.min_round_trip > Some(WIDE_AREA_ROUND_TRIP);
+            self.last_ping.0 as u32 > 2 && self.candidate.round_trip > Some(WIDE_AREA_ROUND_TRIP);
         let flag = if is_wide_area { PADDING_PING_FLAG } else { 0 };
         self.last_ping = ((self.last_ping.0 + 1) & !PADDING_PING_FLAG | flag, now);
         self.probe = Probe::PendingSince(now);

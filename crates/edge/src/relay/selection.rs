@@ -39,7 +39,7 @@ impl OfferCounter {
 pub(super) struct Candidate {
     round_trips: [Duration; SAMPLE_COUNT],
     sample_count: usize,
-    round_trip: Option<Duration>,
+    pub round_trip: Option<Duration>,
     pub load: OriginLoad,
     /// `None` on a link of version 1.
     pub demand: Option<OriginDemand>,

@@ -155,11 +155,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         healths.max().unwrap_or(LinkHealth::Unavailable)
     }
 
-    /// Returns the latency of a link's origin, if it is measured and accepts connections.
+    /// Returns the latency of a link's origin, if it is measured and can serve clients.
     pub(super) fn get_link_latency(&self, link_index: usize) -> Option<Duration> {
         let link = &self.links[link_index];
         let latency = link.candidate.get_latency()?;
-        (link.get_health() == LinkHealth::Accepting).then_some(latency)
+        (link.get_health() == LinkHealth::Accepting && link.candidate.has_content())
+            .then_some(latency)
     }
 
     /// Whether this worker lacks the CPU time for another connection.
