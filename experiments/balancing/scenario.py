@@ -64,7 +64,7 @@ def run_scenario(directory, processes):
             ["curl", "-fsSo", "/dev/null", "--cacert", cluster["ca_certificate"], url],
             check=True,
         )
-    options = f"--clients {download_count} --downloads {download_count} --ramp 20s --duration 90s --drain 0s --mix image --modes sha1,sha256 --random-offsets --slow 1 --slow-rate 1250kB --slow-spread 0.5 --retries 0 --rate 100 --rate-mix package --threads 14"
+    options = f"--clients {download_count} --downloads {download_count} --ramp 20s --duration 90s --drain 0s --mix image --modes sha1,sha256 --random-offsets --slow 1 --slow-rate 1250kB --slow-spread 0.5 --retries 8 --rate 100 --rate-mix package --threads 14"
     command = [
         load_generator,
         "run",

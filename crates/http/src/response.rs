@@ -76,9 +76,8 @@ impl Response {
         response
     }
 
-    /// Creates a 503 response. The random delay keeps refused clients from returning together.
-    pub fn with_refusal(reason: &str) -> Self {
-        let delay_seconds = rand::random_range(1..=5);
+    /// Creates a 503 response.
+    pub fn with_refusal(reason: &str, delay_seconds: u32) -> Self {
         let message = format!("The request was refused ({reason}). Retry in {delay_seconds} s.");
         let mut response = Self::with_message(StatusCode::SERVICE_UNAVAILABLE, &message);
         response.add_formatted_field("Retry-After", delay_seconds);

@@ -9,15 +9,19 @@ use std::{
 
 use splitkey_record::MacAlgorithm;
 
+/// Downloads with more than this left to tag are admitted by their demand. Packages are shorter.
+pub const LONG_DOWNLOAD_LENGTH: u64 = 64 << 20;
 /// A download counts with at most 25 Mbit/s. A faster one takes what capacity is left, and must not
 /// make its origin look full.
 const MAX_COMMITTED_RATE: u64 = 3_125_000;
 /// The rate assumed for a new download while no other has been measured: 10 Mbit/s.
 const DEFAULT_RATE: u64 = 1_250_000;
+const DEEP_RESERVE_SECONDS: u64 = 30;
 /// Bytes per second of one thread, before any measurement.
 const NOMINAL_THREAD_RATE: f64 = 6e9;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const AVERAGING_TIME: Duration = Duration::from_secs(20);
+const PEAK_DECAY_TIME: Duration = Duration::from_mins(10);
 /// The measurement replaces the nominal rate once all threads were recently busy for this long.
 const MIN_BUSY_SECONDS: f64 = 2.0;
 
@@ -36,6 +40,10 @@ pub struct Commitment {
     /// The sums of the costs of the downloads whose rates are known, and of the others.
     measured_cost: u64,
     unmeasured_cost: u64,
+    /// The sum of the costs of the downloads below [`LONG_DOWNLOAD_LENGTH`].
+    short_cost: u64,
+    /// Bytes that are tagged and not drained.
+    queued_length: u64,
 }
 
 impl Commitment {
@@ -45,7 +53,30 @@ impl Commitment {
             measured_rate: cost * bytes_per_second.unwrap_or(0).min(MAX_COMMITTED_RATE),
             measured_cost: cost * u64::from(bytes_per_second.is_some()),
             unmeasured_cost: cost * u64::from(bytes_per_second.is_none()),
+            ..Self::default()
         }
+    }
+
+    /// Adds the state of a single download.
+    pub(super) fn with_lengths(self, queued_length: u64, untagged_length: u64) -> Self {
+        let cost = self.measured_cost + self.unmeasured_cost;
+        Self {
+            short_cost: cost * u64::from(untagged_length <= LONG_DOWNLOAD_LENGTH),
+            // The limit keeps a few long queues, or an edge's claims, from hiding empty ones.
+            queued_length: (cost * queued_length).min(self.measured_rate * DEEP_RESERVE_SECONDS),
+            ..self
+        }
+    }
+
+    /// Whether refusing short downloads would free a noticeable part of the capacity.
+    pub fn has_many_short_downloads(&self) -> bool {
+        self.short_cost * 4 >= self.measured_cost + self.unmeasured_cost
+    }
+
+    /// Returns 1 if every download has tags for [`DEEP_RESERVE_SECONDS`], and 0 if none has any.
+    pub fn get_reserve_fraction(&self) -> f64 {
+        self.queued_length as f64
+            / (self.get_bytes_per_second(self) * DEEP_RESERVE_SECONDS).max(1) as f64
     }
 
     /// Counts each unmeasured download with the mean rate of `population`.
@@ -60,6 +91,8 @@ impl AddAssign for Commitment {
         self.measured_rate += other.measured_rate;
         self.measured_cost += other.measured_cost;
         self.unmeasured_cost += other.unmeasured_cost;
+        self.short_cost += other.short_cost;
+        self.queued_length += other.queued_length;
     }
 }
 
@@ -68,7 +101,17 @@ impl SubAssign for Commitment {
         self.measured_rate -= other.measured_rate;
         self.measured_cost -= other.measured_cost;
         self.unmeasured_cost -= other.unmeasured_cost;
+        self.short_cost -= other.short_cost;
+        self.queued_length -= other.queued_length;
     }
+}
+
+/// In bytes per second.
+#[derive(Clone, Copy, Default)]
+pub struct Capacity {
+    pub current: u64,
+    /// The highest measurement of the last minutes, and at least `current`.
+    pub peak: u64,
 }
 
 /// Divides the tagged bytes by the time that the threads were busy. That is wall time, so it
@@ -81,6 +124,7 @@ pub(super) struct CapacityMeter {
     /// Decaying sums over the completed samples.
     total_length: f64,
     total_busy_seconds: f64,
+    peak_rate: f64,
 }
 
 impl CapacityMeter {
@@ -92,6 +136,7 @@ impl CapacityMeter {
             sample_busy_time: Duration::ZERO,
             total_length: 0.0,
             total_busy_seconds: 0.0,
+            peak_rate: 0.0,
         }
     }
 
@@ -101,8 +146,7 @@ impl CapacityMeter {
         self.sample_busy_time += duration.min(SAMPLE_INTERVAL);
     }
 
-    /// Returns the capacity in bytes per second.
-    pub fn measure_capacity(&mut self, now: Instant) -> u64 {
+    pub fn measure_capacity(&mut self, now: Instant) -> Capacity {
         let elapsed = now - *self.sample_start_time.get_or_insert(now);
         if elapsed >= SAMPLE_INTERVAL {
             self.sample_start_time = Some(now);
@@ -117,7 +161,15 @@ impl CapacityMeter {
         let nominal_rate = NOMINAL_THREAD_RATE * self.thread_count;
         let measured_rate = self.total_length.max(1.0) / self.total_busy_seconds.max(1e-9);
         let confidence = (self.total_busy_seconds / MIN_BUSY_SECONDS).min(1.0);
-        (nominal_rate * (measured_rate / nominal_rate).powf(confidence)) as u64
+        let rate = nominal_rate * (measured_rate / nominal_rate).powf(confidence);
+        if elapsed >= SAMPLE_INTERVAL && confidence == 1.0 {
+            let decay = (-elapsed.div_duration_f64(PEAK_DECAY_TIME)).exp();
+            self.peak_rate = rate + (self.peak_rate - rate).max(0.0) * decay;
+        }
+        Capacity {
+            current: rate as u64,
+            peak: self.peak_rate.max(rate) as u64,
+        }
     }
 }
 
@@ -141,7 +193,7 @@ mod tests {
                         SAMPLE_INTERVAL,
                     );
                 }
-                capacity = meter.measure_capacity(now);
+                capacity = meter.measure_capacity(now).current;
             }
             assert_eq!((capacity as f64 / 1e9).round() as u64, expected);
         }

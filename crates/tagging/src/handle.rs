@@ -21,7 +21,7 @@ use splitkey_record::{
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    CHUNK_SIZE, Commitment, ContentError, DescriptorTable, DescriptorUse, ReservePermit,
+    CHUNK_SIZE, Capacity, Commitment, ContentError, DescriptorTable, DescriptorUse, ReservePermit,
     ResponseSummary, Tagging,
     load_queue::LoadQueue,
     mailbox::{Mailbox, Message, StreamEvent},
@@ -181,7 +181,7 @@ impl TagHandle {
     }
 
     /// Returns the bytes per second that the origin can tag, in the unit of [`Commitment`].
-    pub fn measure_capacity(&self, now: Instant) -> u64 {
+    pub fn measure_capacity(&self, now: Instant) -> Capacity {
         self.tagging
             .shared
             .capacity_meter

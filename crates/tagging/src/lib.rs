@@ -46,7 +46,7 @@ use self::{
     task::{BulkTask, LoadTask},
 };
 pub use cache::ChunkCache;
-pub use commitment::Commitment;
+pub use commitment::{Capacity, Commitment, LONG_DOWNLOAD_LENGTH};
 pub use demand::ReservePermit;
 pub use descriptor::{
     Descriptor, DescriptorSender, DescriptorTable, DescriptorUse, ResponseSummary, Update,

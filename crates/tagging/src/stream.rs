@@ -244,6 +244,10 @@ impl Stream {
             return Commitment::default();
         }
         Commitment::for_download(self.sequences.get_algorithm(), self.meter.get_mean_rate())
+            .with_lengths(
+                self.position - self.drained_length,
+                self.queued_length.saturating_sub(self.position),
+            )
     }
 
     pub fn is_loading(&self) -> bool {

@@ -184,11 +184,11 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     }
     if response.status == 503
         && exchange.edge.is_some()
-        && !(matches!(response.retry_after, Some(1..=5)) && response.content_length > Some(0))
+        && !(matches!(response.retry_after, Some(1..=180)) && response.content_length > Some(0))
     {
         add_violation(
             Guarantee::Refusals,
-            "expected a body and a Retry-After of 1 to 5",
+            "expected a body and a Retry-After of 1 to 180",
         );
     }
     let is_immutable = model.is_immutable(&exchange.request.path);

@@ -431,7 +431,7 @@ fn revoked_edge_resumable_session_and_malformed_refusal_are_detected() {
     );
     assert_violations([revocation, create_read(70, 1)], &[Revocation]);
     assert_violations([create_refusal(None)], &[Refusals]);
-    assert_violations([create_refusal(Some(6))], &[Refusals]);
+    assert_violations([create_refusal(Some(181))], &[Refusals]);
     let resumable = create_edited_read(50, 1, |_, response| response.is_session_resumable = true);
     assert_violations([resumable], &[FreshSessions]);
 }

@@ -146,6 +146,10 @@ impl Budget {
         usage > SHARE_FACTOR * (self.capacity * fraction - total) && usage >= 0.75 * mean_usage
     }
 
+    pub fn get_used_fraction(&self) -> f64 {
+        (self.held + self.spent) / self.capacity
+    }
+
     pub fn is_exhausted(&self, fraction: f64) -> bool {
         self.held + self.spent > self.capacity * fraction
     }

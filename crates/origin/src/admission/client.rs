@@ -37,6 +37,10 @@ const CONNECTION_COSTS: [(Resource, Charge, Refusal); 3] = [
 /// edge's share to the others.
 pub(super) const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
 
+const TAG_REFUSAL_COST: (Resource, Charge, Refusal) =
+    (Resource::TagRefusals, Charge::Spend(1.0), Refusal::TagWork);
+const MAX_ADDED_RETRY_SECONDS: f64 = 175.0;
+
 /// An edge's table of clients is pruned when it has doubled, and has at least this many entries.
 const MIN_PRUNED_CLIENT_COUNT: usize = 64;
 
@@ -134,8 +138,10 @@ impl ClientShare {
         {
             let (mut budgets, mut account) = self.edge.lock_budgets();
             budgets[Resource::Handshakes].advance_to(now);
+            budgets[Resource::TagRefusals].advance_to(now);
             let ledger = self.open_ledger(&mut budgets, &mut account);
             ledger.check_costs(&CONNECTION_COSTS)?;
+            ledger.check_costs(&[TAG_REFUSAL_COST])?;
             if let Some(uplink) = &mut budgets.uplink
                 && !uplink.try_admit_connection(&mut account.uplink, now)
             {
@@ -160,6 +166,25 @@ impl ClientShare {
             Ok(())
         })?;
         Ok(ConnectionPermit(self))
+    }
+
+    /// Returns the seconds of the response's `Retry-After`. They are random, so that clients do not
+    /// return together, and grow until refused downloads return no faster than their budget refills.
+    pub fn charge_refusal(&self, refusal: Refusal, now: Instant) -> u32 {
+        let used_fraction = (refusal == Refusal::TagWork).then(|| {
+            self.update_ledger(|ledger| {
+                let fraction = ledger.budgets[Resource::TagRefusals]
+                    .advance_to(now)
+                    .get_used_fraction();
+                // Requests on open connections must not use up the other clients' shares.
+                if ledger.check_costs(&[TAG_REFUSAL_COST]).is_ok() {
+                    ledger.charge(Resource::TagRefusals, TAG_REFUSAL_COST.1);
+                }
+                fraction
+            })
+        });
+        let added_seconds = (used_fraction.unwrap_or(0.0) * MAX_ADDED_RETRY_SECONDS) as u32;
+        rand::random_range(1 + added_seconds / 2..=5 + added_seconds)
     }
 
     /// Returns an empty reservation of `resource`, which must be `Memory` or `UnreadResponses`.
@@ -257,6 +282,27 @@ mod tests {
         ];
         // 8/9 of the budget, then the rest of the edge's 16/17, then 8/9 of what remains.
         assert_eq!(permits.each_ref().map(Vec::len), [1360, 0, 80, 80]);
+    }
+
+    #[test]
+    fn refused_downloads_wait_longer_and_then_lose_their_handshakes() {
+        let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
+        let get_client = |address: &str| edge.get_client_share(address.parse().unwrap());
+        let (client, now) = (get_client("192.0.2.1"), Instant::now());
+        let delays =
+            Vec::from_iter((0..20_000).map(|_| client.charge_refusal(Refusal::TagWork, now)));
+        assert!(delays[0] <= 5 && (75..=180).contains(&delays[19_999]));
+        assert!(client.charge_refusal(Refusal::NoQuorum, now) <= 5);
+        assert_eq!(
+            client.clone().admit_connection(now).err(),
+            Some(Refusal::TagWork)
+        );
+        assert!(get_client("198.51.100.1").admit_connection(now).is_ok());
+        assert!(
+            client
+                .admit_connection(now + std::time::Duration::from_secs(1))
+                .is_ok()
+        );
     }
 
     #[test]

@@ -50,6 +50,10 @@ const MIN_UNREAD_CAPACITY: f64 = (4 << 20) as f64;
 /// wasted tags then take at most 5% of the uplink cap.
 const OUTAGE_RESERVE_REFILL_SECONDS: f64 = 2400.0;
 
+/// Per second, which costs about 5% of a core (journal/balancing.md).
+const TAG_REFUSAL_RATE: f64 = 150.0;
+const TAG_REFUSAL_BURST_SECONDS: f64 = 60.0;
+
 /// Why a connection or a request was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
@@ -101,6 +105,8 @@ pub(crate) enum Resource {
     /// The part of `Memory` that queues responses for clients which have not shown that they read.
     UnreadResponses,
     Handshakes,
+    /// Responses with [`Refusal::TagWork`], whose handshakes take CPU time from admitted downloads.
+    TagRefusals,
     /// Running out of it shortens outage reserves, and refuses nothing.
     OutageReserve,
     Passthrough,
@@ -163,6 +169,10 @@ impl Admission {
             Budget::new(memory, 0.0),
             Budget::new(MIN_UNREAD_CAPACITY.max(memory * UNREAD_FRACTION), 0.0),
             Budget::new(handshake_rate, handshake_rate),
+            Budget::new(
+                TAG_REFUSAL_RATE * TAG_REFUSAL_BURST_SECONDS,
+                TAG_REFUSAL_RATE,
+            ),
             Budget::new(tag_memory, tag_memory / OUTAGE_RESERVE_REFILL_SECONDS),
             Budget::new(
                 config.passthrough_burst.0 as f64,

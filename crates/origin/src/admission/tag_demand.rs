@@ -5,20 +5,47 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use splitkey_link::frame::OriginDemand;
 use splitkey_record::MacAlgorithm;
-use splitkey_tagging::Commitment;
+use splitkey_tagging::{Capacity, Commitment};
 
 use super::{EdgeIndex, Refusal, client::EDGE_SHARE_FACTOR, count_items_ahead};
 
 /// Until its link is next measured, a download counts with the more expensive MAC.
 const ASSUMED_ALGORITHM: MacAlgorithm = MacAlgorithm::Sha256;
 
+/// Below [`OriginDemand::SPILL_LIMIT`].
+const SCARCE_UTILIZATION: f64 = 0.8;
+
 #[derive(Default)]
 struct Ledger {
     total: Commitment,
     /// Indexed by [`EdgeIndex`].
     edges: Vec<Commitment>,
-    capacity: u64,
+    capacity: Capacity,
     is_catching_up: bool,
+}
+
+impl Ledger {
+    fn get_demand(&self) -> OriginDemand {
+        OriginDemand {
+            committed: self.total.get_bytes_per_second(&self.total),
+            capacity: self.capacity.current,
+            is_catching_up: self.is_catching_up,
+        }
+    }
+
+    /// Once capacity is scarce, another edge counts only up to a multiple of this one's demand, so
+    /// that its claims cannot make the origin full for all others.
+    fn get_edge_demand(&self, edge_index: EdgeIndex) -> OriginDemand {
+        let mut demand = self.get_demand();
+        let scarce_rate = (demand.capacity as f64 * SCARCE_UTILIZATION) as u64;
+        if demand.committed > scarce_rate {
+            let get_rate = |commitment: &Commitment| commitment.get_bytes_per_second(&self.total);
+            let share = get_rate(&self.edges[edge_index]) * EDGE_SHARE_FACTOR as u64;
+            demand.committed =
+                count_items_ahead(self.edges.iter().map(get_rate), share).max(scarce_rate);
+        }
+        demand
+    }
 }
 
 /// Shared by an origin's workers.
@@ -27,16 +54,11 @@ pub struct TagDemand(Arc<Mutex<Ledger>>);
 
 impl TagDemand {
     pub fn get_demand(&self) -> OriginDemand {
-        let ledger = self.0.lock();
-        OriginDemand {
-            committed: ledger.total.get_bytes_per_second(&ledger.total),
-            capacity: ledger.capacity,
-            is_catching_up: ledger.is_catching_up,
-        }
+        self.0.lock().get_demand()
     }
 
-    pub(crate) fn set_capacity(&self, bytes_per_second: u64) {
-        self.0.lock().capacity = bytes_per_second;
+    pub(crate) fn set_capacity(&self, capacity: Capacity) {
+        self.0.lock().capacity = capacity;
     }
 
     pub fn set_catching_up(&self, is_catching_up: bool) {
@@ -56,7 +78,7 @@ impl TagDemand {
 
 /// One link's part of the committed demand, until it is dropped.
 pub(crate) struct LinkCommitment {
-    pub origin: TagDemand,
+    origin: TagDemand,
     edge_index: EdgeIndex,
     commitment: Commitment,
 }
@@ -80,15 +102,23 @@ impl LinkCommitment {
         self.set_commitment(commitment);
     }
 
-    /// Refuses a new download that would slow the admitted ones. Another edge counts only up to a
-    /// multiple of this one's demand, so that its claims cannot exclude all others.
+    pub fn get_demand(&self) -> OriginDemand {
+        self.origin.0.lock().get_edge_demand(self.edge_index)
+    }
+
+    pub fn has_many_short_downloads(&self) -> bool {
+        self.origin.0.lock().total.has_many_short_downloads()
+    }
+
+    /// Refuses a new download that would slow the admitted ones. Their reserves bridge a passing loss
+    /// of capacity, as during a publish.
     pub fn check_download(&self) -> Result<(), Refusal> {
         let ledger = self.origin.0.lock();
-        let get_rate = |commitment: &Commitment| commitment.get_bytes_per_second(&ledger.total);
-        let limit = (ledger.capacity as f64 * OriginDemand::ADMISSION_LIMIT) as u64;
-        let share = get_rate(&ledger.edges[self.edge_index]) * EDGE_SHARE_FACTOR as u64;
-        let has_room = get_rate(&ledger.total) < limit
-            || count_items_ahead(ledger.edges.iter().map(get_rate), share) < limit;
+        let Capacity { current, peak } = ledger.capacity;
+        let capacity =
+            current as f64 + (peak - current) as f64 * ledger.total.get_reserve_fraction();
+        let committed = ledger.get_edge_demand(self.edge_index).committed as f64;
+        let has_room = committed < capacity * OriginDemand::ADMISSION_LIMIT;
         has_room.then_some(()).ok_or(Refusal::TagWork)
     }
 }
@@ -106,7 +136,10 @@ mod tests {
     #[test]
     fn downloads_are_admitted_up_to_the_limit_and_one_edge_cannot_exclude_the_others() {
         let origin = TagDemand::default();
-        origin.set_capacity(20_000_000_000);
+        origin.set_capacity(Capacity {
+            current: 20_000_000_000,
+            peak: 30_000_000_000,
+        });
         let mut links = Vec::from_iter((0..84).map(|index| origin.open_link(index)));
         let admit_until_refused = |links: &mut [LinkCommitment]| {
             let attempts = (0..20_000).filter(|index| {
@@ -123,6 +156,7 @@ mod tests {
         let mut flooding_link = origin.open_link(84);
         (0..50_000).for_each(|_| flooding_link.add_download(Some(u64::MAX)));
         assert_eq!(flooding_link.check_download(), Err(Refusal::TagWork));
+        assert!(links[0].get_demand().get_utilization() < OriginDemand::SPILL_LIMIT);
         // It counts as 16 of 100 edges.
         assert_eq!(admit_until_refused(&mut links), 9500 * 84 / 100);
         drop((links, flooding_link));

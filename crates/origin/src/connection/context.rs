@@ -52,7 +52,7 @@ pub(crate) struct Peer {
 impl Peer {
     /// Returns the origin's demand, as it affects this link.
     pub fn get_demand(&self, handle: &TagHandle) -> OriginDemand {
-        let mut demand = self.commitment.origin.get_demand();
+        let mut demand = self.commitment.get_demand();
         if handle.get_lateness(self.tag_link) >= MAX_LATENESS {
             demand.committed = demand.committed.max(demand.capacity);
         }

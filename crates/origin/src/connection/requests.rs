@@ -10,7 +10,7 @@ use splitkey_link::{
     fill::is_bulk,
 };
 use splitkey_store::Segment;
-use splitkey_tagging::INLINE_LIMIT;
+use splitkey_tagging::{INLINE_LIMIT, LONG_DOWNLOAD_LENGTH};
 use splitkey_tls::Mode;
 
 use super::{
@@ -21,13 +21,10 @@ use super::{
     transport::Alert,
     unread::{HEAD_COST, estimate_cost},
 };
-use crate::admission::{BodyPermit, Queue, Refusal, Stage, Work};
+use crate::admission::{BodyPermit, ClientShare, Queue, Refusal, Stage, Work};
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;
-
-/// A longer body is refused if the origin's tag capacity is committed. Packages are shorter.
-const LONG_DOWNLOAD_LENGTH: u64 = 64 << 20;
 
 /// A listing up to this length is not charged to the passthrough budget.
 const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
@@ -104,7 +101,7 @@ impl Established {
                 request.keep_alive = false;
             }
             let Some(state) = state else {
-                let response = refuse(Refusal::NoQuorum, context);
+                let response = refuse(Refusal::NoQuorum, &self.client, context);
                 self.start_response(&request, response, None, context);
                 offset += request.length;
                 if self.can_start_response() {
@@ -155,7 +152,7 @@ impl Established {
         if let Body::Listing(listing) = &mut response.body
             && let Err(refusal) = self.measure_listing(listing, context)
         {
-            response = refuse(refusal, context);
+            response = refuse(refusal, &self.client, context);
         }
         // The request stays in the input until its response starts, and a listing needs no lookup.
         let input = mem::take(&mut self.requests.bytes);
@@ -263,7 +260,7 @@ impl Established {
                         .peer
                         .controller
                         .is_over_limit(Queue::Uplink, Stage::LaterRequest);
-                response = refuse(refusal, context);
+                response = refuse(refusal, &self.client, context);
                 None
             }
         };
@@ -322,7 +319,12 @@ impl Established {
                 if mode == Mode::Split && length > INLINE_LIMIT {
                     let lateness = environment.handle.get_lateness(peer.tag_link);
                     peer.controller.report_delay(Queue::BulkTags, lateness);
-                    work.add_queue(Queue::BulkTags);
+                    if !lateness.is_zero()
+                        && (length > LONG_DOWNLOAD_LENGTH
+                            || peer.commitment.has_many_short_downloads())
+                    {
+                        work.add_queue(Queue::BulkTags);
+                    }
                 }
                 let is_cold = environment.served_blobs.get(blob).is_none();
                 (mode == Mode::Passthrough, is_cold.then_some(*blob))
@@ -449,7 +451,10 @@ fn get_deferral_timeout(refusal: Refusal) -> Duration {
     })
 }
 
-fn refuse(refusal: Refusal, context: &Context) -> Response {
+fn refuse(refusal: Refusal, client: &ClientShare, context: &Context) -> Response {
     context.peer.count_refusal(refusal);
-    Response::with_refusal(refusal.as_str())
+    Response::with_refusal(
+        refusal.as_str(),
+        client.charge_refusal(refusal, context.now),
+    )
 }

@@ -66,7 +66,7 @@ impl Rebalancer {
             .holders
             .choose_weighted(random, |(_, demand)| self.get_deficit(demand).max(0.0));
         let (key, destination) = choice.ok()?;
-        (destination.get_utilization() < max_utilization).then_some(*key)
+        (destination.get_utilization() < max_utilization.min(1.0)).then_some(*key)
     }
 
     /// Returns the demand that would bring an origin to the mean utilization.

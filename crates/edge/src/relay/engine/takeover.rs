@@ -152,10 +152,16 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let mut holders = Vec::from_iter(self.iter_holders());
         let connection = &mut self.connections[index];
         let download = connection.download.as_mut()?;
+        let max_utilization = match cause {
+            MoveCause::Unreachable => f64::INFINITY,
+            MoveCause::NotAccepting | MoveCause::Imbalance => 1.0,
+            // Each move would put the download at the end of another overloaded origin's queue.
+            MoveCause::Late => OriginDemand::SPILL_LIMIT,
+        };
         holders.retain(|(link_index, demand)| {
             (connection.route).is_none_or(|route| route.link_index != *link_index)
                 && !download.failed_links.contains(link_index)
-                && (cause == MoveCause::Unreachable || demand.get_utilization() < 1.0)
+                && demand.get_utilization() < max_utilization
         });
         if let Some(link_index) = choose_holder(&holders, &mut self.random) {
             return self.send_attach(index, link_index, cause, now);
@@ -204,5 +210,5 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
 }
 
 fn compute_timeout(latency: Option<Duration>, attempt_count: u32) -> Duration {
-    (RESPONSE_TIMEOUT + 2 * latency.unwrap_or_default()) * (1 << attempt_count.min(4))
+    (RESPONSE_TIMEOUT + 2 * latency.unwrap_or_default()) * (1 << attempt_count.min(6))
 }
