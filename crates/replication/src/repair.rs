@@ -101,7 +101,8 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         }
         drop(missing);
         replicator.0.lost_blobs.lock().clone_from(&remaining);
-        if remaining.is_empty() {
+        if remaining.is_empty() || !can_any_member_serve(&replicator, &remaining, generation).await
+        {
             replicator.0.complete_generation.send_replace(generation);
         }
         if remaining.is_empty() || remaining.len() < missing_count {
@@ -248,6 +249,42 @@ pub(super) async fn report_missing(replicator: &Replicator, generation: u64) -> 
     (missing.len() <= MAX_REPORTED_BLOBS).then(|| missing.into_iter().collect())
 }
 
+/// Yields each member's name and report, or `None` for one that does not answer.
+fn request_reports(
+    replicator: &Replicator,
+    generation: u64,
+) -> FuturesUnordered<impl Future<Output = Option<(String, Report)>>> {
+    let members = replicator
+        .get_cluster_view()
+        .members
+        .into_iter()
+        .map(|member| member.endpoint);
+    FuturesUnordered::from_iter(members.map(|member| async move {
+        let report = if member.name == replicator.0.name {
+            report_missing(replicator, generation).await
+        } else {
+            let request = replicator
+                .0
+                .control_client
+                .invoke(ReportMissing, &member, &generation);
+            timeout(REPORT_TIMEOUT, request).await.ok()?.ok()?
+        };
+        Some((member.name, report))
+    }))
+}
+
+async fn can_any_member_serve(replicator: &Replicator, blobs: &[BlobRef], generation: u64) -> bool {
+    let mut replies = request_reports(replicator, generation);
+    while let Some(reply) = replies.next().await {
+        if let Some((_, Some(missing))) = reply
+            && blobs.iter().any(|blob| !missing.contains(blob))
+        {
+            return true;
+        }
+    }
+    false
+}
+
 /// Tells whether every retained blob is on a majority of `voters`. A blob that no reachable origin
 /// holds is disregarded, because no choice of voters could protect it.
 pub(super) async fn check_voters(replicator: Replicator, voters: Vec<Endpoint>) -> bool {
@@ -260,24 +297,7 @@ pub(super) async fn check_voters(replicator: Replicator, voters: Vec<Endpoint>) 
     else {
         return false;
     };
-    let replicator = &replicator;
-    let members = replicator
-        .get_cluster_view()
-        .members
-        .into_iter()
-        .map(|member| member.endpoint);
-    let mut replies = FuturesUnordered::from_iter(members.map(|member| async move {
-        let report = if member.name == replicator.0.name {
-            report_missing(replicator, generation).await
-        } else {
-            let request = replicator
-                .0
-                .control_client
-                .invoke(ReportMissing, &member, &generation);
-            timeout(REPORT_TIMEOUT, request).await.ok()?.ok()?
-        };
-        Some((member.name, report))
-    }));
+    let mut replies = request_reports(&replicator, generation);
     let voters = Vec::from_iter(voters.into_iter().map(|voter| voter.name));
     let mut reports = HashMap::new();
     while let Some(reply) = replies.next().await {

@@ -69,7 +69,7 @@ pub(super) struct ReplicatorState {
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
-    /// The latest generation of which this origin was found to have all blobs.
+    /// The latest generation of which this origin was found to have all blobs that others have.
     pub complete_generation: watch::Sender<u64>,
     /// Signals that `inventory` has new missing blobs.
     pub repair_signal: Notify,

@@ -3,8 +3,9 @@
 use std::fs;
 
 use anyhow::Result;
-use splitkey_harness::{Cluster, ClusterOptions, Node, wait_until};
+use splitkey_harness::{Cluster, ClusterOptions, Mode, Node, wait_until};
 use splitkey_load::generator::Load;
+use splitkey_store::{BlobRef, BlobStore};
 
 const DOWNLOAD_COUNT: u64 = 48;
 
@@ -61,32 +62,37 @@ fn running_downloads_leave_a_dead_or_paused_origin_and_move_to_it_when_it_return
 }
 
 #[test]
-fn origin_takes_no_connection_until_it_has_caught_up() -> Result<()> {
+fn origin_takes_no_connection_while_it_lacks_a_file_that_others_have() -> Result<()> {
     let cluster = Cluster::start(3, 1)?;
-    cluster.publish_seeded_file("/image", 1, 32 << 20)?;
-    let origin = &cluster.origins[2];
-    origin.kill()?;
-    fs::remove_dir_all(&origin.data_directory)?;
-    // It cannot store the image, so its catch-up lasts.
-    origin.set_config("publishing.min_free_space", "1 PB")?;
-    origin.start()?;
-    let selector = format!(
-        "splitkey_edge_origin_latency_seconds{{origin={:?}}}",
-        origin.name
-    );
-    wait_until("the empty origin has a quorum", || {
-        read_metric(origin, "splitkey_origin_missing_blobs") == 1.0
-            && read_metric(&cluster.edges[0], &selector).is_finite()
-    })?;
-    let count_handshakes = || {
-        for _ in 0..12 {
-            assert_eq!(cluster.get(0, "/").unwrap().status, 200);
-        }
-        read_metric(origin, "splitkey_origin_handshakes_total")
+    let content = vec![7; 4 << 20];
+    cluster.publish_files(&[("/image", &content)])?;
+    // A directory at the blob's path makes the catch-up last.
+    let block_image = |origin: &Node| {
+        origin.kill()?;
+        let path = BlobStore::open(origin.data_directory.join("blobs"))?
+            .get_path(BlobRef::from_content(&content));
+        fs::remove_file(&path).ok();
+        fs::create_dir_all(path)?;
+        origin.start()?;
+        wait_until("the origin has noticed the missing file", || {
+            read_metric(origin, "splitkey_origin_missing_blobs") == 1.0
+                && read_metric(origin, "splitkey_consensus_has_leader") == 1.0
+                && read_metric(origin, "splitkey_origin_open_links") > 0.0
+        })
     };
+    let count_handshakes = || {
+        for _ in 0..30 {
+            cluster.connect(0, Mode::Sha256).ok();
+        }
+        read_metric(&cluster.origins[0], "splitkey_origin_handshakes_total")
+    };
+    block_image(&cluster.origins[0])?;
     assert_eq!(count_handshakes(), 0.0);
+    assert!(cluster.get(0, "/image")?.body == content);
 
-    origin.set_config("publishing.min_free_space", "1 MB")?;
-    origin.restart()?;
-    wait_until("the origin takes connections", || count_handshakes() > 0.0)
+    cluster.origins[1..].iter().try_for_each(block_image)?;
+    wait_until("a file that all origins lack excludes none", || {
+        read_metric(&cluster.origins[0], "splitkey_origin_catching_up") == 0.0
+            && count_handshakes() > 0.0
+    })
 }
