@@ -124,3 +124,18 @@ The results for release 0.1.0 were:
 ## Not examined
 
 After a clock step into the future, `Last-Modified` stays there, since it must increase.
+
+## Settings, redirects, takedowns and takeovers
+
+359,000 responses under random faults had shown nothing, while directed tests lost confirmed settings and joined two files behind a redirect. The
+suite drew neither. Now each version of the settings puts its number in a header field, so every response tests them, and moves a redirect.
+
+`run --previous-binary SPLITKEY_0_2_0 --no-upgrade --faults 37 --edges 2 --clients 24` checks 50,585 responses of release 0.2.0. It finds 389 with
+replaced settings, 121 resumed or validated copies of other content, and 4 of 4 long downloads cut by their origin's death.
+
+- Delayed requests are a fault of several steps, because a random partition must begin in the few milliseconds between a command's choice of an
+  origin and its proposal.
+- The suite found two faults that we did not know. In 0.2.0, two racing `takedown --if-generation` commands both committed. And a listing that waited
+  to be measured got the header fields of the worker's latest settings instead of its own: 6 cases in 109,000 responses.
+- Without a shorter `tagging.outage_reserve`, the reserve covers the whole long file, and no takeover is needed.
+- The checker first rejected two intended changes: settings advance a listing's date, and a moved redirect answers 412 itself.

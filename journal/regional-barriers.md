@@ -70,3 +70,11 @@ regions, found no violation in 407 confirmed writes.
 The p99 stays at the majority's round trip, because a region sees an open `Prepare` for about 270 ms of every 10 s: the round
 trip to the farthest group, plus the commit. A `Prepare` that named the changed paths would leave other requests regional. It
 needs the draft's tree on the request path, listings and symlinks included, and was not built.
+
+## A leader that cannot reach a region
+
+With only the leader's links to one region blocked, the leader kept its quorum, no `Prepare` was acknowledged, and no publish was confirmed in 60 s.
+
+Relaying the acknowledgement through another origin would let publishes through, but the region would get no entries and refuse every client after
+the first one. Stepping down at random would loop for as long as a region is really dead. So the leader asks the voters whether they reach every
+group, and hands over to one that does. That restores replication too. If no voter reaches all groups, publishing still stops.

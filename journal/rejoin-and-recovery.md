@@ -78,6 +78,24 @@ snapshot, since a restarted origin does not know its commit index. Now such an o
 - Our first version let a full restart proceed whenever the diverged origins had placeholders. A test restored a
   catalog from before a new bootstrap; its higher epoch won, and the site went back in time. The exemption now
   also needs the diverged log's epoch to be in the adopted log.
+- The exemption for backups assumed that a recovery drops only uncommitted entries. `--accept-data-loss` drops committed ones, and an
+  origin may take part in it with an empty mount point. Its real disk then passed for a backup, and garbage collection deleted the only
+  copies within a second. Deleting the exemption would raise the alarm for a legitimate backup, so it now holds only if no forced recovery
+  lies between the two logs. That needed no new state: only a forced recovery appends two entries in an epoch's first term, so logs
+  from 0.2.0 are covered too.
+
+## Blobs after a recovery
+
+A recovery made voters without the blob check. With one origin that had missed a publish and one empty disk, all three were ready in 1 s
+with one copy of the file.
+
+| Option | Result |
+|---|---|
+| Check before the membership is written | Impossible: the retained blobs are known only once the log is committed, which needs voters |
+| Start origins with empty disks as learners | Misses a rolled-back disk and a lost blob directory. With three voters left of five, new publishes get two copies instead of three |
+| Vote and serve at once, but be ready only after the check (chosen) | No choice of voters protects a single copy. Only copying does, and `/ready` is what operators and `restart` wait for |
+
+Every fenced origin makes the check itself, so it needs no log entry and works during an upgrade.
 
 ## What we got wrong
 

@@ -132,7 +132,10 @@ fn date_of_an_index_file_does_not_validate_the_listing_that_replaces_it() -> Res
     let mut client = cluster.connect(0, Mode::Sha256)?;
     let listing = client.get("/", &[("If-Modified-Since", date)])?;
     assert_eq!(listing.status, 200, "{listing:?}");
-    assert_eq!(listing.get_header("last-modified"), Some(date));
+    assert_ne!(
+        listing.get_header("last-modified").context("no date")?,
+        date
+    );
     Ok(())
 }
 

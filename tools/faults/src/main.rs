@@ -61,6 +61,8 @@ fn main() -> Result<()> {
                     faults.origins,
                     faults.edges + 1,
                     faults.regions,
+                    // The default reserve covers the long file, which then needs no takeover.
+                    options.seed % 2 == 1,
                     &binary,
                     faults.previous_binary.as_deref(),
                     &options.output_directory,

@@ -33,9 +33,7 @@ const MAX_LEARNER_COUNT: usize = 3;
 const AUDIT_INTERVAL_KEY: &str = "publishing.audit_interval";
 
 /// Garbage collection, scrubbing, eviction and voter replacement all happen within a short run.
-const ORIGIN_SETTINGS: [&str; 6] = [
-    // The default reserve would cover the long file, which then would need no takeover.
-    "tagging.outage_reserve=5s",
+const ORIGIN_SETTINGS: [&str; 5] = [
     "workers=2",
     "drain_timeout=2s",
     "tagging.memory_cache_size=64MiB",
@@ -86,6 +84,7 @@ impl Machines {
         origin_count: usize,
         edge_count: usize,
         has_regions: bool,
+        has_short_reserve: bool,
         binary: &Path,
         previous_binary: Option<&Path>,
         log_directory: &Path,
@@ -104,7 +103,7 @@ impl Machines {
             ..MAX_VOTER_COUNT => MAX_VOTER_COUNT - origin_count,
             _ => (MAX_VOTER_COUNT + MAX_LEARNER_COUNT).saturating_sub(origin_count),
         };
-        let options = ClusterOptions {
+        let mut options = ClusterOptions {
             origin_set: ORIGIN_SETTINGS.map(Into::into).into(),
             edge_set: EDGE_SETTINGS.map(Into::into).into(),
             ..ClusterOptions::new(origin_count + spare_count, edge_count)
@@ -113,6 +112,9 @@ impl Machines {
         .with_origin_setting(&format!(
             "admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}"
         ));
+        if has_short_reserve {
+            options = options.with_origin_setting("tagging.outage_reserve=5s");
+        }
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let empty_tree = tempfile::tempdir_in(&group.directory)?;
         let first_binary = previous_binary.unwrap_or(binary);
