@@ -105,3 +105,22 @@ sessions to three origins and six edges with default settings; [performance.md](
 - **A mistake that flattered us.** For four minutes the benchmark gave nginx rcgen's default key, which is P-384. Small files
   then showed 1.57x instead of 0.54x. A profile of the peer found it; profile the peer whenever a ratio looks good.
 - This build of nginx has no slice module, so its caches fetch whole images, under `proxy_cache_lock`.
+
+## Removing the biases of `bench-deployed`
+
+| Bias | Remedy |
+|---|---|
+| "Saturated" saturated the client, and each role used about one core | Every server process has one CPU and the client has the rest. Seven in eight long sessions decrypt 16 records at a time. On `packages` the origins then use 2.7 of their 3 CPUs |
+| Load was a percentage of splitkey's own rate, so it changed with the build | It is a percentage of nginx's rate |
+| Edges with misses were compared with a file server | They are compared with nginx caches, and the phase `hits` compares them with the file server |
+| The first server paid for the virtual machine's first use of each page | The order rotates, and `--dedicated` touches the memory first |
+| ext4 allocates inodes slowly after many deletions | `--dedicated` drops the kernel's caches between servers |
+| The HMAC kernel's rate varies twofold with the host's load | It is measured during each phase |
+
+A memory limit would be the direct way to make a corpus ten times the memory, but needs a control group per server. Instead the cold phase of `large-corpus` starts with empty
+kernel caches and requests a tenth of the corpus. That leaves out the cost of reclaiming pages, for both servers.
+
+Commit 8e5b3ee, unchanged, went from 1.35x nginx at the origin on saturated `packages` (Zen 5) and 1.72x (Zen 3) to 2.6x (Zen 3). Probably that is because a saturated origin has more downloads of each image
+in flight, which share a message schedule. Figures from before and after this change of method cannot be compared.
+
+The upper bound on goodput in `restart-empty` was deleted with the merge of the harnesses; commit 8e5b3ee has it.

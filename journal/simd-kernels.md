@@ -77,3 +77,22 @@ Bold cells are in use. The previous code gave 3.2 and 1.5 in the same run, at an
 The generic loop made unshared SHA-NI 15 to 25% faster for SHA-256 and 5% slower for SHA-1. A lone 256-byte record takes about 50 ns longer. One attempt inlined the AVX-512 loop into its caller and ran at 3.3 GB/s instead of 8.3 with nearly the same instruction count; the cause was not found, so run the example after any change.
 
 CPUs without SHA-NI still use the library.
+
+## Three SHA-256 states in a rolled loop
+
+Three signers of one chunk ran at 4.6 GB/s, against 6.2 for two and 7.4 for four. A round's dependency chain is 8 cycles on Zen 5 and its 16 operations
+need 4, so pairs only just fill the pipelines, and triples should be faster. Fully unrolled, the triple had 4,254 instructions, 586 of them stack accesses.
+
+GB per CPU-second on cached content, shared Zen 5 machine. Rows 1 and 3 to 5 ran at the same time on one CPU; medians of 9.
+
+| Signers | 2 | 3 | 4 | 8 | 16 | 48 |
+|---|---|---|---|---|---|---|
+| Unrolled pairs (commit 8e5b3ee) | 5.4 | 6.7 | 7.0 | 7.8 | 8.3 | 9.1 |
+| Unrolled triples, each round in assembly | 5.9 | 7.9 | 7.2 | 6.7 | 7.4 | 10.2 |
+| Pairs, 8 rounds per iteration | 6.1 | 8.0 | 7.5 | 8.1 | 8.6 | 9.0 |
+| Triples, 8 rounds per iteration, in assembly | 6.3 | 7.8 | 7.2 | 9.2 | 9.9 | 10.9 |
+| **The same with intrinsics** | 6.1 | 7.9 | 7.1 | 9.4 | 9.9 | 11.0 |
+
+- The first guess was that the compiler did not unroll the loop over the three states. Forcing that changed nothing.
+- The 4.6 GB/s came from the development profile. With one code generation unit, as in a release, the old triple gave 6.7 to 7.2.
+- SHA-1 and the SHA-NI kernels are unchanged within 4%. 16 operations on four pipelines bound SHA-256 at 4 bytes per cycle, 13.6 GB/s at 3.4 GHz.

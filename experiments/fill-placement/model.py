@@ -47,6 +47,8 @@ PLACEMENTS: dict[str, Placement] = {
     "any site": create_hybrid(0),
     "nearest site to 256 KiB": create_hybrid(256 << 10),
     "nearest site to 1 MiB": create_hybrid(1 << 20),
+    "nearest site to 2 MiB": create_hybrid(2 << 20),
+    "nearest site to 4 MiB": create_hybrid(4 << 20),
     "nearest site to 8 MiB": create_hybrid(8 << 20),
     "nearest site": create_hybrid(math.inf),
     "own region": lambda region, size, key: region,
