@@ -83,3 +83,20 @@ docs/wide-area.md has the figures. The median wait fell to an eighth, with the c
 The cold p99 only just halved, and varied from 0.5 to 1.1 s. In the first run it was 0.12 to 0.56 s on 22 of the 34 edge machines, and 0.6 to 3.5 s on 12, of which 11 were served by
 one site's gateways. Edge machines peaked at 3.5 of 4 cores, so the concentration on gateways is the likely cause; they were not profiled. Fills were hedged 220 to 800 times per run, against 2,800
 in release 0.1, but peers were avoided as slow 31 to 200 times, against 45 to 62. Sending large files through all edges when gateways are busy was not tried.
+
+## Raising the limit to 4 MiB
+
+With pushes, the cold apt job with regions was still slower than through an nginx edge: each file over 1 MiB that comes from another continent stalls apt's pipeline of ten.
+`scripts/benchmark-wide-area emulate --layout spread --jobs apt`, development build, on a machine with a load average of 150 to 200, where nginx took 5.8 to 6.3 s:
+
+| `fill.nearest_site_limit` | Cold apt, three runs, s | Modelled origin fill, cold | Warm |
+|---|---|---|---|
+| 1 MiB | 6.9, 8.5, 13.8 | 4.24% | 0.50% |
+| 2 MiB | 5.8, 6.0, 6.8 | 4.55% | 0.58% |
+| **4 MiB** | 4.6, 4.9, 5.6 | 4.94% | 0.68% |
+| 8 MiB | 4.4, 5.1, 5.7 | 5.43% | 0.81% |
+| 32 MiB | 4.3, 4.4, 4.6 | | |
+
+4 MiB is the smallest limit that beats nginx, and costs a sixth more cold origin fill with four sites. It changes nothing with one site, or for images.
+
+Not built: every size from the nearest site, with origins naming a holder at another site. That keeps one copy, but helps only the first site that asks, and adds hops for the others.
