@@ -1,4 +1,4 @@
-"""Kills and restarts single-core origins under paced downloads. See journal/balancing.md."""
+"""Kills or overloads origins under paced downloads. See journal/balancing.md."""
 
 import json
 import os
@@ -10,8 +10,10 @@ import time
 import urllib.request
 from pathlib import Path
 
-splitkey, load_generator, download_count, image_size = sys.argv[1:5]
-ORIGIN_COUNT = 5
+splitkey, load_generator, download_count, image_size, scenario = sys.argv[1:6]
+# In "overload" three origins share one core. In "faults" each of five has its own.
+has_faults = scenario == "faults"
+ORIGIN_COUNT = 5 if has_faults else 3
 OTHER_CORES = ["taskset", "-c", f"{2 * ORIGIN_COUNT}-{os.cpu_count() - 1}"]
 
 
@@ -54,7 +56,7 @@ def run_scenario(directory, processes):
     origins, edges = cluster["origins"], cluster["edges"]
     for index, origin in enumerate(origins):
         subprocess.run(
-            ["taskset", "-acp", str(2 * index), str(origin["pid"])],
+            ["taskset", "-acp", str(2 * index * has_faults), str(origin["pid"])],
             capture_output=True,
             check=False,
         )
@@ -86,9 +88,9 @@ def run_scenario(directory, processes):
             moves = read_metric(edges, "splitkey_edge_failover_moves_total")
             refusals = read_metric(origins, "splitkey_origin_refusals_total")
             print(second, *columns, f"m{moves:.0f} r{refusals:.0f}", flush=True)
-        if second in (30, 45):
+        if has_faults and second in (30, 45):
             os.kill(origins[second // 45]["pid"], signal.SIGKILL)
-        if second == 60:
+        if has_faults and second == 60:
             command = [
                 "taskset",
                 "-c",
