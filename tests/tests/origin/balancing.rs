@@ -1,6 +1,6 @@
 //! How running downloads and new connections are spread over the origins.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use anyhow::Result;
 use splitkey_harness::{Cluster, ClusterOptions, Mode, Node, wait_until};
@@ -66,33 +66,42 @@ fn origin_takes_no_connection_while_it_lacks_a_file_that_others_have() -> Result
     let cluster = Cluster::start(3, 1)?;
     let content = vec![7; 4 << 20];
     cluster.publish_files(&[("/image", &content)])?;
-    // A directory at the blob's path makes the catch-up last.
-    let block_image = |origin: &Node| {
+    let delete_image = |origin: &Node| {
         origin.kill()?;
-        let path = BlobStore::open(origin.data_directory.join("blobs"))?
-            .get_path(BlobRef::from_content(&content));
-        fs::remove_file(&path).ok();
-        fs::create_dir_all(path)?;
-        origin.start()?;
-        wait_until("the origin has noticed the missing file", || {
-            read_metric(origin, "splitkey_origin_missing_blobs") == 1.0
-                && read_metric(origin, "splitkey_consensus_has_leader") == 1.0
-                && read_metric(origin, "splitkey_origin_open_links") > 0.0
-        })
+        let store = BlobStore::open(origin.data_directory.join("blobs"))?;
+        fs::remove_file(store.get_path(BlobRef::from_content(&content))).ok();
+        anyhow::Ok(())
     };
+    let origin = &cluster.origins[0];
+    // Its transfers fail, so that the catch-up lasts.
+    let paths = cluster.delay_paths_to_origins(&cluster.origins[..1], Duration::ZERO)?;
+    paths.iter().for_each(|path| path.set_corrupting(true));
+    delete_image(origin)?;
+    origin.start()?;
+    wait_until(
+        "the origin has a quorum and links, and lacks the file",
+        || {
+            [
+                "splitkey_consensus_has_leader",
+                "splitkey_origin_open_links",
+                "splitkey_origin_missing_blobs",
+            ]
+            .iter()
+            .all(|selector| read_metric(origin, selector) > 0.0)
+        },
+    )?;
     let count_handshakes = || {
         for _ in 0..30 {
             cluster.connect(0, Mode::Sha256).ok();
         }
-        read_metric(&cluster.origins[0], "splitkey_origin_handshakes_total")
+        read_metric(origin, "splitkey_origin_handshakes_total")
     };
-    block_image(&cluster.origins[0])?;
     assert_eq!(count_handshakes(), 0.0);
     assert!(cluster.get(0, "/image")?.body == content);
 
-    cluster.origins[1..].iter().try_for_each(block_image)?;
+    cluster.origins.iter().try_for_each(delete_image)?;
+    cluster.origins.iter().try_for_each(Node::start)?;
     wait_until("a file that all origins lack excludes none", || {
-        read_metric(&cluster.origins[0], "splitkey_origin_catching_up") == 0.0
-            && count_handshakes() > 0.0
+        read_metric(origin, "splitkey_origin_catching_up") == 0.0 && count_handshakes() > 0.0
     })
 }
