@@ -267,6 +267,12 @@ impl TagHandle {
         }
     }
 
+    /// Returns what the stream's client will probably drain in the next 1.5 s.
+    pub fn predict_drained_length(&self, id: StreamId, now: Instant) -> u64 {
+        let stream = (self.links.get(id.link_id)).and_then(|link| link.streams.get(id.key));
+        stream.map_or(0, |stream| stream.meter.predict_drained_length(now))
+    }
+
     /// Charges the stream's outage reserve to `permit`, and keeps it within what that grants.
     pub fn limit_outage_reserve(&mut self, id: StreamId, permit: Box<dyn ReservePermit>) {
         if let Some(stream) = find_stream(&mut self.links, id) {

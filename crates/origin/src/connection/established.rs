@@ -18,7 +18,6 @@ use super::{
     count_error,
     input::{InputWindow, RequestBuffer},
     outcomes::OutcomeTracker,
-    pipeline::PipelineWindow,
     transport::Alert,
     unread::UnreadResponses,
 };
@@ -79,7 +78,6 @@ pub(crate) struct Established {
     /// The end of the input that the last of them covers.
     barrier_end: InputOffset,
     pub(super) window: InputWindow,
-    pipeline_window: PipelineWindow,
     /// When the handshake ended, a response started or the client last made progress.
     pub(super) progressed_at: Instant,
     /// When the first request was first deferred. It takes a new barrier for each attempt.
@@ -92,7 +90,6 @@ impl Established {
         client_address: IpAddr,
         client: ClientShare,
         window: InputWindow,
-        burst_length: u64,
         handshake_duration: Duration,
         now: Instant,
     ) -> Self {
@@ -108,7 +105,6 @@ impl Established {
             pending_barrier_count: 0,
             barrier_end: InputOffset::default(),
             window,
-            pipeline_window: PipelineWindow::new(burst_length, now),
             progressed_at: now,
             deferred_since: None,
         }
@@ -140,7 +136,6 @@ impl Established {
     ) -> Transition {
         let progress = self.transport.apply_credit(drained_length, context)?;
         if progress > 0 {
-            self.pipeline_window.record_progress(progress, context.now);
             self.unread.apply_credit(drained_length);
             self.record_progress(context);
             self.progressed_at = context.now;
@@ -195,7 +190,6 @@ impl Established {
     pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
         self.record_progress(context);
         self.update_descriptor(context)?;
-        self.pipeline_window.record_progress(0, context.now);
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
         }
@@ -234,16 +228,10 @@ impl Established {
         Ok(())
     }
 
-    /// Whether the responses that the client has not drained leave room for another.
-    pub(super) fn has_pipeline_room(&self) -> bool {
-        self.transport.get_undrained_length() < self.pipeline_window.get_length()
-            && !self.unread.is_waiting()
-    }
-
     pub(super) fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {
         Ok(match &self.phase {
             Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
-            Phase::Backlogged if self.has_pipeline_room() => Need::BodyTurn,
+            Phase::Backlogged if self.has_pipeline_room(context) => Need::BodyTurn,
             Phase::AwaitingLookup { requests, .. } => Need::Lookup(requests.clone()),
             Phase::Deferred => Need::Delay,
             Phase::Measuring(_) => Need::BodyTurn,
@@ -281,7 +269,7 @@ impl Established {
             output.push(SentKind::Control, self.transport.output.id, frame);
         }
         if !input.is_empty() {
-            if !self.has_pipeline_room() {
+            if !self.has_pipeline_room(context) {
                 self.phase = Phase::Backlogged;
                 return Ok(Need::Event);
             }

@@ -130,7 +130,6 @@ impl Handshaking {
                     self.client_address,
                     self.client.clone(),
                     self.window,
-                    burst_length,
                     context.now - self.started_at,
                     context.now,
                 )))

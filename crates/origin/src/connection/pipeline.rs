@@ -4,12 +4,12 @@
 //! responses ahead of it. But its version is chosen when it starts, so it must not start long
 //! before it is delivered. The window is therefore a duration at the client's recent rate.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use splitkey_link::frame::PIPELINE_WINDOW;
 
-/// Several times a fill's latency across continents, because the waits for fills lower the rate.
-const WINDOW_DURATION: Duration = Duration::from_secs(4);
+use super::{Context, Established};
+
 const MAX_WINDOW: u64 = 64 << 20;
 
 /// The bytes per second that a client is assumed to drain until its credits can tell.
@@ -21,48 +21,17 @@ pub(super) fn compute_burst_length(round_trip: Duration) -> u64 {
     MAX_BURST_LENGTH.min((BURST_RATE * round_trip.as_secs_f64()) as u64)
 }
 
-pub(super) struct PipelineWindow {
-    /// Drained bytes, decaying exponentially with [`WINDOW_DURATION`] as the time constant.
-    recent_length: f64,
-    updated_at: Instant,
-}
-
-impl PipelineWindow {
-    pub fn new(burst_length: u64, now: Instant) -> Self {
-        Self {
-            recent_length: burst_length as f64,
-            updated_at: now,
-        }
-    }
-
-    /// Records that `drained_length` more bytes were drained since the previous call.
-    pub fn record_progress(&mut self, drained_length: u64, now: Instant) {
-        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        self.recent_length = (self.recent_length + drained_length as f64)
-            / (1.0 + elapsed.div_duration_f64(WINDOW_DURATION));
-    }
-
-    /// A response starts only when fewer undrained bytes than this are ahead of it.
-    pub fn get_length(&self) -> u64 {
-        (self.recent_length as u64).clamp(PIPELINE_WINDOW, MAX_WINDOW)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn window_is_four_seconds_of_the_recent_rate_within_its_bounds() {
-        let mut now = Instant::now();
-        let mut window = PipelineWindow::new(compute_burst_length(Duration::from_millis(100)), now);
-        assert_eq!(window.get_length() >> 20, 6);
-        for (mebibytes_per_second, expected_mebibytes) in [(0, 2), (5, 20), (50, 64), (0, 2)] {
-            for _ in 0..400 {
-                now += Duration::from_millis(125);
-                window.record_progress((mebibytes_per_second << 20) / 8, now);
-            }
-            assert_eq!(window.get_length().div_ceil(1 << 20), expected_mebibytes);
-        }
+impl Established {
+    /// Whether the responses that the client has not drained leave room for another.
+    pub(super) fn has_pipeline_room(&self, context: &Context) -> bool {
+        let undrained_length = self.transport.get_undrained_length();
+        let is_within_window = |stream| {
+            let window = (context.environment.handle).predict_drained_length(stream, context.now);
+            undrained_length < window.min(MAX_WINDOW)
+        };
+        // Without a stream the origin sends each body itself, so no fill could overlap another.
+        (undrained_length < PIPELINE_WINDOW
+            || self.transport.get_stream().is_some_and(is_within_window))
+            && !self.unread.is_waiting()
     }
 }

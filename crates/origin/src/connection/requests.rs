@@ -104,7 +104,7 @@ impl Established {
                 let response = refuse(Refusal::NoQuorum, &self.client, context);
                 self.start_response(&request, response, None, context);
                 offset += request.length;
-                if self.can_start_response() {
+                if self.can_start_response(context) {
                     continue;
                 }
                 break;
@@ -128,7 +128,7 @@ impl Established {
                     };
                 }
             }
-            if offset == covered_length || !self.can_start_response() {
+            if offset == covered_length || !self.can_start_response(context) {
                 break;
             }
         }
@@ -139,8 +139,8 @@ impl Established {
         }
     }
 
-    fn can_start_response(&self) -> bool {
-        matches!(self.phase, Phase::Reading { .. }) && self.has_pipeline_room()
+    fn can_start_response(&self, context: &Context) -> bool {
+        matches!(self.phase, Phase::Reading { .. }) && self.has_pipeline_room(context)
     }
 
     /// Measures one more slice of the listing that answers the first request.
