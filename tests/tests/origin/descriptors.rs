@@ -106,7 +106,10 @@ fn short_and_multipart_ranges_of_an_image_survive_a_crash_of_each_origin_in_turn
         let mut client = cluster.connect(0, mode)?;
         client.send_request("GET", "/image", &headers)?;
         let head = client.read_head()?;
-        assert_eq!((head.status, head.get_header("connection")), (206, None));
+        assert_eq!(
+            (head.status, head.get_header("connection")),
+            (206, Some("close"))
+        );
         downloads.push((client, expected_body));
     }
     wait_for_descriptors(&cluster.origins, 2)?;

@@ -16,7 +16,7 @@ use splitkey_link::frame::CloseReason;
 use splitkey_tagging::{DescriptorUse, ResponseSummary};
 use splitkey_tls::Mode;
 
-use super::{Context, Established, established::Phase, sealing::is_long_download};
+use super::{Context, Established, established::Phase};
 use crate::{
     access_log::{End, Entry},
     metrics::METRICS,
@@ -72,8 +72,7 @@ pub(super) struct OpenResponse {
     /// `u64::MAX` until the whole body is queued.
     end: u64,
     body_length: u64,
-    pub started_at: Instant,
-    pub is_long_download: bool,
+    started_at: Instant,
     /// When the edge claimed to have sent all of it.
     claimed_at: Option<Instant>,
     /// The start of its line in the outcome log, if that is enabled.
@@ -196,7 +195,6 @@ impl Established {
             end: u64::MAX,
             body_length,
             started_at: context.now,
-            is_long_download: is_long_download(request, &response.body, context),
             claimed_at: None,
             log_prefix,
         })

@@ -2,32 +2,23 @@
 //!
 //! A descriptor ends with close_notify, so its response is the connection's last.
 
-use std::time::Duration;
-
 use splitkey_http::{Body, Request};
 use splitkey_link::frame::OriginFrame;
+use splitkey_tagging::INLINE_LIMIT;
 
 use super::{Context, Established, Transition, abort, established::Phase, transport::Alert};
 use crate::metrics::SentKind;
 
-/// A shorter range of a long file keeps its connection open, unless it still needs tags at this age.
-const RANGE_SEALING_AGE: Duration = Duration::from_secs(5);
-
-/// Whether the response is worth its connection's keep-alive.
-pub(super) fn is_long_download(request: &Request, body: &Body, context: &Context) -> bool {
-    let min_size = context.environment.handle.get_min_takeover_size();
-    // apt stops pipelining for its whole run if a server closes the connection early.
-    matches!(body, Body::Blob(blob, _) if blob.size >= min_size)
-        && request.method != "HEAD"
-        && !(request.user_agent).is_some_and(|agent| agent.starts_with(b"Debian APT"))
-}
-
 impl Established {
-    /// Announces the end of the connection if all of `body` has the length of a long file. Call it
-    /// only if no other request has arrived after `request`.
+    /// Announces the end of the connection if `body` is part of a large file and cannot be tagged at
+    /// once. Call it only if no other request has arrived after `request`.
     pub(super) fn prepare_sealing(&self, request: &mut Request, body: &Body, context: &Context) {
-        if is_long_download(request, body, context)
-            && body.get_length() >= context.environment.handle.get_min_takeover_size()
+        let min_size = context.environment.handle.get_min_takeover_size();
+        // apt stops pipelining for its whole run if a server closes the connection early.
+        if matches!(body, Body::Blob(blob, _) if blob.size >= min_size)
+            && body.get_length() > INLINE_LIMIT
+            && request.method != "HEAD"
+            && !(request.user_agent).is_some_and(|agent| agent.starts_with(b"Debian APT"))
             && self.supports_descriptors(context)
         {
             request.keep_alive = false;
@@ -56,11 +47,8 @@ impl Established {
 
     fn try_seal(&mut self, context: &mut Context) -> Option<()> {
         let response = self.outcomes.get_only_response()?;
-        let is_due = context.environment.is_draining
-            || response.is_long_download
-                && context.has_elapsed(response.started_at, RANGE_SEALING_AGE);
         let is_idle = matches!(self.phase, Phase::Reading { .. }) && self.requests.bytes.is_empty();
-        if !(is_due && is_idle || matches!(self.phase, Phase::Closing)) {
+        if !(context.environment.is_draining && is_idle || matches!(self.phase, Phase::Closing)) {
             return None;
         }
         let summary = response.to_summary(self.client_address, context);
