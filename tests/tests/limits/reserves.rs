@@ -15,6 +15,7 @@ const BUDGET_LENGTH: u64 = 1024 * MIB;
 const UNRESERVED_LENGTH: u64 = 48 * MIB;
 
 /// Reads 6 MiB of the image in at least 4 s, which earns each client a reserve of 192 MiB or more.
+/// Any longer time gives the same result.
 fn start_downloads(clients: &mut [Client]) -> Result<()> {
     for client in &mut *clients {
         client.send_request("GET", "/image", &[])?;
@@ -31,8 +32,10 @@ fn start_downloads(clients: &mut [Client]) -> Result<()> {
 
 #[test]
 fn stalled_and_aborted_downloads_get_only_their_share_of_outage_reserves() -> Result<()> {
-    let options =
-        ClusterOptions::new(1, 1).with_origin_setting("admission.outage_reserve_memory=\"2 MiB\"");
+    // Only the bytes that a client has read limit its reserve, not its rate.
+    let options = ClusterOptions::new(1, 1)
+        .with_origin_setting("tagging.outage_reserve=1000h")
+        .with_origin_setting("admission.outage_reserve_memory=\"2 MiB\"");
     let cluster = Cluster::start_with(options)?;
     cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
     let read_tagged_length = || -> Result<u64> {
@@ -48,13 +51,13 @@ fn stalled_and_aborted_downloads_get_only_their_share_of_outage_reserves() -> Re
         }
         Ok(clients)
     })?;
+    wait_until("the flood has reserves", || {
+        read_tagged_length().is_ok_and(|length| length >= BUDGET_LENGTH / 2)
+    })?;
     let flood_length = read_tagged_length()?;
     println!("the origin tagged {} MiB", flood_length / MIB);
     let max_length = BUDGET_LENGTH + 3 * CLIENT_COUNT as u64 * UNRESERVED_LENGTH;
-    assert!(
-        (BUDGET_LENGTH / 2..max_length).contains(&flood_length),
-        "{flood_length}"
-    );
+    assert!(flood_length < max_length, "{flood_length}");
 
     // A client of another prefix gets a reserve from what the flood must leave.
     let mut other_client = [cluster.connect(0, Mode::Sha256)?];
