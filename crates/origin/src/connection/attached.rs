@@ -9,7 +9,7 @@ use splitkey_link::frame::{Attach, CloseReason, ConnectionId, OriginFrame};
 use splitkey_tagging::{DescriptorUse, StreamId, TagHandle};
 
 use super::{
-    Context, Ending, InputOffset, LookupRequest, Need, RecordOutput, Transition, abort,
+    Context, Ending, InputOffset, LookupRequest, RecordOutput, Transition, WorkerAction, abort,
     outcomes::{count_outcome, release_descriptor},
     output::OutputLengths,
     transport::ALERT_LENGTH,
@@ -165,7 +165,7 @@ impl Attached {
         context.has_elapsed(self.progressed_at, send_timeout)
     }
 
-    pub fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {
+    pub fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {
         let OutputLengths {
             queued, emitted, ..
         } = self.output.lengths;
@@ -173,9 +173,9 @@ impl Attached {
         match self.phase {
             Phase::Opened => {
                 self.phase = Phase::AwaitingBarrier;
-                Ok(Need::Barrier(InputOffset::default()))
+                Ok(WorkerAction::StartBarrier(InputOffset::default()))
             }
-            Phase::AwaitingLookup => Ok(Need::Lookup(vec![LookupRequest {
+            Phase::AwaitingLookup => Ok(WorkerAction::LookUpBlobs(vec![LookupRequest {
                 blob: self.descriptor.get_descriptor().get_blob(),
                 needs_content: false,
             }])),
@@ -186,7 +186,7 @@ impl Attached {
             {
                 Err(CloseReason::Finished)
             }
-            Phase::AwaitingBarrier | Phase::Tagging(_) => Ok(Need::Event),
+            Phase::AwaitingBarrier | Phase::Tagging(_) => Ok(WorkerAction::Wait),
         }
     }
 

@@ -13,7 +13,7 @@ use splitkey_tagging::DescriptorUse;
 use splitkey_tls::ReadError;
 
 use super::{
-    Context, InputOffset, Need, Transition, Transport, abort,
+    Context, InputOffset, Transition, Transport, WorkerAction, abort,
     body::OriginBody,
     count_error,
     input::{InputWindow, RequestBuffer},
@@ -77,7 +77,7 @@ pub(crate) struct Established {
     pub(super) pending_barrier_count: u8,
     /// The end of the input that the last of them covers.
     barrier_end: InputOffset,
-    pub(super) window: InputWindow,
+    pub(super) input_window: InputWindow,
     /// When the handshake ended, a response started or the client last made progress.
     pub(super) progressed_at: Instant,
     /// When the first request was first deferred. It takes a new barrier for each attempt.
@@ -89,7 +89,7 @@ impl Established {
         transport: Transport,
         client_address: IpAddr,
         client: ClientShare,
-        window: InputWindow,
+        input_window: InputWindow,
         handshake_duration: Duration,
         now: Instant,
     ) -> Self {
@@ -104,7 +104,7 @@ impl Established {
             requests: RequestBuffer::default(),
             pending_barrier_count: 0,
             barrier_end: InputOffset::default(),
-            window,
+            input_window,
             progressed_at: now,
             deferred_since: None,
         }
@@ -119,14 +119,14 @@ impl Established {
         ciphertext: &[u8],
         context: &mut Context,
     ) -> Transition {
-        if self.window.accept_data(ciphertext)? {
+        if self.input_window.accept_data(ciphertext)? {
             self.read_records(ciphertext, context)?;
         }
         Ok(())
     }
 
     pub(super) fn handle_client_eof(&mut self) {
-        self.window.has_ended = true;
+        self.input_window.has_ended = true;
     }
 
     pub(super) fn handle_credit(
@@ -228,41 +228,41 @@ impl Established {
         Ok(())
     }
 
-    pub(super) fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {
+    pub(super) fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {
         Ok(match &self.phase {
             Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
-            Phase::Backlogged if self.has_pipeline_room(context) => Need::BodyTurn,
-            Phase::AwaitingLookup { requests, .. } => Need::Lookup(requests.clone()),
-            Phase::Deferred => Need::Delay,
-            Phase::Measuring(_) => Need::BodyTurn,
-            Phase::Sending(body) if body.is_ready(&self.transport) => Need::BodyTurn,
+            Phase::Backlogged if self.has_pipeline_room(context) => WorkerAction::RunBody,
+            Phase::AwaitingLookup { requests, .. } => WorkerAction::LookUpBlobs(requests.clone()),
+            Phase::Deferred => WorkerAction::Retry,
+            Phase::Measuring(_) => WorkerAction::RunBody,
+            Phase::Sending(body) if body.is_ready(&self.transport) => WorkerAction::RunBody,
             Phase::Closing => self.poll_close(context)?,
             Phase::AwaitingBarrier => self.request_barrier(),
-            Phase::Backlogged | Phase::Sending(_) => Need::Event,
+            Phase::Backlogged | Phase::Sending(_) => WorkerAction::Wait,
         })
     }
 
     /// Asks for a barrier, unless a pending one covers all input.
-    fn request_barrier(&mut self) -> Need {
+    fn request_barrier(&mut self) -> WorkerAction {
         let (end, count) = (self.requests.get_end(), self.pending_barrier_count);
         if count > 0 && (end == self.barrier_end || count == MAX_PENDING_BARRIER_COUNT) {
-            return Need::Event;
+            return WorkerAction::Wait;
         }
         (self.barrier_end, self.pending_barrier_count) = (end, count + 1);
-        Need::Barrier(end)
+        WorkerAction::StartBarrier(end)
     }
 
     fn poll_request(
         &mut self,
         head_started_at: Option<Instant>,
         context: &mut Context,
-    ) -> Transition<Need> {
+    ) -> Transition<WorkerAction> {
         // RFC 9112, section 2.2: empty lines before a request are ignored.
         let empty_lines = (self.requests.bytes.iter()).take_while(|byte| b"\r\n".contains(byte));
         self.requests.consume(empty_lines.count());
         let input = &self.requests.bytes;
         if input.len() < MAX_HEAD_LENGTH
-            && let Some(consumed) = self.window.take_credit()
+            && let Some(consumed) = self.input_window.take_credit()
         {
             let frame = OriginFrame::InputCredit { consumed };
             let output = &mut context.peer.output;
@@ -271,7 +271,7 @@ impl Established {
         if !input.is_empty() {
             if !self.has_pipeline_room(context) {
                 self.phase = Phase::Backlogged;
-                return Ok(Need::Event);
+                return Ok(WorkerAction::Wait);
             }
             // A head that ends the input is the common case, and is parsed only after the barrier.
             let ends_with_head = input.ends_with(b"\r\n\r\n") && input[0].is_ascii_alphabetic();
@@ -283,21 +283,21 @@ impl Established {
                 head_started_at: head_started_at.or(Some(context.now)),
             };
         }
-        if self.window.has_ended {
+        if self.input_window.has_ended {
             self.start_closing(Alert::CloseNotify, context);
             return self.poll_close(context);
         }
-        Ok(Need::Event)
+        Ok(WorkerAction::Wait)
     }
 
-    fn poll_close(&mut self, context: &mut Context) -> Transition<Need> {
+    fn poll_close(&mut self, context: &mut Context) -> Transition<WorkerAction> {
         let environment = &mut *context.environment;
         let keeps_pin =
             !environment.is_draining && self.transport.pins_blob(&mut environment.handle);
         if self.transport.is_flushed() && !keeps_pin {
             Err(CloseReason::Finished)
         } else {
-            Ok(Need::Event)
+            Ok(WorkerAction::Wait)
         }
     }
 }

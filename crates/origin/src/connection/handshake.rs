@@ -7,7 +7,7 @@ use splitkey_record::ContentType;
 use splitkey_tls::{Handshake, HandshakeProgress};
 
 use super::{
-    Context, Established, Need, Transition, Transport, count_error, input::InputWindow,
+    Context, Established, Transition, Transport, WorkerAction, count_error, input::InputWindow,
     output::OutputLengths, pipeline::compute_burst_length, transport::Alert,
 };
 use crate::{
@@ -22,7 +22,7 @@ pub(super) struct Handshaking {
     /// `None` until the first turn, so that a queued connection holds no library session.
     handshake: Option<Handshake>,
     ciphertext: Vec<u8>,
-    window: InputWindow,
+    input_window: InputWindow,
     lengths: OutputLengths,
     /// When the handshake began. It ends one round trip to the client later.
     started_at: Instant,
@@ -43,7 +43,7 @@ impl Handshaking {
             client,
             handshake: None,
             ciphertext: Vec::new(),
-            window: InputWindow::default(),
+            input_window: InputWindow::default(),
             lengths: OutputLengths::default(),
             started_at: now,
             progressed_at: now,
@@ -55,14 +55,14 @@ impl Handshaking {
     }
 
     pub fn handle_client_data(&mut self, ciphertext: &[u8]) -> Transition {
-        if self.window.accept_data(ciphertext)? {
+        if self.input_window.accept_data(ciphertext)? {
             self.ciphertext.extend_from_slice(ciphertext);
         }
         Ok(())
     }
 
     pub fn handle_client_eof(&mut self) {
-        self.window.has_ended = true;
+        self.input_window.has_ended = true;
     }
 
     pub fn handle_credit(&mut self, drained_length: u64, context: &Context) -> Transition {
@@ -80,14 +80,14 @@ impl Handshaking {
         Ok(())
     }
 
-    pub fn poll_need(&self) -> Transition<Need> {
+    pub fn poll_action(&self) -> Transition<WorkerAction> {
         if !self.ciphertext.is_empty() {
             let is_first = self.handshake.is_none();
-            Ok(Need::HandshakeTurn { is_first })
-        } else if self.window.has_ended {
+            Ok(WorkerAction::RunHandshake { is_first })
+        } else if self.input_window.has_ended {
             Err(CloseReason::Finished)
         } else {
-            Ok(Need::Event)
+            Ok(WorkerAction::Wait)
         }
     }
 
@@ -109,7 +109,7 @@ impl Handshaking {
                 count_error("handshake_failed");
                 Err(CloseReason::Finished)
             }
-            HandshakeProgress::Incomplete(_) if self.window.is_full() => {
+            HandshakeProgress::Incomplete(_) if self.input_window.is_full() => {
                 self.fail("handshake_too_large", context)
             }
             HandshakeProgress::Incomplete(handshake) => {
@@ -129,7 +129,7 @@ impl Handshaking {
                     transport,
                     self.client_address,
                     self.client.clone(),
-                    self.window,
+                    self.input_window,
                     context.now - self.started_at,
                     context.now,
                 )))

@@ -44,21 +44,21 @@ use crate::{admission::ConnectionPermit, metrics::METRICS};
 /// An error closes the connection.
 pub(crate) type Transition<T = ()> = Result<T, CloseReason>;
 
-/// What a connection needs from its worker after a transition.
+/// What a connection asks its worker to do next.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Need {
-    /// A frame, a tag, a timer tick, or something that it has already asked for.
-    Event,
-    /// A read barrier that begins from now on, for `complete_barrier` with this end of the input.
-    Barrier(InputOffset),
-    /// Whether the store has the blobs, for `complete_lookup`.
-    Lookup(Vec<LookupRequest>),
-    /// A call of `run_handshake`.
-    HandshakeTurn { is_first: bool },
-    /// A call of `run_body`.
-    BodyTurn,
-    /// A call of `resume` after a short delay.
-    Delay,
+pub(crate) enum WorkerAction {
+    /// For a frame, a tag, a timer tick, or something that it has already asked for.
+    Wait,
+    /// From now on, and call `complete_barrier` with this end of the input.
+    StartBarrier(InputOffset),
+    /// And call `complete_lookup`.
+    LookUpBlobs(Vec<LookupRequest>),
+    RunHandshake {
+        is_first: bool,
+    },
+    RunBody,
+    /// Call `resume` after a short delay.
+    Retry,
 }
 
 enum State {
@@ -174,7 +174,7 @@ impl Connection {
         self.get_established().map_or(Ok(()), transition)
     }
 
-    /// Like [`Self::update_established`], for the call that a [`Need`] asked for.
+    /// Like [`Self::update_established`], for the call that a [`WorkerAction`] asked for.
     pub fn run_scheduled(
         &mut self,
         transition: impl FnOnce(&mut Established) -> Transition,
@@ -241,17 +241,17 @@ impl Connection {
     }
 
     /// Makes the transitions that need no outside event. The worker calls it after every other method.
-    pub fn poll_need(&mut self, context: &mut Context) -> Transition<Need> {
+    pub fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {
         if self.is_scheduled {
-            return Ok(Need::Event);
+            return Ok(WorkerAction::Wait);
         }
-        let need = match &mut self.state {
-            State::Handshaking(handshaking) => handshaking.poll_need()?,
-            State::Established(established) => established.poll_need(context)?,
-            State::Attached(attached) => attached.poll_need(context)?,
+        let action = match &mut self.state {
+            State::Handshaking(handshaking) => handshaking.poll_action()?,
+            State::Established(established) => established.poll_action(context)?,
+            State::Attached(attached) => attached.poll_action(context)?,
         };
-        self.is_scheduled = !matches!(need, Need::Event | Need::Barrier(_));
-        Ok(need)
+        self.is_scheduled = !matches!(action, WorkerAction::Wait | WorkerAction::StartBarrier(_));
+        Ok(action)
     }
 
     /// Gives each response that has not ended its outcome, and discards the connection's keys.

@@ -262,7 +262,7 @@ impl Established {
         };
         let outcome = ending.to_outcome(is_stalled);
         let is_reset = matches!(ending, Ending::ClosedByEdge)
-            && !self.window.has_ended
+            && !self.input_window.has_ended
             && !matches!(self.phase, Phase::Closing);
         for response in std::mem::take(&mut self.outcomes.responses) {
             let outcome = match response.claimed_at {

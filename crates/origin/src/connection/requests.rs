@@ -32,14 +32,23 @@ const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
 /// About what one call of `measure_slice` renders.
 const MEASURED_SLICE_LENGTH: u64 = 60 * 1024;
 
-/// Why a response cannot start now.
-enum Obstacle {
-    Refusal(Refusal),
-    /// The store must be asked whether it has the blob.
-    UnknownBlob(LookupRequest),
+/// Unless its response has started, a request stays in the input.
+enum StartResult {
+    Started { request_length: usize },
+    Waiting(Phase),
+    NeedsLookup(LookupRequest),
 }
 
-impl From<Refusal> for Obstacle {
+/// Why a response cannot start now.
+enum AdmissionError {
+    Refusal(Refusal),
+    /// The store must be asked whether it has the blob.
+    NeedsLookup(LookupRequest),
+    /// The client must drain earlier responses first.
+    NeedsCredit,
+}
+
+impl From<Refusal> for AdmissionError {
     fn from(refusal: Refusal) -> Self {
         Self::Refusal(refusal)
     }
@@ -114,8 +123,9 @@ impl Established {
                 self.prepare_sealing(&mut request, &response.body, context);
             }
             match self.try_start_response(request, response, lookups, context) {
-                Ok(consumed_length) => offset += consumed_length,
-                Err(lookup) => {
+                StartResult::Started { request_length } => offset += request_length,
+                StartResult::Waiting(phase) => self.phase = phase,
+                StartResult::NeedsLookup(lookup) => {
                     let (mut requests, state) = (vec![lookup], state.clone());
                     if lookup.needs_content {
                         let rest = &input[request_end..covered_length];
@@ -156,15 +166,15 @@ impl Established {
         }
         // The request stays in the input until its response starts, and a listing needs no lookup.
         let input = mem::take(&mut self.requests.bytes);
-        let consumed_length = (Request::parse(&input).and_then(Result::ok)).and_then(|request| {
-            self.try_start_response(request, response, &[], context)
-                .ok()
-        });
-        let Some(consumed_length) = consumed_length else {
-            return abort("internal_error");
-        };
+        let request = Request::parse(&input).and_then(Result::ok);
+        let result =
+            request.map(|request| self.try_start_response(request, response, &[], context));
         self.requests.bytes = input;
-        self.requests.consume(consumed_length);
+        match result {
+            Some(StartResult::Started { request_length }) => self.requests.consume(request_length),
+            Some(StartResult::Waiting(phase)) => self.phase = phase,
+            Some(StartResult::NeedsLookup(_)) | None => return abort("internal_error"),
+        }
         Ok(())
     }
 
@@ -209,51 +219,30 @@ impl Established {
         );
     }
 
-    /// Returns the length of input that was consumed, which is 0 if the response has to wait, or the
-    /// blob that needs a lookup first.
     fn try_start_response(
         &mut self,
         mut request: Request,
         mut response: Response,
         lookups: &[Lookup],
         context: &mut Context,
-    ) -> Result<usize, LookupRequest> {
-        if let Body::Listing(listing) = &mut response.body
-            && !listing.is_measured()
-        {
-            self.phase = Phase::Measuring(Box::new(response));
-            return Ok(0);
+    ) -> StartResult {
+        if matches!(&response.body, Body::Listing(listing) if !listing.is_measured()) {
+            return StartResult::Waiting(Phase::Measuring(Box::new(response)));
         }
-        let body = if request.method == "HEAD" {
-            &Body::None
-        } else {
-            &response.body
-        };
-        let drained_length = self.transport.get_drained_length();
-        let admission = if self.unread.try_reserve(estimate_cost(body), drained_length) {
-            self.admit_body(body, &mut request.keep_alive, lookups, context)
-        } else if self.unread.try_wait_for_credit() {
-            self.phase = Phase::Backlogged;
-            return Ok(0);
-        } else {
-            Err(Refusal::Memory.into())
-        };
-        let admission = admission.and_then(|permit| {
-            add_digest(&mut response, context)?;
-            Ok(permit)
-        });
-        let permit = match admission {
-            Ok(permit) => permit,
-            Err(Obstacle::UnknownBlob(lookup)) => return Err(lookup),
-            Err(Obstacle::Refusal(refusal))
-                if context.now
-                    < *self.deferred_since.get_or_insert(context.now)
-                        + get_deferral_timeout(refusal) =>
-            {
-                self.phase = Phase::Deferred;
-                return Ok(0);
+        match self.admit_response(&mut request, &mut response, lookups, context) {
+            Ok(permit) => {
+                if self.transport.get_mode() == Mode::Digest && request.method != "HEAD" {
+                    replace_body_with_manifest(&mut response, context);
+                }
+                self.start_response(&request, response, permit, context);
             }
-            Err(Obstacle::Refusal(refusal)) => {
+            Err(AdmissionError::NeedsLookup(lookup)) => return StartResult::NeedsLookup(lookup),
+            Err(AdmissionError::NeedsCredit) => return StartResult::Waiting(Phase::Backlogged),
+            Err(AdmissionError::Refusal(refusal)) => {
+                let deferred_since = *self.deferred_since.get_or_insert(context.now);
+                if !context.has_elapsed(deferred_since, get_deferral_timeout(refusal)) {
+                    return StartResult::Waiting(Phase::Deferred);
+                }
                 // Refusing the client's next connection takes a twentieth of the bytes of a 503.
                 request.keep_alive &= refusal != Refusal::BlobUnavailable
                     && !context
@@ -261,25 +250,37 @@ impl Established {
                         .controller
                         .is_over_limit(Queue::Uplink, Stage::LaterRequest);
                 response = refuse(refusal, &self.client, context);
-                None
+                self.start_response(&request, response, None, context);
             }
-        };
-        let body_length = response.body.get_length();
-        if let Body::Blob(blob, parts) = &mut response.body
-            && self.transport.get_mode() == Mode::Digest
-            && request.method != "HEAD"
-        {
-            context.environment.store.grant_lease(*blob);
-            let counts = &mut context.peer.recorder.get_observations().counts;
-            counts.bytes[ByteKind::Digest as usize] += body_length;
-            let signer = &context.environment.token_signer;
-            let manifest = signer.create_manifest(&context.peer.identity, *blob, mem::take(parts));
-            response.body =
-                Body::Text(serde_json::to_vec(&manifest).expect("a manifest is valid JSON"));
-            response.add_field(BODY_HEADER, &[b"manifest"]);
         }
-        self.start_response(&request, response, permit, context);
-        Ok(request.length)
+        StartResult::Started {
+            request_length: request.length,
+        }
+    }
+
+    fn admit_response(
+        &mut self,
+        request: &mut Request,
+        response: &mut Response,
+        lookups: &[Lookup],
+        context: &mut Context,
+    ) -> Result<Option<BodyPermit>, AdmissionError> {
+        let body = if request.method == "HEAD" {
+            &Body::None
+        } else {
+            &response.body
+        };
+        let drained_length = self.transport.get_drained_length();
+        if !self.unread.try_reserve(estimate_cost(body), drained_length) {
+            return Err(if self.unread.try_wait_for_credit() {
+                AdmissionError::NeedsCredit
+            } else {
+                Refusal::Memory.into()
+            });
+        }
+        let permit = self.admit_body(body, &mut request.keep_alive, lookups, context)?;
+        add_digest(response, context)?;
+        Ok(permit)
     }
 
     fn admit_body(
@@ -288,7 +289,7 @@ impl Established {
         keep_alive: &mut bool,
         lookups: &[Lookup],
         context: &mut Context,
-    ) -> Result<Option<BodyPermit>, Obstacle> {
+    ) -> Result<Option<BodyPermit>, AdmissionError> {
         let Context {
             peer,
             environment,
@@ -354,7 +355,7 @@ impl Established {
                     let needs_content = mode == Mode::Split
                         && length >= blob.size
                         && peer.may_push(blob, environment);
-                    return Err(Obstacle::UnknownBlob(LookupRequest {
+                    return Err(AdmissionError::NeedsLookup(LookupRequest {
                         blob,
                         needs_content,
                     }));
@@ -428,6 +429,20 @@ impl Established {
             self.start_closing(Alert::CloseNotify, context);
         }
     }
+}
+
+fn replace_body_with_manifest(response: &mut Response, context: &mut Context) {
+    let body_length = response.body.get_length();
+    let Body::Blob(blob, parts) = &mut response.body else {
+        return;
+    };
+    context.environment.store.grant_lease(*blob);
+    let counts = &mut context.peer.recorder.get_observations().counts;
+    counts.bytes[ByteKind::Digest as usize] += body_length;
+    let signer = &context.environment.token_signer;
+    let manifest = signer.create_manifest(&context.peer.identity, *blob, mem::take(parts));
+    response.body = Body::Text(serde_json::to_vec(&manifest).expect("a manifest is valid JSON"));
+    response.add_field(BODY_HEADER, &[b"manifest"]);
 }
 
 fn add_digest(response: &mut Response, context: &Context) -> Result<(), Refusal> {

@@ -31,8 +31,8 @@ use crate::{
     access_log::LogBuffer,
     admission::{Admission, EdgeIndex, Queue, Stage, Work, count_items_ahead},
     connection::{
-        Connection, Context, Ending, Environment, Established, InputOffset, LookupRequest, Need,
-        Peer, Transition,
+        Connection, Context, Ending, Environment, Established, InputOffset, LookupRequest, Peer,
+        Transition, WorkerAction,
     },
     metrics::{METRICS, SentKind, add_link_overhead},
 };
@@ -384,14 +384,14 @@ impl Engine {
             peer: &mut self.links[index].peer,
             environment: &mut self.environment,
         };
-        let need = transition(connection, context).and_then(|()| connection.poll_need(context));
+        let action = transition(connection, context).and_then(|()| connection.poll_action(context));
         self.mark_dirty(index);
         let link = &mut self.links[index];
-        match need {
-            Ok(Need::Event) => {}
-            Ok(Need::Barrier(end)) => self.next_batch.push((key, end)),
-            Ok(Need::Lookup(requests)) => self.next_lookups.push((key, requests)),
-            Ok(Need::HandshakeTurn { is_first }) => {
+        match action {
+            Ok(WorkerAction::Wait) => {}
+            Ok(WorkerAction::StartBarrier(end)) => self.next_batch.push((key, end)),
+            Ok(WorkerAction::LookUpBlobs(requests)) => self.next_lookups.push((key, requests)),
+            Ok(WorkerAction::RunHandshake { is_first }) => {
                 self.scheduler.add_handshake(link.get_edge_index());
                 if is_first {
                     link.handshake_queue.push_back(key)
@@ -400,11 +400,11 @@ impl Engine {
                 }
                 self.mark_runnable(index);
             }
-            Ok(Need::BodyTurn) => {
+            Ok(WorkerAction::RunBody) => {
                 link.body_queue.push_back(key);
                 self.mark_runnable(index);
             }
-            Ok(Need::Delay) => {
+            Ok(WorkerAction::Retry) => {
                 self.delayed_connections.push(key);
                 self.retry_at.get_or_insert(now + RETRY_DELAY);
             }
