@@ -191,11 +191,11 @@ impl DrainMeter {
         (self.mean_rate > 0.0).then_some(self.mean_rate as u64)
     }
 
-    /// Returns what the client will probably drain in the next [`RESERVE_DURATION`].
+    /// Returns what the client will probably drain in twice [`RESERVE_DURATION`].
     pub fn predict_drained_length(&self, now: Instant) -> u64 {
         let elapsed = now - self.updated_at.unwrap_or(now);
         let burst_length = self.burst_length * u64::from(self.age < BUFFER_FILL_TIME);
-        let length = self.recent_bytes + burst_length as f64;
+        let length = 2.0 * self.recent_bytes + burst_length as f64;
         (length * (-elapsed.div_duration_f64(RESERVE_DURATION)).exp()) as u64
     }
 

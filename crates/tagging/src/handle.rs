@@ -267,7 +267,7 @@ impl TagHandle {
         }
     }
 
-    /// Returns what the stream's client will probably drain in the next 1.5 s.
+    /// Returns what the stream's client will probably drain in the next 3 s.
     pub fn predict_drained_length(&self, id: StreamId, now: Instant) -> u64 {
         let stream = (self.links.get(id.link_id)).and_then(|link| link.streams.get(id.key));
         stream.map_or(0, |stream| stream.meter.predict_drained_length(now))
