@@ -471,7 +471,6 @@ fn a_5_gib_image_has_exact_lengths_offsets_and_bytes() -> Result<()> {
         .try_for_each(|offset| file.write_all_at(&generate_marker(offset), offset))?;
     cluster.publish_directory(&tree)?;
 
-    let mut client = cluster.connect(0, Mode::Sha1)?;
     let (mut actual, mut expected) = (vec![0; STRIDE], vec![0; STRIDE]);
     for (first, headers, status, content_range) in [
         (0, &[][..], 200, None),
@@ -482,6 +481,7 @@ fn a_5_gib_image_has_exact_lengths_offsets_and_bytes() -> Result<()> {
             Some("bytes 4294967296-5368709119/5368709120"),
         ),
     ] {
+        let mut client = cluster.connect(0, Mode::Sha1)?;
         client.send_request("GET", "/dvd.iso", headers)?;
         let head = client.read_head()?;
         assert_eq!(
