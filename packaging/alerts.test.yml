@@ -8,6 +8,8 @@ tests:
       - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
       - { series: splitkey_origin_responses_total, values: 0+1000x60 }
       - { series: 'splitkey_origin_refusals_total{reason="uplink"}', values: 0+1x60 }
+      - { series: splitkey_origin_voters, values: 1x60 }
+      - { series: splitkey_consensus_is_voter, values: 1x60 }
       - { series: splitkey_origin_missing_blobs, values: 1000-10x60 }
       - { series: 'splitkey_origin_edge_responses_total{edge="edge-1",outcome="cut"}', values: 0+150x60 }
       - { series: 'splitkey_origin_edge_responses_total{edge="edge-1",outcome="claimed_sent"}', values: 0+850x60 }
@@ -25,7 +27,11 @@ tests:
       - { series: splitkey_ready, values: 0x60 }
       - { series: 'splitkey_origin_sent_bytes_total{kind="fill"}', values: 0+60e7x60 }
       - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
-      - { series: splitkey_origin_responses_total, values: 0+1000x60 }
+      - { series: splitkey_origin_voters, values: 3x60 }
+      - { series: 'splitkey_consensus_is_voter{instance="a"}', values: 1x60 }
+      - { series: 'splitkey_consensus_is_voter{instance="b"}', values: 1x60 }
+      - { series: splitkey_origin_down_regions, values: 1x60 }
+      - { series: 'splitkey_origin_responses_total{status="503"}', values: 0+1000x60 }
       - { series: 'splitkey_origin_refusals_total{reason="no_quorum"}', values: 0+100x60 }
       - { series: 'splitkey_origin_mac_failures_total{edge="edge-7"}', values: 0+1x60 }
       - { series: 'splitkey_origin_edge_responses_total{edge="edge-1",outcome="cut"}', values: 0+10x60 }
@@ -45,7 +51,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 19 }]
     alert_rule_test:
       - alertname: SplitkeyOriginShareHigh
         eval_time: 1h

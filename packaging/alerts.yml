@@ -23,6 +23,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has no leader; see `splitkey origins list`." }
 
+      - alert: SplitkeyNoSpareVoter
+        expr: 2 * (sum(splitkey_consensus_is_voter) - 1) <= (max(splitkey_origin_voters) > 1)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "One more failure of an origin would stop the site; see `splitkey status`." }
+
       - alert: SplitkeyReadGroupSilent
         expr: splitkey_consensus_silent_read_groups > 0
         for: 1m
@@ -40,9 +46,15 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Over 1% of requests are refused for the reason {{ $labels.reason }}." }
 
-      # Below 100 Mbps, handshakes and heartbeats dominate the share and burden no origin.
+      - alert: SplitkeyMostRequestsRefused
+        expr: sum(rate(splitkey_origin_responses_total{status="503"}[2m])) / sum(rate(splitkey_origin_responses_total[2m])) >= 0.9
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the requests get 503; see `splitkey status`." }
+
+      # While origins or edges send under 5 Mbps, handshakes and heartbeats dominate the share and burden no origin.
       - alert: SplitkeyOriginShareHigh
-        expr: splitkey:origin_share:ratio_rate10m > 0.05 and sum(rate(splitkey_edge_sent_bytes_total[10m])) > 12.5e6
+        expr: splitkey:origin_share:ratio_rate10m > 0.05 and sum(rate(splitkey_edge_sent_bytes_total[10m])) > 625e3 and sum(rate(splitkey_origin_sent_bytes_total[10m])) > 625e3
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "Origins send {{ $value | humanizePercentage }} of the delivered bytes." }
@@ -73,6 +85,13 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} edges send no heartbeats." }
 
+      - alert: SplitkeyRegionDown
+        expr: min(splitkey_origin_down_regions) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} regions have no edge that is up; see `splitkey status`." }
+
+      # Also a catch-up that makes no progress.
       - alert: SplitkeyMissingBlobs
         expr: splitkey_origin_missing_blobs > 0 and delta(splitkey_origin_missing_blobs[10m]) >= 0
         for: 15m

@@ -5,10 +5,14 @@
 pub mod credentials;
 pub mod cuts;
 pub mod evidence;
+pub mod format;
+pub mod health;
+pub mod history;
 pub mod pack;
 pub mod problems;
 pub mod publishing;
 pub mod report;
 pub mod settings;
 pub mod status;
+pub mod summary;
 pub mod view;

@@ -8,6 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use serde::Serialize;
+use splitkey_catalog::ClusterView;
 use splitkey_link::{Endpoint, fleet, rpc};
 use splitkey_tls::{CertificateSummary, KeyType};
 use tokio::time::timeout;
@@ -17,19 +18,37 @@ use crate::{
     evidence::{
         ByteKind, Counts, DnsState, EdgeEvidence, EvidenceReport, GetEvidence, HistoryPoint,
     },
-    problems::{Problem, find_edge_problem, list_problems},
+    health::{
+        CatchUpProgress, EdgeRefusals, GenerationStatus, GetHealth, HealthReport, RequestCounts,
+        UnrepairedBlobs,
+    },
+    history::{GetRateHistory, RateHistory},
+    problems::{Problem, ProblemKind, Severity, find_edge_problem, list_problems},
     report::{EdgeStatistics, GetReport, OriginReport},
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
+/// The share of delivered bytes that the origins are expected to stay under.
+pub const ORIGIN_SHARE_LIMIT: f64 = 0.05;
+/// 5 Mbps, in bytes per second. Below it, heartbeats and handshakes dominate the origin share.
+pub const MIN_SIGNIFICANT_RATE: f64 = 625e3;
 
 /// The output of `splitkey status --json`. Rates are means over the last minute.
 #[derive(Serialize)]
 pub struct SiteStatus {
+    #[serde(with = "humantime_serde")]
+    pub time: SystemTime,
+    /// That of the most serious problem.
+    pub severity: Severity,
     /// `None` without a quorum, like `file_count` and `byte_count`.
     pub generation: Option<u64>,
     pub file_count: Option<u64>,
     pub byte_count: Option<u64>,
+    /// The newest that a reachable origin has, with or without a quorum.
+    pub latest_generation: Option<GenerationStatus>,
+    pub held_prefixes: Vec<String>,
+    pub lost_files: LostFiles,
+    pub recent_requests: RequestCounts,
     /// The most serious first.
     pub problems: Vec<Problem>,
     pub delivered_bytes_per_second: f64,
@@ -49,10 +68,39 @@ pub struct SiteStatus {
     pub revoked_edges: Vec<String>,
     /// The last hour, oldest first.
     pub history: Vec<HistoryPoint>,
+    /// `None` without a quorum.
+    #[serde(skip)]
+    pub(crate) cluster: Option<ClusterView>,
+    #[serde(skip)]
+    pub(crate) read_groups: BTreeMap<String, Vec<String>>,
+    #[serde(skip)]
+    pub(crate) has_read_group_lease: bool,
+}
+
+impl SiteStatus {
+    pub(crate) fn has_problem(&self, kind: ProblemKind) -> bool {
+        self.problems.iter().any(|problem| problem.kind == kind)
+    }
+
+    /// Returns `None` if no DNS server reports.
+    pub(crate) fn count_edges_in_dns(&self) -> Option<usize> {
+        let counts = self.regions.iter().flat_map(|region| region.in_dns_count);
+        counts.reduce(|sum, count| sum + count)
+    }
+}
+
+/// The retained blobs that every reachable origin lacks.
+#[derive(Default, Serialize)]
+pub struct LostFiles {
+    pub blob_count: usize,
+    /// Their paths in the current generation, sorted.
+    pub paths: Vec<String>,
+    /// Whether there may be more.
+    pub is_truncated: bool,
 }
 
 /// What the origins count of the responses to clients, without the probes of DNS servers. A `total`
-/// runs from each origin's start. Origins of release 0.1.0 add nothing.
+/// runs from each origin's start.
 #[derive(Clone, Copy, Serialize)]
 pub struct Deliveries {
     pub ended_responses: u64,
@@ -90,6 +138,7 @@ pub struct RegionStatus {
     pub in_dns_count: Option<usize>,
     /// The edges that have a problem.
     pub problem_count: usize,
+    pub recent_refusals: EdgeRefusals,
     pub sent_bytes_per_second: f64,
     pub cache_hit_ratio: Option<f64>,
     #[serde(flatten)]
@@ -123,6 +172,20 @@ pub struct OriginStatus {
     #[serde(flatten)]
     pub counters: Counters,
     pub certificates: Vec<CertificateStatus>,
+    /// Whether the site's `history` includes this origin.
+    pub has_history: bool,
+    /// The committed part of the tag capacity. Like the following fields, `None` if the origin is
+    /// unreachable or runs release 0.2.0.
+    pub demand_ratio: Option<f64>,
+    pub catch_up: Option<CatchUpProgress>,
+    pub unrepaired_blobs: Option<usize>,
+    pub recent_requests: Option<RequestCounts>,
+}
+
+impl OriginStatus {
+    pub(crate) fn is_reachable(&self) -> bool {
+        self.version.is_some()
+    }
 }
 
 #[derive(Serialize)]
@@ -139,7 +202,10 @@ pub struct EdgeStatus {
     pub region: String,
     /// `up`, `draining` or `down`.
     pub state: &'static str,
-    /// `None` for release 0.1.0, which announces none.
+    /// The time of the last heartbeat, if the edge is down.
+    #[serde(with = "humantime_serde")]
+    pub down_since: Option<SystemTime>,
+    /// `None` if the edge has not recently announced one.
     pub version: Option<String>,
     /// `None` if no DNS server reports on the edge.
     pub dns_state: Option<DnsState>,
@@ -155,6 +221,7 @@ pub struct EdgeStatus {
     pub cache_used_bytes: u64,
     /// Connections that the edge refused without asking an origin.
     pub refused_connections: u64,
+    pub recent_refusals: EdgeRefusals,
     #[serde(flatten)]
     pub counters: Counters,
     pub last_minute: Deliveries,
@@ -165,16 +232,23 @@ pub struct EdgeStatus {
 pub struct Reply {
     pub origin: Endpoint,
     pub report: Result<OriginReport, String>,
-    /// Empty if the origin is unreachable or runs release 0.1.0.
+    /// Empty if the origin is unreachable.
     pub evidence: EvidenceReport,
+    /// `None` if the origin is unreachable or runs release 0.2.0, when `history` is empty too.
+    pub health: Option<HealthReport>,
+    pub history: RateHistory,
 }
 
 /// Asks `origins`, and any further members that they name, for their reports.
 pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteStatus {
+    // Heartbeat ages are as of the replies, which a silent origin does not delay.
+    let time = SystemTime::now();
     let fetch_report = |origin: Endpoint| async move {
-        let (report, evidence) = tokio::join!(
+        let (report, evidence, health, history) = tokio::join!(
             timeout(REPORT_TIMEOUT, client.invoke(GetReport, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetEvidence, &origin, &())),
+            timeout(REPORT_TIMEOUT, client.invoke(GetHealth, &origin, &())),
+            timeout(REPORT_TIMEOUT, client.invoke(GetRateHistory, &origin, &())),
         );
         let report = match report {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -185,6 +259,8 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             origin,
             report,
             evidence,
+            health: health.ok().and_then(Result::ok),
+            history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
     };
     let mut replies = join_all(origins.iter().cloned().map(fetch_report)).await;
@@ -198,10 +274,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
         .map(|member| (member.endpoint.name.clone(), member.endpoint.clone()))
         .collect();
     replies.extend(join_all(unlisted_members.into_values().map(fetch_report)).await);
-    merge_replies(&replies)
+    merge_replies(&replies, time)
 }
 
-pub fn merge_replies(replies: &[Reply]) -> SiteStatus {
+pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
     let iterate_reports = || replies.iter().flat_map(|reply| &reply.report);
     let catalog = (iterate_reports().flat_map(|report| &report.catalog))
         .max_by_key(|catalog| (catalog.generation, catalog.revoked_edges.len()));
@@ -210,7 +286,9 @@ pub fn merge_replies(replies: &[Reply]) -> SiteStatus {
     let mut heartbeats = BTreeMap::<&str, &fleet::EdgeStatus>::new();
     for edge in iterate_reports().flat_map(|report| &report.edges) {
         let newest = heartbeats.entry(&edge.name).or_insert(edge);
-        if edge.heartbeat_age_seconds < newest.heartbeat_age_seconds {
+        if (!edge.is_live, edge.heartbeat_age_seconds)
+            < (!newest.is_live, newest.heartbeat_age_seconds)
+        {
             *newest = edge;
         }
     }
@@ -225,12 +303,20 @@ pub fn merge_replies(replies: &[Reply]) -> SiteStatus {
     for (name, entry) in replies.iter().flat_map(|reply| &reply.evidence.edges) {
         *evidence.entry(name).or_default() += entry;
     }
+    let iterate_health = || replies.iter().flat_map(|reply| &reply.health);
+    let mut refusals = BTreeMap::<&str, EdgeRefusals>::new();
+    for (name, counts) in iterate_health().flat_map(|health| &health.edge_refusals) {
+        let sum = refusals.entry(name).or_default();
+        sum.by_origins += counts.by_origins;
+        sum.by_edge = sum.by_edge.max(counts.by_edge);
+    }
     let no_evidence = EdgeEvidence::default();
     let mut sources: Vec<_> = (heartbeats.iter())
         .map(|(name, heartbeat)| EdgeSources {
             heartbeat,
             statistics: statistics.get(name).map_or(&[], Vec::as_slice),
             evidence: evidence.get(name).unwrap_or(&no_evidence),
+            refusals: refusals.get(name).copied().unwrap_or_default(),
         })
         .collect();
     sources.sort_by_key(|edge| &edge.heartbeat.region);
@@ -239,8 +325,8 @@ pub fn merge_replies(replies: &[Reply]) -> SiteStatus {
         sources.chunk_by(|first, second| first.heartbeat.region == second.heartbeat.region)
     {
         let start = edges.len();
-        edges.extend(sources.iter().map(describe_edge));
-        regions.push(describe_region(sources, &edges[start..]));
+        edges.extend(sources.iter().map(|edge| describe_edge(edge, time)));
+        regions.push(describe_region(sources, &edges[start..], time));
     }
     let (last_minute, total) = sum_deliveries(evidence.values());
 
@@ -250,7 +336,36 @@ pub fn merge_replies(replies: &[Reply]) -> SiteStatus {
     let delivered_rate = iterate_rates().fold(0.0, |maximum, rates| {
         rates.delivered_bytes_per_second.max(maximum)
     });
+    // An origin without a quorum may have generations that the cluster has dropped.
+    let newest_health = (replies.iter())
+        .filter_map(|reply| Some((reply.report.as_ref().ok()?, reply.health.as_ref()?)))
+        .max_by_key(|(report, health)| {
+            (
+                report.catalog.is_ok(),
+                health
+                    .latest_generation
+                    .as_ref()
+                    .map(|latest| latest.generation),
+            )
+        })
+        .map(|(_, health)| health);
+    let mut history = RateHistory::default();
+    for reply in replies {
+        history.merge_copy(&reply.history);
+        history.set_points(&reply.origin.name, &reply.evidence.history);
+    }
     let mut status = SiteStatus {
+        time,
+        severity: Severity::Ok,
+        latest_generation: newest_health.and_then(|health| health.latest_generation.clone()),
+        held_prefixes: newest_health.map_or(Vec::new(), |health| health.held_prefixes.clone()),
+        read_groups: newest_health.map_or(BTreeMap::new(), |health| health.read_groups.clone()),
+        has_read_group_lease: newest_health.is_some_and(|health| health.has_read_group_lease),
+        cluster: (iterate_reports().filter(|report| report.catalog.is_ok()))
+            .max_by_key(|report| report.cluster.term)
+            .map(|report| report.cluster.clone()),
+        lost_files: find_lost_files(replies).unwrap_or_default(),
+        recent_requests: iterate_health().map(|health| &health.recent_requests).sum(),
         problems: Vec::new(),
         generation: catalog.map(|catalog| catalog.generation),
         file_count: catalog.map(|catalog| catalog.file_count),
@@ -262,37 +377,44 @@ pub fn merge_replies(replies: &[Reply]) -> SiteStatus {
         counters: sum_counters(statistics.values().flatten().copied()),
         origins: replies
             .iter()
-            .map(|reply| describe_origin(&reply.origin, &reply.report))
+            .map(|reply| describe_origin(reply, &history))
             .collect(),
         last_minute,
         total,
         regions,
         edges,
         revoked_edges,
-        history: merge_histories(replies),
+        history: history.sum_origins(),
     };
     status.problems = list_problems(&status);
+    status.severity = status
+        .problems
+        .first()
+        .map_or(Severity::Ok, |problem| problem.severity);
     status
 }
 
-fn merge_histories(replies: &[Reply]) -> Vec<HistoryPoint> {
-    let mut sums = BTreeMap::<u64, HistoryPoint>::new();
-    for point in replies.iter().flat_map(|reply| &reply.evidence.history) {
-        let sum = sums.entry(point.unix_time).or_default();
-        sum.unix_time = point.unix_time;
-        sum.origin_sent_bytes_per_second += point.origin_sent_bytes_per_second;
-        sum.responses_per_second += point.responses_per_second;
-        sum.cut_responses_per_second += point.cut_responses_per_second;
-        sum.refusals_per_second += point.refusals_per_second;
-        // Every origin counts these for the whole fleet.
-        sum.delivered_bytes_per_second =
-            (sum.delivered_bytes_per_second).max(point.delivered_bytes_per_second);
-        sum.up_edge_count = sum.up_edge_count.max(point.up_edge_count);
-    }
-    sums.into_values().collect()
+/// Returns `None` if a reachable origin has not reported what it lacks.
+fn find_lost_files(replies: &[Reply]) -> Option<LostFiles> {
+    let reports: Vec<_> = (replies.iter().filter(|reply| reply.report.is_ok()))
+        .map(|reply| Some(&reply.health.as_ref()?.unrepaired))
+        .collect::<Option<_>>()?;
+    let shortest = reports.iter().min_by_key(|report| report.count)?;
+    let blobs = Vec::from_iter(
+        (shortest.paths.iter())
+            .filter(|(blob, _)| reports.iter().all(|report| report.may_contain(blob))),
+    );
+    let mut paths = Vec::from_iter(blobs.iter().flat_map(|(_, paths)| *paths).cloned());
+    paths.sort();
+    Some(LostFiles {
+        blob_count: blobs.len(),
+        is_truncated: shortest.count.max(paths.len()) >= UnrepairedBlobs::MAX_LISTED_COUNT,
+        paths,
+    })
 }
 
-fn describe_origin(origin: &Endpoint, result: &Result<OriginReport, String>) -> OriginStatus {
+fn describe_origin(reply: &Reply, history: &RateHistory) -> OriginStatus {
+    let (origin, result, health) = (&reply.origin, &reply.report, reply.health.as_ref());
     let (state, error) = match result {
         Err(error) => ("unreachable", Some(error)),
         Ok(OriginReport {
@@ -313,6 +435,11 @@ fn describe_origin(origin: &Endpoint, result: &Result<OriginReport, String>) -> 
         endpoint: origin.clone(),
         state,
         error: error.cloned(),
+        has_history: !history.list_points(&origin.name).is_empty(),
+        demand_ratio: health.map(|health| health.demand_ratio),
+        catch_up: health.and_then(|health| health.catch_up),
+        unrepaired_blobs: health.map(|health| health.unrepaired.count),
+        recent_requests: health.map(|health| health.recent_requests.clone()),
         version: report.map(|report| report.version.clone()),
         sent_bytes_per_second: report.map_or(0.0, |report| report.rates.sent_bytes_per_second),
         counters: sum_counters(result.iter().flat_map(|report| &report.edge_statistics)),
@@ -337,9 +464,14 @@ struct EdgeSources<'a> {
     heartbeat: &'a fleet::EdgeStatus,
     statistics: &'a [&'a EdgeStatistics],
     evidence: &'a EdgeEvidence,
+    refusals: EdgeRefusals,
 }
 
-fn describe_region(sources: &[EdgeSources], edges: &[EdgeStatus]) -> RegionStatus {
+fn describe_region(
+    sources: &[EdgeSources],
+    edges: &[EdgeStatus],
+    time: SystemTime,
+) -> RegionStatus {
     let count_edges =
         |condition: fn(&EdgeStatus) -> bool| edges.iter().filter(|edge| condition(edge)).count();
     let (last_minute, total) = sum_deliveries(sources.iter().map(|edge| edge.evidence));
@@ -353,7 +485,16 @@ fn describe_region(sources: &[EdgeSources], edges: &[EdgeStatus]) -> RegionStatu
                 matches!(edge.dns_state, Some(DnsState::InDns | DnsState::Unverified))
             })
         }),
-        problem_count: count_edges(|edge| find_edge_problem(edge).is_some()),
+        problem_count: edges
+            .iter()
+            .filter_map(|edge| find_edge_problem(edge, time))
+            .count(),
+        recent_refusals: sources
+            .iter()
+            .fold(EdgeRefusals::default(), |sum, edge| EdgeRefusals {
+                by_origins: sum.by_origins + edge.refusals.by_origins,
+                by_edge: sum.by_edge.saturating_add(edge.refusals.by_edge),
+            }),
         sent_bytes_per_second: (edges.iter())
             .fold(0.0, |sum, edge| sum + edge.sent_bytes_per_second as f64),
         cache_hit_ratio: compute_hit_ratio(sources.iter().map(|edge| edge.heartbeat)),
@@ -373,12 +514,15 @@ fn sum_deliveries<'a>(edges: impl Iterator<Item = &'a EdgeEvidence>) -> (Deliver
     ((&recent).into(), (&total).into())
 }
 
-fn describe_edge(sources: &EdgeSources) -> EdgeStatus {
+fn describe_edge(sources: &EdgeSources, time: SystemTime) -> EdgeStatus {
     let (edge, evidence) = (sources.heartbeat, sources.evidence);
     let cut_finding = evidence.cuts.find_cuts();
     // A DNS server tests the edge when there is a finding, and its result overrides that of few networks.
     let is_untested = matches!(evidence.dns_state, None | Some(DnsState::Unverified));
     EdgeStatus {
+        down_since: (!edge.is_live)
+            .then(|| time - Duration::from_secs_f64(edge.heartbeat_age_seconds)),
+        recent_refusals: sources.refusals,
         version: evidence.version.clone(),
         dns_state: evidence.dns_state,
         cuts_downloads: evidence.dns_state == Some(DnsState::CutsDownloads)

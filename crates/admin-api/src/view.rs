@@ -6,15 +6,17 @@ use bytesize::ByteSize;
 
 use crate::{
     evidence::DnsState,
-    problems::Problem,
-    status::{Counters, Deliveries, EdgeStatus, OriginStatus, RegionStatus, SiteStatus},
+    format::{
+        ABSENT, format_count, format_duration, format_progress, format_rate, format_ratio,
+        format_reasons, format_time,
+    },
+    problems::ProblemKind,
+    status::{
+        Counters, Deliveries, EdgeStatus, ORIGIN_SHARE_LIMIT, OriginStatus, RegionStatus,
+        SiteStatus,
+    },
 };
 
-/// The share of delivered bytes that the origins are expected to stay under.
-const ORIGIN_SHARE_LIMIT: f64 = 0.05;
-const ABSENT: &str = "-";
-const MAX_LINES_PER_PROBLEM_KIND: usize = 4;
-const MAX_LISTED_NAME_COUNT: usize = 8;
 const MAX_LISTED_VERSION_COUNT: usize = 3;
 
 pub struct Figure {
@@ -25,7 +27,7 @@ pub struct Figure {
 
 pub struct Cell {
     pub text: String,
-    /// Whether the value needs an operator's attention.
+    /// Whether the value is the evidence of one of the status's problems.
     pub is_problem: bool,
 }
 
@@ -44,32 +46,27 @@ fn create_checked_cell(value: impl ToString, is_problem: bool) -> Cell {
 }
 
 impl SiteStatus {
-    /// Returns the subjects and the message of each line. Problems with the same message share one.
-    pub fn summarize_problems(&self) -> Vec<(String, &str)> {
-        let format_subjects = |problems: &[Problem]| {
-            format_names(problems.iter().map(|problem| problem.subject.as_str()))
-        };
-        let mut lines = Vec::new();
-        for mut rest in (self.problems).chunk_by(|first, second| first.kind == second.kind) {
-            let groups = rest.chunk_by(|first, second| first.message == second.message);
-            for problems in groups.take(MAX_LINES_PER_PROBLEM_KIND) {
-                lines.push((format_subjects(problems), problems[0].message.as_str()));
-                rest = &rest[problems.len()..];
-            }
-            lines.extend(
-                (!rest.is_empty()).then(|| (format_subjects(rest), "the same kind of problem")),
-            );
-        }
-        lines
-    }
-
     pub fn list_figures(&self) -> Vec<Figure> {
         let counters = &self.counters;
         let up_count = self.edges.iter().filter(|edge| edge.state == "up").count();
         let (recent, regions) = (&self.last_minute, || self.regions.iter());
         let draining_count: usize = regions().map(|region| region.draining_count).sum();
-        let in_dns_count =
-            (regions().flat_map(|region| region.in_dns_count)).reduce(|sum, count| sum + count);
+        let in_dns_count = self.count_edges_in_dns();
+        let requests = &self.recent_requests;
+        let is_share_high = self.has_problem(ProblemKind::OriginShare);
+        let origin_count = self.origins.len();
+        let up_origin_count = self
+            .origins
+            .iter()
+            .filter(|origin| origin.error.is_none())
+            .count();
+        let expiry = (self.origins.iter().flat_map(|origin| &origin.certificates))
+            .map(|certificate| certificate.expires_at)
+            .min();
+        let validity = expiry.map(|time| {
+            time.duration_since(self.time)
+                .map_or("expired".into(), format_duration)
+        });
         let served_region_count = regions()
             .filter(|region| region.in_dns_count > Some(0))
             .count();
@@ -81,8 +78,23 @@ impl SiteStatus {
                 (self.file_count.zip(self.byte_count)).map_or(
                     String::new(),
                     |(file_count, byte_count)| {
-                        format!("{file_count} files, {}", ByteSize(byte_count))
+                        format!(
+                            "{}, {}",
+                            format_count(file_count, "file"),
+                            ByteSize(byte_count)
+                        )
                     },
+                ),
+            ),
+            (
+                "Origins ready",
+                create_checked_cell(
+                    format!("{up_origin_count} of {origin_count}"),
+                    up_origin_count < origin_count,
+                ),
+                format!(
+                    "version {}",
+                    format_versions(self.origins.iter().flat_map(|origin| &origin.version))
                 ),
             ),
             (
@@ -92,13 +104,17 @@ impl SiteStatus {
                     up_count == 0 || up_count + draining_count < self.edges.len(),
                 ),
                 format!(
-                    "{draining_count} draining, {} revoked",
-                    self.revoked_edges.len()
+                    "{}version {}",
+                    match draining_count {
+                        0 => String::new(),
+                        _ => format!("{draining_count} draining; "),
+                    },
+                    format_versions(self.edges.iter().flat_map(|edge| &edge.version))
                 ),
             ),
             (
                 "Edges in DNS",
-                create_cell(format_option(in_dns_count)),
+                create_checked_cell(format_option(in_dns_count), in_dns_count == Some(0)),
                 match in_dns_count {
                     Some(_) => {
                         format!("in {served_region_count} of {} regions", self.regions.len())
@@ -107,16 +123,15 @@ impl SiteStatus {
                 },
             ),
             (
-                "Versions",
-                create_cell(format_versions(
-                    self.origins
-                        .iter()
-                        .flat_map(|origin| origin.version.as_deref().map(Some)),
-                )),
-                format!(
-                    "edges: {}",
-                    format_versions(self.edges.iter().map(|edge| edge.version.as_deref()))
+                "Certificate",
+                create_checked_cell(
+                    format_option(validity),
+                    self.has_problem(ProblemKind::CertificateExpired)
+                        || self.has_problem(ProblemKind::CertificateExpires),
                 ),
+                expiry.map_or(String::new(), |time| {
+                    format!("until {:.10}", format_time(time))
+                }),
             ),
             (
                 "Throughput",
@@ -125,11 +140,11 @@ impl SiteStatus {
             ),
             (
                 "Origin share",
-                create_checked_cell(
-                    format_ratio(self.origin_share),
-                    self.origin_share >= Some(ORIGIN_SHARE_LIMIT),
-                ),
-                format!("last minute; limit {}%", ORIGIN_SHARE_LIMIT * 100.0),
+                create_checked_cell(format_ratio(self.origin_share), is_share_high),
+                match self.origin_share >= Some(ORIGIN_SHARE_LIMIT) && !is_share_high {
+                    true => "too little traffic to matter".into(),
+                    false => format!("last minute; limit {}%", ORIGIN_SHARE_LIMIT * 100.0),
+                },
             ),
             (
                 "Cut responses",
@@ -145,10 +160,10 @@ impl SiteStatus {
             (
                 "Handshake",
                 create_cell(format_latency(recent.handshake_median_seconds)),
-                format!(
-                    "median; 90% within {}",
-                    format_latency(recent.handshake_p90_seconds)
-                ),
+                match recent.handshake_p90_seconds {
+                    None => "none in the last minute".into(),
+                    seconds => format!("median; 90% within {}", format_latency(seconds)),
+                },
             ),
             (
                 "Cache hit ratio",
@@ -157,18 +172,19 @@ impl SiteStatus {
             ),
             (
                 "Refusals",
-                create_cell(counters.refusals),
-                format!("beside {} responses", counters.responses),
+                create_checked_cell(
+                    format!("{} of {}", requests.refused_requests, requests.requests),
+                    self.has_problem(ProblemKind::Refusals),
+                ),
+                match requests.refusals_by_reason.is_empty() {
+                    true => "requests, last minute".into(),
+                    false => format!("last minute; {}", format_reasons(requests)),
+                },
             ),
             (
                 "Mode mix",
                 create_cell(format_mode_mix(counters)),
-                "split/digest/passthrough".into(),
-            ),
-            (
-                "MAC failures",
-                create_checked_cell(counters.mac_failures, counters.mac_failures > 0),
-                "reported by clients".into(),
+                "split / digest / passthrough".into(),
             ),
         ];
         figures
@@ -183,16 +199,11 @@ impl SiteStatus {
 
 impl OriginStatus {
     pub fn create_row(&self) -> Row {
-        let create_reported_cell = |text: String| {
-            create_cell(if self.version.is_some() {
-                &text
-            } else {
-                ABSENT
-            })
-        };
+        let create_reported_cell =
+            |text: String| create_cell(if self.is_reachable() { &text } else { ABSENT });
+        let requests = self.recent_requests.as_ref();
         vec![
             ("Origin", create_cell(&self.endpoint.name)),
-            ("Address", create_cell(&self.endpoint.address)),
             (
                 "State",
                 create_checked_cell(self.state, self.error.is_some()),
@@ -210,13 +221,37 @@ impl OriginStatus {
                 create_reported_cell(format_rate(self.sent_bytes_per_second)),
             ),
             (
-                "Responses",
-                create_reported_cell(self.counters.responses.to_string()),
+                "Demand",
+                create_cell(format_option(
+                    self.demand_ratio
+                        .map(|ratio| format!("{:.0}%", ratio * 100.0)),
+                )),
+            ),
+            (
+                "Content",
+                match (&self.catch_up, self.unrepaired_blobs) {
+                    (Some(progress), _) => {
+                        create_checked_cell(format!("{} copied", format_progress(progress)), true)
+                    }
+                    (_, Some(0)) => create_cell("complete"),
+                    (_, Some(count)) => create_checked_cell(format!("{count} missing"), true),
+                    (_, None) => create_cell(ABSENT),
+                },
+            ),
+            (
+                "Requests",
+                create_cell(format_option(requests.map(|counts| counts.requests))),
             ),
             (
                 "Refusals",
-                create_reported_cell(self.counters.refusals.to_string()),
+                create_cell(format_option(requests.map(|counts| {
+                    match counts.refusals_by_reason.is_empty() {
+                        true => "0".into(),
+                        false => format_reasons(counts),
+                    }
+                }))),
             ),
+            ("Address", create_cell(&self.endpoint.address)),
         ]
     }
 }
@@ -241,7 +276,7 @@ impl RegionStatus {
                 "In DNS",
                 create_checked_cell(
                     format_option(self.in_dns_count),
-                    self.in_dns_count == Some(0),
+                    self.in_dns_count == Some(0) && self.problem_count > 0,
                 ),
             ),
             ("Connections", create_cell(self.counters.open_connections)),
@@ -253,7 +288,7 @@ impl RegionStatus {
         row.extend(create_delivery_cells(&self.last_minute, &self.total, false));
         row.extend([
             ("Hit ratio", create_cell(format_ratio(self.cache_hit_ratio))),
-            ("Refusals", create_cell(self.counters.refusals)),
+            ("Refusals", create_cell(self.recent_refusals.get_total())),
         ]);
         row
     }
@@ -286,9 +321,21 @@ impl EdgeStatus {
             DnsState::CutsDownloads => "out: cuts downloads",
         });
         let mut row = vec![
-            ("Region", create_cell(&self.region)),
             ("Edge", create_cell(&self.name)),
-            ("State", create_checked_cell(self.state, self.state != "up")),
+            ("Region", create_cell(&self.region)),
+            (
+                "State",
+                match self.down_since {
+                    Some(time) => create_checked_cell(
+                        format!(
+                            "down for {}",
+                            format_duration(time.elapsed().unwrap_or_default())
+                        ),
+                        true,
+                    ),
+                    None => create_cell(self.state),
+                },
+            ),
             (
                 "DNS",
                 create_checked_cell(dns_text, self.dns_state > Some(DnsState::Draining)),
@@ -309,10 +356,7 @@ impl EdgeStatus {
             ("Hit ratio", create_cell(format_ratio(self.cache_hit_ratio))),
             ("Cached", create_cell(ByteSize(self.cache_used_bytes))),
             ("Mode mix", create_cell(format_mode_mix(counters))),
-            (
-                "Refusals",
-                create_cell(counters.refusals.saturating_add(self.refused_connections)),
-            ),
+            ("Refusals", create_cell(self.recent_refusals.get_total())),
             (
                 "MAC failures",
                 create_checked_cell(counters.mac_failures, counters.mac_failures > 0),
@@ -322,20 +366,10 @@ impl EdgeStatus {
     }
 }
 
-/// Lists the first few names, and the number of the others.
-pub fn format_names<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> String {
-    let omitted_count = names.len().saturating_sub(MAX_LISTED_NAME_COUNT);
-    let list = Vec::from_iter(names.take(MAX_LISTED_NAME_COUNT)).join(", ");
-    match omitted_count {
-        0 => list,
-        _ => format!("{list} and {omitted_count} more"),
-    }
-}
-
 /// Lists the most frequent versions, with their counts if they differ.
-fn format_versions<'a>(versions: impl Iterator<Item = Option<&'a str>>) -> String {
+fn format_versions<'a>(versions: impl Iterator<Item = &'a String>) -> String {
     let mut counts = BTreeMap::<&str, usize>::new();
-    versions.for_each(|version| *counts.entry(version.unwrap_or("unknown")).or_default() += 1);
+    versions.for_each(|version| *counts.entry(version).or_default() += 1);
     let mut counts = Vec::from_iter(counts);
     counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
     match &counts[..] {
@@ -362,20 +396,6 @@ fn format_latency(seconds: Option<f64>) -> String {
 fn compute_cut_ratio(deliveries: &Deliveries) -> Option<f64> {
     (deliveries.ended_responses > 0)
         .then(|| deliveries.cut_responses as f64 / deliveries.ended_responses as f64)
-}
-
-pub fn format_rate(bytes_per_second: f64) -> String {
-    let bits_per_second = bytes_per_second * 8.0;
-    let units = [(1e12, "Tbps"), (1e9, "Gbps"), (1e6, "Mbps")];
-    let (scale, unit) = units
-        .into_iter()
-        .find(|(scale, _)| bits_per_second >= *scale)
-        .unwrap_or((1e3, "kbps"));
-    format!("{:.1} {unit}", bits_per_second / scale)
-}
-
-pub fn format_ratio(ratio: Option<f64>) -> String {
-    ratio.map_or(ABSENT.into(), |ratio| format!("{:.2}%", ratio * 100.0))
 }
 
 /// Formats each mode's percentage of the connections.

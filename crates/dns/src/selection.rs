@@ -86,12 +86,14 @@ impl Candidate {
         self.healthy && self.has_usable_origin && !self.cuts_downloads
     }
 
-    /// Returns `None` before the first probe has ended.
-    fn get_state(&self) -> Option<DnsState> {
+    /// Returns `None` before the first probe has ended. Without `has_serving_edge`, an edge is in
+    /// DNS only so that answers are not empty, and its state is its failure.
+    fn get_state(&self, has_serving_edge: bool) -> Option<DnsState> {
+        let in_dns = self.in_dns && has_serving_edge;
         Some(match self {
             _ if self.cuts_downloads => DnsState::CutsDownloads,
-            _ if self.in_dns && self.is_unverified => DnsState::Unverified,
-            _ if self.in_dns => DnsState::InDns,
+            _ if in_dns && self.is_unverified => DnsState::Unverified,
+            _ if in_dns => DnsState::InDns,
             _ if self.draining => DnsState::Draining,
             _ if self.error.is_none() && self.last_success_time.is_none() => return None,
             _ if !self.healthy => DnsState::ProbeFailed,
@@ -191,8 +193,12 @@ impl EdgeTable {
 
     /// Returns the state of each edge's best address.
     pub fn list_states(&self) -> Vec<(String, DnsState)> {
+        let has_serving_edge = self.candidates.iter().any(Candidate::is_serving);
         let states = self.iterate_edges().filter_map(|addresses| {
-            let state = addresses.iter().filter_map(Candidate::get_state).min()?;
+            let state = addresses
+                .iter()
+                .filter_map(|address| address.get_state(has_serving_edge))
+                .min()?;
             Some((addresses[0].name.clone(), state))
         });
         states.collect()

@@ -25,7 +25,7 @@ use crate::{
     fill,
     fleet::Fleet,
     lease::LeaseFile,
-    operations::{self, Reporter, Revocations},
+    operations::{self, Archive, Reporter, Revocations},
     relay::{self, Relay},
     saved_pins::SavedPins,
 };
@@ -43,6 +43,7 @@ pub struct OriginNode {
     descriptor_exchange: DescriptorExchange,
     lease_file: Arc<LeaseFile>,
     ledger: Arc<Ledger>,
+    archive: Arc<Archive>,
     store: BlobStore,
     saved_pins: Arc<SavedPins>,
     /// Keeps a successor that could not be given the pins from deleting any blob.
@@ -147,7 +148,12 @@ impl OriginNode {
             config.input_interval,
         )?;
 
+        let archive = Archive::open(&config.data_directory);
         let reporter = Reporter {
+            name: name.clone(),
+            client: rpc::Client::new(credentials.clone()),
+            replicator: replicator.clone(),
+            archive: archive.clone(),
             evidence,
             catalog: catalog.clone(),
             fleet: fleet.clone(),
@@ -218,6 +224,7 @@ impl OriginNode {
             descriptor_exchange,
             lease_file,
             ledger,
+            archive,
             store,
             saved_pins,
             reader_lock: OnceLock::new(),
@@ -270,5 +277,6 @@ impl OriginNode {
         self.catalog.drain().await;
         self.lease_file.clone().close().await;
         self.ledger.clone().save_counts().await;
+        self.archive.clone().save_file(true).await;
     }
 }

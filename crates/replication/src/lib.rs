@@ -10,6 +10,7 @@ mod expiry;
 mod free_space;
 mod inventory;
 mod peer_api;
+mod progress;
 mod repair;
 mod replicator;
 mod retention;

@@ -89,9 +89,13 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         });
         let missing_count = missing.len();
         MISSING_BLOBS.set(missing_count as i64);
+        let progress = &replicator.0.progress;
+        progress.set_missing(&missing, Instant::now());
         let mut remaining = Vec::<BlobRef>::new();
         for batch in missing.chunks(REPAIR_BATCH_LENGTH) {
-            let unrepaired = replicator.store_locally(batch.to_vec()).await;
+            let unrepaired = replicator
+                .store_with_progress(batch.to_vec(), Some(progress))
+                .await;
             MISSING_BLOBS.sub((batch.len() - unrepaired.len()) as i64);
             remaining.extend(&unrepaired);
             let batch = batch.to_vec();
@@ -100,6 +104,7 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
                 .await;
         }
         drop(missing);
+        progress.set_missing(&remaining, Instant::now());
         replicator.0.lost_blobs.lock().clone_from(&remaining);
         if remaining.is_empty() || !can_any_member_serve(&replicator, &remaining, generation).await
         {

@@ -38,6 +38,7 @@ use super::{
     free_space::FreeSpace,
     inventory::Inventory,
     peer_api::{GetTime, PACK_ROUTE, ReportMissing, StoreBlobs},
+    progress::{self, RepairProgress},
     repair,
 };
 
@@ -69,6 +70,7 @@ pub(super) struct ReplicatorState {
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
+    pub progress: RepairProgress,
     /// The latest generation of which this origin was found to have all blobs that others have.
     pub complete_generation: watch::Sender<u64>,
     /// Signals that `inventory` has new missing blobs.
@@ -110,6 +112,7 @@ impl Replicator {
             transfers: Mutex::default(),
             repair_signal: Notify::new(),
             lost_blobs: Mutex::default(),
+            progress: RepairProgress::default(),
             complete_generation: watch::Sender::new(0),
             runtime: tokio::runtime::Handle::current(),
         }));
@@ -123,6 +126,7 @@ impl Replicator {
         splitkey_link::spawn_supervised(repair::delete_taken_down_blobs(replicator.clone()));
         splitkey_link::spawn_supervised(repair::scrub_periodically(replicator.clone()));
         splitkey_link::spawn_supervised(expiry::expire_periodically(replicator.clone()));
+        splitkey_link::spawn_supervised(progress::find_paths_periodically(replicator.clone()));
         replicator
     }
 
@@ -181,6 +185,15 @@ impl Replicator {
 
     /// Pulls those of `blobs` that this origin lacks, and returns the ones that it still lacks.
     pub(super) async fn store_locally(&self, blobs: Vec<BlobRef>) -> Vec<BlobRef> {
+        self.store_with_progress(blobs, None).await
+    }
+
+    /// Like [`Self::store_locally`], and records each transfer in `progress`.
+    pub(super) async fn store_with_progress(
+        &self,
+        blobs: Vec<BlobRef>,
+        progress: Option<&RepairProgress>,
+    ) -> Vec<BlobRef> {
         let missing = self.find_missing(blobs).await;
         let packs = Vec::from_iter(
             pack::split_into_packs(&missing, |blob| *blob)
@@ -190,7 +203,9 @@ impl Replicator {
         let results = futures::stream::iter(packs).map(|blobs| async move {
             let _permit = self.0.bulk_permits.acquire().await;
             self.fetch_once(blobs.clone(), false).await;
-            self.find_missing(blobs).await
+            let failed = self.find_missing(blobs.clone()).await;
+            progress.inspect(|progress| progress.record_transfer(&blobs, &failed));
+            failed
         });
         // Half of the permits, so that a publish never waits for the whole of a catch-up.
         results

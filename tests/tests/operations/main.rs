@@ -7,6 +7,7 @@ mod doctor;
 mod handover;
 mod monitoring;
 mod restarts;
+mod status;
 mod upgrade;
 
 use std::{path::Path, process::Command};

@@ -39,7 +39,7 @@ fn status_and_its_page_show_traffic_and_failures() -> Result<()> {
         &[
             "1 of 2 (!)",
             "75/0/25%",
-            "region-1  edge-1  down (!)",
+            "edge-1  region-1  down for ",
             "leader",
         ],
     );
@@ -57,9 +57,9 @@ fn status_and_its_page_show_traffic_and_failures() -> Result<()> {
         &page,
         &[
             r#"<dt>Generation</dt><dd class="value">1</dd>"#,
-            r#"<dt>Origin share</dt><dd class="value problem">"#,
-            r#"<dt>MAC failures</dt><dd class="value">0</dd>"#,
-            r#"edge-1</td><td class="problem">down</td>"#,
+            r#"<dt>Origin share</dt><dd class="value">"#,
+            "too little traffic to matter",
+            r#"region-1</a></td><td class="problem">down for "#,
             "75/0/25%",
         ],
     );

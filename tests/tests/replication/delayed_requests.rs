@@ -99,7 +99,7 @@ fn delayed_placement_does_not_replace_a_later_one() -> Result<()> {
     let cluster = start_cluster()?;
     let arguments = ["edges", "set", "edge-0", "--region"];
     let _proxies = run_with_delayed_attempt(&cluster, &arguments, "delayed", "later")?;
-    // Origins report the placement as of the edge's last heartbeat, which a restart discards.
+    // Origins report the placement as of the edge's last heartbeat, and after a restart await a new one.
     cluster.origins.iter().try_for_each(Node::kill)?;
     cluster.origins.iter().try_for_each(Node::start)?;
     cluster
@@ -107,7 +107,7 @@ fn delayed_placement_does_not_replace_a_later_one() -> Result<()> {
         .iter()
         .try_for_each(Node::wait_until_ready)?;
     wait_until("the status has the edge", || {
-        (cluster.get_status()).is_ok_and(|status| status["edges"][0].is_object())
+        (cluster.get_status()).is_ok_and(|status| status["edges"][0]["state"] == "up")
     })?;
     assert_eq!(cluster.get_status()?["edges"][0]["region"], "later");
     Ok(())

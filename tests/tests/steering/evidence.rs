@@ -9,7 +9,11 @@ use std::{
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use splitkey_harness::{Client, Cluster, ClusterOptions, Mode, Proxy, RunCommand, wait_until};
+use splitkey_harness::{
+    Client, Cluster, ClusterOptions, Mode, Proxy, RunCommand,
+    programs::{Browser, check_status_page},
+    wait_until,
+};
 
 use crate::Deployment;
 
@@ -26,20 +30,6 @@ fn download(cluster: &Cluster, address: SocketAddr, path: &str, length: u64) -> 
     client.send_request("GET", path, &[])?;
     assert_eq!(client.read_head()?.status, 200);
     client.read_bytes(length).map(drop)
-}
-
-fn wait_for_status(
-    cluster: &Cluster,
-    description: &str,
-    condition: impl Fn(&Value) -> bool,
-) -> Result<Value> {
-    let mut status = Value::Null;
-    let result = wait_until(description, || {
-        status = cluster.get_status().unwrap_or_default();
-        condition(&status)
-    });
-    result.inspect_err(|_| println!("{status:#}"))?;
-    Ok(status)
 }
 
 fn list_problem_subjects(status: &Value) -> Vec<&str> {
@@ -73,7 +63,7 @@ fn status_alone_finds_a_cutting_edge_and_not_one_with_aborting_clients() -> Resu
         assert!(download(&cluster, proxy.address, "/image", IMAGE_SIZE).is_err());
         download(&cluster, proxy.address, "/package", 100_000)?;
     }
-    let status = wait_for_status(&cluster, "every response has ended", |status| {
+    let status = cluster.wait_for_status("every response has ended", |status| {
         status["total"]["ended_responses"] == 19
     })?;
     println!("found after {:.1?}", start.elapsed());
@@ -90,7 +80,12 @@ fn status_alone_finds_a_cutting_edge_and_not_one_with_aborting_clients() -> Resu
     }
     let text = cluster.create_admin_command("status").run_checked()?;
     println!("{text}");
-    assert!(text.starts_with("(!) edge-0: cuts downloads"), "{text}");
+    assert!(
+        text.starts_with(
+            "Clients can download, with 1 warning.\n\n(!) edge-0 (region-0): cuts downloads"
+        ),
+        "{text}"
+    );
     let findings = run_doctor(&cluster)?;
     assert!(
         findings.contains("WARN  edge-0: cuts downloads"),
@@ -118,7 +113,7 @@ fn status_finds_cuts_of_responses_that_fit_into_socket_buffers() -> Result<()> {
         drop(client);
         download(&cluster, cluster.addresses[1], "/package", SIZE)?;
     }
-    let status = wait_for_status(&cluster, "every response has ended", |status| {
+    let status = cluster.wait_for_status("every response has ended", |status| {
         status["total"]["ended_responses"] == 8
     })?;
     assert_eq!(list_problem_subjects(&status), ["edge-0"]);
@@ -140,7 +135,7 @@ fn dns_drops_a_cutting_edge_and_keeps_one_whose_only_client_aborts() -> Result<(
         assert!(download(cluster, proxies[0].address, "/image", IMAGE_SIZE).is_err());
     }
     deployment.wait_for_answer("0", &[1, 2, 3])?;
-    let status = wait_for_status(cluster, "both edges have been tested", |status| {
+    let status = cluster.wait_for_status("both edges have been tested", |status| {
         let edges = &status["edges"];
         edges[0]["dns_state"] == "cuts_downloads"
             && edges[1]["total"]["probe_bytes"].as_u64() >= Some(IMAGE_SIZE)
@@ -285,4 +280,38 @@ fn stalled_responses_and_digest_mode_content_are_counted() -> Result<()> {
                 && metrics.sum(r#"splitkey_origin_edge_bytes_total{kind="digest"}"#) == 100_000.0
         })
     })
+}
+
+#[test]
+fn status_page_shows_what_the_dns_server_reports() -> Result<()> {
+    let deployment = Deployment::start(3)?;
+    let cluster = &deployment.cluster;
+    let mut browser = Browser::start(&cluster.create_directory()?)?;
+    let mut check_state =
+        |name, expected_kinds: &[&str], in_dns_counts: [u64; 2], expected_text| {
+            cluster.wait_for_status(name, |status| {
+                let problems = status["problems"].as_array().into_iter().flatten();
+                problems.map(|problem| &problem["kind"]).eq(expected_kinds)
+                    && [0, 1].map(|index| &status["regions"][index]["in_dns_count"])
+                        == in_dns_counts
+            })?;
+            let url = format!("http://{}/", cluster.origins[0].metrics_address);
+            let text = check_status_page(&mut browser, &url, name)?;
+            assert!(text.contains(expected_text), "{text}");
+            anyhow::Ok(())
+        };
+    check_state("dns-healthy", &[], [2, 2], "in 2 of 2 regions")?;
+    cluster.edges[2..].iter().try_for_each(|edge| edge.kill())?;
+    let kinds = ["region_down", "down", "down"];
+    check_state(
+        "dns-dead-region",
+        &kinds,
+        [2, 0],
+        "Clients can download, with 3 warnings",
+    )?;
+    for proxy in &deployment.proxies {
+        proxy.cut_new_connections_after(Some(1));
+    }
+    let kinds = [&["no_edge_in_dns"][..], &kinds, &["out_of_dns"; 2]].concat();
+    check_state("dns-no-edge", &kinds, [0, 0], "Some downloads fail")
 }

@@ -139,6 +139,25 @@ impl Cluster {
         )?)
     }
 
+    /// Returns the first output of `splitkey status --json` that satisfies `condition`, with or
+    /// without a quorum.
+    pub fn wait_for_status(
+        &self,
+        description: &str,
+        condition: impl Fn(&serde_json::Value) -> bool,
+    ) -> Result<serde_json::Value> {
+        let mut status = serde_json::Value::Null;
+        let result = wait_until(description, || {
+            let output = self.create_admin_command("status --json").run_unchecked();
+            status = (output.ok())
+                .and_then(|output| serde_json::from_str(&output.stdout).ok())
+                .unwrap_or_default();
+            condition(&status)
+        });
+        result.with_context(|| format!("the last status was {status}"))?;
+        Ok(status)
+    }
+
     pub fn get_generation(&self) -> Result<u64> {
         self.get_status()?["generation"]
             .as_u64()

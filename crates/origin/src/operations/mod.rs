@@ -1,10 +1,11 @@
 //! Status, revocation and credential renewal.
 
+mod archive;
 mod chart;
-mod history;
 mod page;
 mod renewal;
 mod report;
+mod requests;
 mod revocation;
 mod settings;
 mod traffic;
@@ -16,6 +17,7 @@ use splitkey_link::rpc::{Rejection, RequestId, Routes};
 use splitkey_replication::Replicator;
 
 pub(crate) use self::{
+    archive::Archive,
     page::create_page_router,
     renewal::create_renewal_routes,
     report::Reporter,

@@ -1,19 +1,22 @@
-//! The read-only status page. It has no script, and the template escapes every value.
+//! The read-only status page. The template escapes every value, and the only script refreshes it.
 
 use std::collections::HashMap;
 
 use axum::{Router, extract::Query, response::Html, routing::get};
-use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY};
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use splitkey_admin_api::{
-    problems::find_edge_problem,
+    format::format_names,
+    problems::{Severity, find_edge_problem},
     status::{EdgeStatus, OriginStatus, RegionStatus, SiteStatus, collect_status},
-    view::{Row, format_names},
+    summary::ProblemLine,
+    view::Row,
 };
 use splitkey_link::{Endpoint, rpc};
 
 use super::chart::render_charts;
 
+/// As in `page.js`.
 const REFRESH_SECONDS: u32 = 10;
 /// A larger fleet's overview lists only edges with a problem, and at most this many.
 const MAX_OVERVIEW_EDGE_COUNT: usize = 30;
@@ -23,7 +26,7 @@ pub fn create_page_router(client: rpc::Client, origins: Vec<Endpoint>) -> Router
         let headers = [
             (
                 CONTENT_SECURITY_POLICY,
-                "default-src 'none'; style-src 'unsafe-inline'",
+                "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'",
             ),
             (CACHE_CONTROL, "no-store"),
         ];
@@ -31,65 +34,134 @@ pub fn create_page_router(client: rpc::Client, origins: Vec<Endpoint>) -> Router
         let region = query.get("region").map(String::as_str);
         (headers, Html(render_page(&status, region).into_string()))
     };
-    Router::new().route("/", get(send_page))
+    let script = (
+        [
+            (CONTENT_TYPE, "text/javascript; charset=utf-8"),
+            (CACHE_CONTROL, "no-store"),
+        ],
+        include_str!("page.js"),
+    );
+    Router::new()
+        .route("/", get(send_page))
+        .route("/page.js", get(script))
 }
 
 fn render_page(status: &SiteStatus, region: Option<&str>) -> Markup {
+    let time = humantime::format_rfc3339_seconds(status.time)
+        .to_string()
+        .replace('T', " ")
+        .replace('Z', " UTC");
     html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="refresh" content=(REFRESH_SECONDS);
-                title {
-                    @if !status.problems.is_empty() { "(" (status.problems.len()) ") " }
-                    "splitkey status"
-                }
+                title { (status.get_verdict()) " · splitkey status" }
                 style { (PreEscaped(include_str!("page.css"))) }
+                script src="page.js" defer {}
+                noscript { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
             }
             body {
+                p #stale role="alert" {
+                    "Out of date: this origin has not answered since " (time) ". Open another origin's page."
+                }
                 header {
-                    h1 { "splitkey status" }
+                    h1 {
+                        @match region {
+                            Some(name) => { a href="./" { "splitkey status" } " / Region " (name) }
+                            None => "splitkey status",
+                        }
+                    }
                     p {
-                        (httpdate::fmt_http_date(std::time::SystemTime::now()))
-                        " · refreshes every " (REFRESH_SECONDS) " s · "
+                        time { (time) } " · refreshes every " (REFRESH_SECONDS) " s · "
+                        @if region.is_none() {
+                            @for id in ["origins", "regions", "edges"] { a href={ "#" (id) } { (id) } " · " }
+                        }
                         a href="metrics" { "metrics" }
                     }
                 }
-                @match region {
-                    Some(region) => (render_region(status, region)),
-                    None => (render_overview(status)),
-                }
-                p {
-                    "Cut and Handshake cover the last minute; a client's abort counts as a cut. "
-                    "Released is what the origins have let edges send since they started. "
-                    "Throughput, Hit ratio, Cached and an edge's Version are the edges' own claims."
+                main {
+                    (render_summary(status, region))
+                    @match region {
+                        Some(region) => (render_region(status, region)),
+                        None => (render_overview(status)),
+                    }
+                    p {
+                        "Requests, Refusals, Cut and Handshake cover the last minute; a client's abort counts as a cut. "
+                        "Released is what the origins have let edges send since they started. "
+                        "Demand is the part of an origin's capacity that its downloads need. "
+                        "Throughput, Hit ratio, Cached and an edge's Version are the edges' own claims."
+                    }
                 }
             }
         }
     }
 }
 
+fn render_summary(status: &SiteStatus, region: Option<&str>) -> Markup {
+    let get_class = |severity: Severity| format!("{severity:?}").to_lowercase();
+    let notes = status.list_notes();
+    html! {
+        section #summary {
+            h2 #verdict .(get_class(status.severity)) aria-live="polite" {
+                @if region.is_some() { "Whole site: " }
+                (status.get_verdict())
+            }
+            @for group in status.group_problems(region) {
+                div.group.(get_class(group.severity)) id=(format!("{:?}{:?}", group.kind, group.severity)) {
+                    ul { @for line in &group.lines { (render_problem_line(line)) } }
+                    p { (group.impact) }
+                    p { b { "What to do: " } (render_code_spans(group.action)) }
+                }
+            }
+            @if !notes.is_empty() {
+                div.notes { @for (label, text) in notes { p { b { (label) ": " } (text) } } }
+            }
+        }
+    }
+}
+
+fn render_problem_line(line: &ProblemLine) -> Markup {
+    html! {
+        li {
+            @for (index, (names, region)) in line.subjects.iter().enumerate() {
+                @if index > 0 { ", " }
+                @match region {
+                    Some(region) if names.is_empty() => b { (render_region_link(region)) },
+                    Some(region) => { b { (names) } " (" (render_region_link(region)) ")" }
+                    None => b { (names) },
+                }
+            }
+            @if line.omitted_count > 0 { " and " (line.omitted_count) " more" }
+            ": " (render_code_spans(line.message))
+        }
+    }
+}
+
+/// Renders the parts of `text` between backticks as code.
+fn render_code_spans(text: &str) -> Markup {
+    html! {
+        @for (index, part) in text.split('`').enumerate() {
+            @if index % 2 == 1 { code { (part) } } @else { (part) }
+        }
+    }
+}
+
+/// A valid region name needs no percent-encoding.
+fn render_region_link(name: &str) -> Markup {
+    html! { a href={ "?region=" (name) } { (name) } }
+}
+
 fn render_overview(status: &SiteStatus) -> Markup {
     let mut regions = Vec::from_iter(&status.regions);
     regions.sort_by_key(|region| std::cmp::Reverse(region.problem_count));
-    let mut edges = sort_edges(status.edges.iter());
+    let mut edges = sort_edges(status, |_| true);
     let is_abridged = edges.len() > MAX_OVERVIEW_EDGE_COUNT;
-    edges.retain(|edge| !is_abridged || find_edge_problem(edge).is_some());
+    edges.retain(|edge| !is_abridged || find_edge_problem(edge, status.time).is_some());
     let listed_edges = edges.iter().copied().take(MAX_OVERVIEW_EDGE_COUNT);
-    let edge_table = render_table(listed_edges.map(EdgeStatus::create_row));
     html! {
-        @if status.problems.is_empty() {
-            p.healthy { "No problems." }
-        } @else {
-            ul.problems {
-                @for (subjects, message) in status.summarize_problems() {
-                    li { b { (subjects) } ": " (message) }
-                }
-            }
-        }
-        dl {
+        dl.figures {
             @for figure in status.list_figures() {
                 div {
                     dt { (figure.label) }
@@ -98,47 +170,56 @@ fn render_overview(status: &SiteStatus) -> Markup {
                 }
             }
         }
-        h2 { "Last hour" }
-        (render_charts(&status.history))
-        @if !is_abridged {
-            h2 { "Edges" }
-            (edge_table)
-        } @else if !edges.is_empty() {
-            h2 {
-                "Edges with problems"
-                @if edges.len() > MAX_OVERVIEW_EDGE_COUNT {
-                    " (" (MAX_OVERVIEW_EDGE_COUNT) " of " (edges.len()) "; each region lists all of its own)"
+        section #history {
+            h2 { "Last hour (UTC)" }
+            @for notice in status.list_history_notices() { p { (notice) } }
+            (render_charts(status))
+        }
+        section #origins {
+            h2 { "Origins" }
+            (render_table(status.origins.iter().map(OriginStatus::create_row)))
+        }
+        section #regions {
+            h2 { "Regions" }
+            (render_table(regions.into_iter().map(RegionStatus::create_row)))
+        }
+        section #edges {
+            @if !is_abridged || !edges.is_empty() {
+                h2 {
+                    "Edges" @if is_abridged { " with problems" }
+                    @if edges.len() > MAX_OVERVIEW_EDGE_COUNT {
+                        " (" (MAX_OVERVIEW_EDGE_COUNT) " of " (edges.len()) "; each region lists all of its own)"
+                    }
                 }
+                (render_table(listed_edges.map(EdgeStatus::create_row)))
             }
-            (edge_table)
+            @if !status.revoked_edges.is_empty() {
+                p { "Revoked: " (format_names(status.revoked_edges.iter().map(String::as_str))) }
+            }
         }
-        @if !status.revoked_edges.is_empty() {
-            p { "Revoked: " (format_names(status.revoked_edges.iter().map(String::as_str))) }
-        }
-        h2 { "Regions" }
-        (render_table(regions.into_iter().map(RegionStatus::create_row)))
-        h2 { "Origins" }
-        (render_table(status.origins.iter().map(OriginStatus::create_row)))
     }
 }
 
 fn render_region(status: &SiteStatus, name: &str) -> Markup {
     let regions = status.regions.iter().filter(|region| region.name == name);
-    let edges = sort_edges(status.edges.iter().filter(|edge| edge.region == name));
+    let edges = sort_edges(status, |edge| edge.region == name);
     html! {
-        p { a href="./" { "Overview" } }
-        h2 { "Region " (name) }
-        (render_table(regions.map(RegionStatus::create_row)))
-        h2 { "Edges" }
-        (render_table(edges.into_iter().map(EdgeStatus::create_row)))
+        section #regions {
+            h2 { "Region" }
+            (render_table(regions.map(RegionStatus::create_row)))
+        }
+        section #edges {
+            h2 { "Edges" }
+            (render_table(edges.into_iter().map(EdgeStatus::create_row)))
+        }
     }
 }
 
-/// Puts the most serious problems first.
-fn sort_edges<'a>(edges: impl Iterator<Item = &'a EdgeStatus>) -> Vec<&'a EdgeStatus> {
-    let mut edges = Vec::from_iter(edges);
+/// Returns the edges that satisfy `condition`, the most serious problems first.
+fn sort_edges(status: &SiteStatus, condition: impl Fn(&&EdgeStatus) -> bool) -> Vec<&EdgeStatus> {
+    let mut edges = Vec::from_iter(status.edges.iter().filter(condition));
     edges.sort_by_cached_key(|edge| {
-        find_edge_problem(edge)
+        find_edge_problem(edge, status.time)
             .map(|(problem, _)| problem)
             .ok_or(())
     });
@@ -152,18 +233,19 @@ fn render_table(rows: impl Iterator<Item = Row>) -> Markup {
     };
     let headings = Vec::from_iter(first_row.iter().map(|(heading, _)| *heading));
     html! {
-        div.table {
+        div.table tabindex="0" {
             table {
                 thead { tr { @for heading in headings { th scope="col" { (heading) } } } }
                 tbody {
                     @for row in rows {
-                        tr {
+                        tr id={ (row[0].0) "-" (row[0].1.text) } {
                             @for (heading, cell) in row {
                                 @if heading == "Region" {
-                                    // A valid region name needs no percent-encoding.
-                                    td { a href={ "?region=" (cell.text) } { (cell.text) } }
+                                    td { (render_region_link(&cell.text)) }
+                                } @else if cell.is_problem {
+                                    td.problem { (cell.text) }
                                 } @else {
-                                    td.problem[cell.is_problem] { (cell.text) }
+                                    td { (cell.text) }
                                 }
                             }
                         }

@@ -5,6 +5,7 @@ use std::io::Write;
 use anyhow::ensure;
 use splitkey_admin_api::{
     status::{EdgeStatus, OriginStatus, RegionStatus, SiteStatus, collect_status},
+    summary::ProblemGroup,
     view::{Cell, Row},
 };
 
@@ -48,11 +49,11 @@ fn format_status(status: &SiteStatus) -> String {
             ]
         })
         .collect();
-    let problems = status.summarize_problems().into_iter();
-    let mut sections = vec![
-        String::from_iter(
-            problems.map(|(subjects, message)| format!("(!) {subjects}: {message}\n")),
-        ),
+    let notes = status.list_notes().into_iter();
+    let mut sections = vec![status.get_verdict() + ".\n"];
+    sections.extend(status.group_problems(None).iter().map(format_problem_group));
+    sections.extend([
+        String::from_iter(notes.map(|(label, text)| format!("{label}: {text}\n"))),
         format_table(&figures),
         format_rows(
             status
@@ -69,9 +70,29 @@ fn format_status(status: &SiteStatus) -> String {
                 .collect(),
         ),
         format_rows(status.edges.iter().map(EdgeStatus::create_row).collect()),
-    ];
+    ]);
     sections.retain(|section| !section.is_empty());
     sections.join("\n")
+}
+
+fn format_problem_group(group: &ProblemGroup) -> String {
+    let mut text = String::new();
+    for line in &group.lines {
+        let subjects = line.subjects.iter().map(|(names, region)| match region {
+            Some(region) if names.is_empty() => region.to_string(),
+            Some(region) => format!("{names} ({region})"),
+            None => names.clone(),
+        });
+        text += &format!("(!) {}", Vec::from_iter(subjects).join(", "));
+        if line.omitted_count > 0 {
+            text += &format!(" and {} more", line.omitted_count);
+        }
+        text += &format!(": {}\n", line.message);
+    }
+    format!(
+        "{text}    {}\n    What to do: {}\n",
+        group.impact, group.action
+    )
 }
 
 fn format_rows(rows: Vec<Row>) -> String {

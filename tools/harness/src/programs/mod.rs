@@ -6,6 +6,7 @@ mod conda;
 mod dnf;
 mod nginx;
 mod python;
+mod status_page;
 
 use std::fs;
 use std::io::{BufReader, Read, Write};
@@ -16,13 +17,14 @@ use std::process::Command;
 use crate::http::format_request;
 use anyhow::{Context, Result, ensure};
 pub use apt::{Apt, write_apt_repository};
-pub use chromium::render_page;
+pub use chromium::{Browser, render_page};
 pub use conda::{create_micromamba_command, write_conda_channel};
 pub use dnf::{Dnf, write_dnf_repository};
 pub use nginx::start_nginx;
 pub use python::{PythonInstaller, write_python_index};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+pub use status_page::check_status_page;
 
 use crate::client::read_head;
 use crate::{RunCommand, TIMEOUT};

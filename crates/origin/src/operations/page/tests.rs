@@ -1,10 +1,17 @@
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use splitkey_admin_api::{
     cuts::{CutCounts, NetworkHash},
     evidence::{Counts, DnsState, EdgeEvidence, EvidenceReport, HistoryPoint},
+    health::{CatchUpProgress, EdgeRefusals, HealthReport},
+    problems::ProblemKind,
     report::{CatalogSummary, EdgeStatistics, OriginReport, TrafficRates},
     status::{Reply, merge_replies},
 };
+use splitkey_catalog::{ClusterView, OriginMember};
 use splitkey_link::fleet::{self, EdgeLoad};
+use splitkey_store::BlobRef;
+use splitkey_tls::{CertificateSummary, KeyType};
 
 use super::*;
 
@@ -72,7 +79,33 @@ fn create_edge(index: u64) -> (fleet::EdgeStatus, EdgeStatistics, (String, EdgeE
     (heartbeat, statistics, (name, evidence))
 }
 
+fn get_test_time() -> SystemTime {
+    UNIX_EPOCH + Duration::from_mins(59)
+}
+
+fn create_endpoint(index: u64) -> Endpoint {
+    Endpoint {
+        name: format!("origin-{index}"),
+        address: format!("origin-{index}.example:7400"),
+    }
+}
+
 fn create_status(edge_count: u64) -> SiteStatus {
+    merge_replies(&create_replies(edge_count), get_test_time())
+}
+
+/// The first five origins are voters. With at most 7 edges, the site has no problem.
+fn create_replies(edge_count: u64) -> Vec<Reply> {
+    let cluster = ClusterView {
+        leader: Some("origin-0".into()),
+        members: Vec::from_iter((0..ORIGIN_COUNT).map(|index| OriginMember {
+            endpoint: create_endpoint(index),
+            node_id: index,
+            is_voter: index < 5,
+        })),
+        voter_sets: vec![(0..5).map(|index| create_endpoint(index).name).collect()],
+        ..ClusterView::default()
+    };
     let replies = (0..ORIGIN_COUNT).map(|index| {
         let (edges, edge_statistics, evidence) = (0..edge_count).map(create_edge).collect();
         let history = (0..60).map(|minute| HistoryPoint {
@@ -92,7 +125,7 @@ fn create_status(edge_count: u64) -> SiteStatus {
                 byte_count: 12 << 40,
                 revoked_edges: Vec::new(),
             }),
-            cluster: Default::default(),
+            cluster: cluster.clone(),
             rates: TrafficRates {
                 sent_bytes_per_second: 1e6,
                 delivered_bytes_per_second: 1.2e9,
@@ -102,10 +135,9 @@ fn create_status(edge_count: u64) -> SiteStatus {
             edge_statistics,
         };
         Reply {
-            origin: Endpoint {
-                name: format!("origin-{index}"),
-                address: format!("origin-{index}.example:7400"),
-            },
+            origin: create_endpoint(index),
+            health: Some(HealthReport::default()),
+            history: Default::default(),
             report: Ok(report),
             evidence: EvidenceReport {
                 edges: evidence,
@@ -113,7 +145,7 @@ fn create_status(edge_count: u64) -> SiteStatus {
             },
         }
     });
-    merge_replies(&Vec::from_iter(replies))
+    replies.collect()
 }
 
 #[test]
@@ -126,18 +158,12 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
         assert_eq!(in_dns_counts.sum::<usize>() as u64, edge_count / 100 * 95);
         assert_eq!(status.history[20].refusals_per_second, ORIGIN_COUNT as f64);
 
-        assert!(
-            status
-                .summarize_problems()
-                .iter()
-                .any(|(_, message)| message.starts_with("out of DNS"))
-        );
-
         let page = render_page(&status, None).into_string();
         // A failure's output can be opened in a browser.
         println!("{page}");
+        assert!(page.contains("out of DNS; above 90%"));
         assert!(page.len() < 60_000, "{} bytes", page.len());
-        let offsets = ["edge-107", "<dl>", "<svg", "<table>"].map(|text| page.find(text).unwrap());
+        let offsets = ["edge-107", "<dl ", "<svg", "<table>"].map(|text| page.find(text).unwrap());
         assert!(offsets.is_sorted());
         assert!(!page.contains("edge-12<") && !page.contains("NaN"));
 
@@ -153,4 +179,200 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
 fn unknown_region_stays_text() {
     let page = render_page(&create_status(1), Some("<script>")).into_string();
     assert!(page.contains("Region &lt;script&gt;"));
+}
+
+fn disconnect_origins(replies: &mut [Reply]) {
+    for reply in replies {
+        (reply.report, reply.health) = (Err("os error 111".into()), None);
+        reply.evidence = EvidenceReport::default();
+    }
+}
+
+fn update_health(replies: &mut [Reply], update: impl Fn(&mut HealthReport)) {
+    replies
+        .iter_mut()
+        .flat_map(|reply| &mut reply.health)
+        .for_each(update);
+}
+
+fn update_reports(replies: &mut [Reply], update: impl Fn(&mut OriginReport)) {
+    replies
+        .iter_mut()
+        .flat_map(|reply| &mut reply.report)
+        .for_each(update);
+}
+
+fn add_certificate(replies: &mut [Reply], remaining_days: u64) {
+    update_reports(replies, |report| {
+        report.certificates.push(CertificateSummary {
+            path: "site.pem".into(),
+            host_names: vec!["mirror.example".into()],
+            key_type: KeyType::Rsa,
+            expires_at: get_test_time() + Duration::from_hours(24 * remaining_days),
+        });
+    });
+}
+
+fn remove_blob(replies: &mut [Reply], paths: &[&str]) {
+    update_health(replies, |health| {
+        let blob = BlobRef::from_content(paths.concat().as_bytes());
+        let paths = paths.iter().map(ToString::to_string).collect();
+        health.unrepaired.paths.insert(blob, paths);
+        health.unrepaired.count += 1;
+    });
+}
+
+fn refuse_requests(replies: &mut [Reply], count_per_thousand: u64) {
+    update_health(replies, |health| {
+        health.recent_requests.requests = 1000;
+        health.recent_requests.refused_requests = count_per_thousand;
+    });
+}
+
+fn set_origin_share(replies: &mut [Reply], delivered_bytes_per_second: f64, share: f64) {
+    update_reports(replies, |report| {
+        report.rates = TrafficRates {
+            sent_bytes_per_second: share * delivered_bytes_per_second / ORIGIN_COUNT as f64,
+            delivered_bytes_per_second,
+        };
+    });
+}
+
+fn add_read_group(replies: &mut [Reply]) {
+    update_health(replies, |health| {
+        health.read_groups = [("eu".into(), vec!["origin-6".into(), "origin-7".into()])].into();
+    });
+}
+
+/// Applies `change` to a healthy site, and returns the page.
+#[track_caller]
+fn assert_problems(
+    expected_severity: Severity,
+    expected_kinds: &[ProblemKind],
+    change: impl Fn(&mut [Reply]),
+) -> String {
+    let mut replies = create_replies(4);
+    change(&mut replies);
+    let status = merge_replies(&replies, get_test_time());
+    let mut kinds = Vec::from_iter(status.problems.iter().map(|problem| problem.kind));
+    kinds.dedup();
+    assert_eq!(
+        (status.severity, &kinds[..]),
+        (expected_severity, expected_kinds)
+    );
+    let page = render_page(&status, None).into_string();
+    assert!(!kinds.is_empty() || !page.contains("problem\""), "{page}");
+    assert!(!page.contains("os error"), "{page}");
+    page
+}
+
+#[test]
+fn severity_follows_the_part_of_the_downloads_that_fails() {
+    use {ProblemKind::*, Severity::*};
+    assert_problems(Ok, &[], |replies| add_certificate(replies, 15));
+    assert_problems(Warning, &[CertificateExpires], |replies| {
+        add_certificate(replies, 13)
+    });
+    assert_problems(Outage, &[CertificateExpired], |replies| {
+        add_certificate(replies, 0)
+    });
+    assert_problems(Degraded, &[CertificateExpired], |replies| {
+        add_certificate(&mut replies[..1], 0);
+        add_certificate(&mut replies[1..], 90);
+    });
+    assert_problems(Ok, &[], |replies| refuse_requests(replies, 9));
+    assert_problems(Degraded, &[Refusals], |replies| {
+        refuse_requests(replies, 10)
+    });
+    assert_problems(Outage, &[Refusals], |replies| refuse_requests(replies, 900));
+    assert_problems(Ok, &[], |replies| set_origin_share(replies, 1e3, 421.0));
+    assert_problems(Warning, &[OriginShare], |replies| {
+        set_origin_share(replies, 1e6, 1.02)
+    });
+    // One edge's claim cannot make an outage of the site.
+    assert_problems(Degraded, &[RefusesConnections], |replies| {
+        let counts = EdgeRefusals {
+            by_origins: 1,
+            by_edge: u64::MAX,
+        };
+        update_health(replies, |health| {
+            health.edge_refusals = [("edge-1".into(), counts)].into()
+        });
+    });
+}
+
+#[test]
+fn file_is_lost_only_if_every_reachable_origin_lacks_it() {
+    use {ProblemKind::*, Severity::*};
+    let page = assert_problems(Degraded, &[LostFiles], |replies| {
+        remove_blob(replies, &["/<b>", "/copy"])
+    });
+    assert!(page.contains("lacks 2 files: /&lt;b&gt;, /copy"));
+    assert_problems(Warning, &[LostOldFiles], |replies| {
+        remove_blob(replies, &[])
+    });
+    assert_problems(Warning, &[MissingBlobs], |replies| {
+        remove_blob(&mut replies[..1], &["/a"]);
+        remove_blob(&mut replies[1..], &["/b"]);
+    });
+    assert_problems(Degraded, &[LostFiles, OriginFailed], |replies| {
+        disconnect_origins(&mut replies[7..]);
+        remove_blob(replies, &["/a"]);
+    });
+}
+
+#[test]
+fn origin_failures_are_judged_by_voters_read_groups_and_content() {
+    use {ProblemKind::*, Severity::*};
+    let page = assert_problems(Warning, &[OriginFailed], |replies| {
+        disconnect_origins(&mut replies[4..])
+    });
+    assert!(page.contains("The charts lack the traffic of origin-4, origin-5"));
+    assert_problems(Warning, &[NoRedundancy, OriginFailed], |replies| {
+        disconnect_origins(&mut replies[3..5])
+    });
+    assert_problems(Unknown, &[NoQuorum, OriginFailed], disconnect_origins);
+    assert_problems(Warning, &[PublishingBlocked, OriginFailed], |replies| {
+        add_read_group(replies);
+        disconnect_origins(&mut replies[6..]);
+    });
+    assert_problems(Degraded, &[NoQuorum, OriginFailed], |replies| {
+        add_read_group(replies);
+        disconnect_origins(&mut replies[..6]);
+        update_reports(replies, |report| report.catalog = Err("no majority".into()));
+    });
+    let page = assert_problems(Warning, &[NoRedundancy, CatchingUp], |replies| {
+        update_health(&mut replies[1..], |health| {
+            health.catch_up = Some(CatchUpProgress {
+                missing_blobs: 900,
+                missing_bytes: 3 << 40,
+                copied_bytes: 1 << 40,
+                remaining_seconds: Some(18_000),
+            });
+        });
+    });
+    assert!(page.contains("25% copied; 3.0 TiB in 900 files left, about 5 h"));
+}
+
+#[test]
+fn origins_of_the_previous_release_still_give_a_status() {
+    let page = assert_problems(Severity::Ok, &[], |replies| {
+        replies[6..]
+            .iter_mut()
+            .for_each(|reply| reply.health = None)
+    });
+    assert!(page.contains("refusals and missing files on origin-6, origin-7"));
+}
+
+#[test]
+fn quiet_minutes_do_not_scale_the_chart_of_the_origin_share() {
+    let mut status = create_status(4);
+    status.history[10].delivered_bytes_per_second = 19e3;
+    status.history[30].delivered_bytes_per_second = 1e6;
+    let page = render_page(&status, None).into_string();
+    let chart = page.split("<figure>").nth(4).unwrap();
+    assert!(
+        chart.contains("peak 800%") && chart.contains("<span>10%</span><span>5%</span>"),
+        "{chart}"
+    );
 }

@@ -19,7 +19,7 @@ use rustix::process::{Resource, getrlimit};
 use splitkey_admin_api::{
     credentials::ProbeQuorum,
     evidence::DnsState,
-    problems::{ProblemKind, find_edge_problem},
+    problems::{CERTIFICATE_WARNING_TIME, ProblemKind, find_edge_problem},
     status::{CertificateStatus, EdgeStatus, collect_status},
 };
 use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
@@ -38,7 +38,6 @@ use crate::{
 
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_EDGE_CHECKS: usize = 256;
-const CERTIFICATE_WARNING_TIME: Duration = Duration::from_hours(14 * 24);
 /// Links from 1,000 edges with 32 workers each, plus open blobs.
 const ORIGIN_DESCRIPTORS: u64 = 65_536;
 /// No node should run with fewer.
@@ -337,7 +336,7 @@ async fn check_edges(findings: &mut Findings, credentials: &Credentials, edges: 
         .collect()
         .await;
     for (edge, result) in edges.iter().zip(&results) {
-        match (result, find_edge_problem(edge)) {
+        match (result, find_edge_problem(edge, SystemTime::now())) {
             (_, Some((ProblemKind::CutsDownloads, message))) => {
                 // Without a failed test download, one aborting client can be the cause.
                 let is_certain = edge.dns_state == Some(DnsState::CutsDownloads)

@@ -1,0 +1,212 @@
+//! What in a site's status needs an operator's attention, what it means and what to do.
+
+mod edges;
+mod origins;
+mod site;
+
+use serde::Serialize;
+
+pub use self::{edges::find_edge_problem, origins::CERTIFICATE_WARNING_TIME};
+use crate::status::SiteStatus;
+
+/// From this ratio, refusals are a problem.
+const MIN_REFUSAL_RATIO: f64 = 0.01;
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Problem {
+    pub kind: ProblemKind,
+    pub severity: Severity,
+    /// The name of a node or a region, or `site`.
+    pub subject: String,
+    /// Set if the subject is an edge or a region.
+    pub region: Option<String>,
+    pub message: String,
+    /// What clients and publishers notice.
+    pub impact: &'static str,
+    pub action: &'static str,
+}
+
+impl Problem {
+    fn new(kind: ProblemKind, subject: &str, message: impl Into<String>) -> Self {
+        let (severity, impact, action) = kind.get_explanation();
+        Self {
+            kind,
+            severity,
+            subject: subject.into(),
+            region: None,
+            message: message.into(),
+            impact,
+            action,
+        }
+    }
+
+    fn with_region(self, region: &str) -> Self {
+        let region = Some(region.into());
+        Self { region, ..self }
+    }
+
+    fn with_severity_if(mut self, condition: bool, severity: Severity) -> Self {
+        if condition {
+            self.severity = severity;
+        }
+        self
+    }
+}
+
+/// The most serious first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    Unknown,
+    Outage,
+    Degraded,
+    Warning,
+    Ok,
+}
+
+/// Within a severity, causes precede their effects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    NoQuorum,
+    NoEdge,
+    CertificateExpired,
+    LostFiles,
+    NoEdgeInDns,
+    Refusals,
+    PublishingBlocked,
+    NoRedundancy,
+    OriginFailed,
+    RegionDown,
+    CertificateExpires,
+    LostOldFiles,
+    CatchingUp,
+    MissingBlobs,
+    CutsDownloads,
+    Down,
+    OutOfDns,
+    RefusesConnections,
+    MacFailures,
+    OriginShare,
+}
+
+impl ProblemKind {
+    /// Returns the default severity, the impact and the action.
+    fn get_explanation(self) -> (Severity, &'static str, &'static str) {
+        use Severity::{Degraded, Outage, Warning};
+        match self {
+            Self::NoQuorum => (
+                Outage,
+                "New requests are refused, and publishing is stopped.",
+                "Start or reconnect the missing origins. If they are lost, `splitkey origins list` says how to recover.",
+            ),
+            Self::NoEdge => (
+                Outage,
+                "Clients cannot connect. Publishing is not affected.",
+                "Start an edge. If one runs, `splitkey doctor` on its machine says why it reaches no origin.",
+            ),
+            Self::CertificateExpired => (
+                Degraded,
+                "Every client that gets an expired certificate rejects the connection.",
+                "Renew the certificate, and run `splitkey reload` on each origin.",
+            ),
+            Self::LostFiles => (
+                Degraded,
+                "Requests for these files get 503.",
+                "Start any origin that is down, or publish a directory that has the files.",
+            ),
+            Self::NoEdgeInDns => (
+                Degraded,
+                "Clients probably fail as the DNS servers' probes do.",
+                "Read each edge's error in a DNS server's /edges.json, and check that server's own network.",
+            ),
+            Self::Refusals => (
+                Degraded,
+                "These clients got 503, and their downloads fail unless they retry.",
+                "Look up the reason under Admission in the manual's http.md; it names the limit or the fault.",
+            ),
+            Self::PublishingBlocked => (
+                Warning,
+                "Publishes and takedowns fail. The other origins keep serving.",
+                "Start or reconnect one of these origins. If all are stopped, run `splitkey origins declare-stopped`.",
+            ),
+            Self::NoRedundancy => (
+                Warning,
+                "One more failure would stop the site.",
+                "Restore or add nodes before you stop, restart or upgrade another.",
+            ),
+            Self::OriginFailed => (
+                Warning,
+                "Such an origin takes no clients and no publishes; the others carry its load if they have a quorum.",
+                "Start the origin, or check its network. `splitkey doctor` prints the connection error.",
+            ),
+            Self::RegionDown => (
+                Warning,
+                "The region's clients can download only if DNS sends them to another region.",
+                "Start the region's edges, or `splitkey revoke` them if they are retired.",
+            ),
+            Self::CertificateExpires => (
+                Warning,
+                "From then on, clients will reject the connection.",
+                "Renew the certificate, and run `splitkey reload` on each origin.",
+            ),
+            Self::LostOldFiles => (
+                Warning,
+                "No current path is affected, but a rollback to those generations would lack them.",
+                "Start any origin that is down. Otherwise this ends when the generations expire.",
+            ),
+            Self::CatchingUp => (
+                Warning,
+                "Edges avoid the origin until it has every file, so the others carry its load.",
+                "Wait. If it makes no progress, check the origin's free disk space and its log.",
+            ),
+            Self::MissingBlobs => (
+                Warning,
+                "These files have one copy less, and this origin answers 503 for them.",
+                "Check the origin's free disk space and its log.",
+            ),
+            Self::CutsDownloads => (
+                Warning,
+                "Long downloads through the edge fail while DNS names it.",
+                "Have the edge's operator check its network, or `splitkey revoke` it.",
+            ),
+            Self::Down => (
+                Warning,
+                "Clients that DNS still sends to the edge must try another address.",
+                "Start the edge, or `splitkey revoke` it if it is retired.",
+            ),
+            Self::OutOfDns => (
+                Warning,
+                "Other edges carry the edge's load.",
+                "Read the edge's error in a DNS server's /edges.json.",
+            ),
+            Self::RefusesConnections => (
+                Degraded,
+                "These clients were disconnected before the handshake.",
+                "If the origins are up and refuse nothing, check the edge's CPU and `relay.max_connections`.",
+            ),
+            Self::MacFailures => (
+                Warning,
+                "Those downloads failed; no client accepted a wrong byte.",
+                "If the count grows, suspect the edge's hardware or tampering, and `splitkey revoke` it.",
+            ),
+            Self::OriginShare => (
+                Warning,
+                "If the origins' uplinks fill, requests are refused.",
+                "Expected while caches are cold. If it lasts, see `splitkey_origin_sent_bytes_total` by kind.",
+            ),
+        }
+    }
+}
+
+/// The most serious first. Problems with equal messages are adjacent.
+pub(crate) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
+    let mut problems = site::list_problems(status);
+    problems.extend(origins::list_problems(status));
+    problems.extend(edges::list_problems(status));
+    problems.sort_by_cached_key(|problem| {
+        let (message, region) = (problem.message.clone(), problem.region.clone());
+        (problem.severity, problem.kind, message, region)
+    });
+    problems
+}

@@ -1,0 +1,86 @@
+//! Problems of single origins.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+use super::{Problem, ProblemKind, Severity};
+use crate::{
+    format::{format_count, format_duration, format_progress, format_relative_time},
+    health::CatchUpProgress,
+    status::{OriginStatus, SiteStatus},
+};
+
+pub const CERTIFICATE_WARNING_TIME: Duration = Duration::from_hours(14 * 24);
+
+pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
+    let are_all_expired = (status.origins.iter())
+        .flat_map(|origin| &origin.certificates)
+        .all(|certificate| certificate.expires_at <= status.time);
+    let mut problems = Vec::new();
+    for origin in &status.origins {
+        let name = &origin.endpoint.name;
+        let fault = find_fault(origin, status);
+        problems.extend(fault.map(|(kind, message)| Problem::new(kind, name, message)));
+        for certificate in &origin.certificates {
+            let (kind, verb) = match certificate.expires_at {
+                time if time <= status.time => (ProblemKind::CertificateExpired, "expired"),
+                time if time < status.time + CERTIFICATE_WARNING_TIME => {
+                    (ProblemKind::CertificateExpires, "expires")
+                }
+                _ => continue,
+            };
+            let message = format!(
+                "the {} certificate for {} {verb} {}",
+                format!("{:?}", certificate.key_type).to_uppercase(),
+                certificate.host_names.join(", "),
+                format_relative_time(certificate.expires_at, status.time)
+            );
+            let problem = Problem::new(kind, name, message);
+            problems.push(problem.with_severity_if(are_all_expired, Severity::Outage));
+        }
+    }
+    problems
+}
+
+fn find_fault(origin: &OriginStatus, status: &SiteStatus) -> Option<(ProblemKind, String)> {
+    let lost_count = status.lost_files.blob_count as u64;
+    let unrepaired_count = origin.unrepaired_blobs.unwrap_or(0) as u64;
+    match (&origin.error, &origin.catch_up) {
+        (Some(cause), _) if origin.is_reachable() => {
+            Some((ProblemKind::OriginFailed, format!("has no quorum: {cause}")))
+        }
+        // A socket's error adds nothing, unlike the rejection of a credential.
+        (Some(cause), _) if cause.contains("(os error ") => {
+            Some((ProblemKind::OriginFailed, "cannot be reached".into()))
+        }
+        (Some(cause), _) => Some((
+            ProblemKind::OriginFailed,
+            format!("cannot be reached: {cause}"),
+        )),
+        // Blobs that every origin lacks are a problem of the site.
+        (_, Some(progress)) if lost_count == 0 || progress.missing_blobs > lost_count => {
+            Some((ProblemKind::CatchingUp, describe_catch_up(progress)))
+        }
+        _ => (unrepaired_count > lost_count).then(|| {
+            let count = format_count(unrepaired_count, "file");
+            let message = format!("has failed to copy {count} from the other origins");
+            (ProblemKind::MissingBlobs, message)
+        }),
+    }
+}
+
+fn describe_catch_up(progress: &CatchUpProgress) -> String {
+    if progress.missing_blobs == 0 {
+        return "is comparing its disk with the catalog".into();
+    }
+    let estimate = (progress.remaining_seconds.map(Duration::from_secs))
+        .map(|duration| format!(", about {}", format_duration(duration)));
+    format!(
+        "is catching up: {} copied; {} in {} left{}",
+        format_progress(progress),
+        ByteSize(progress.missing_bytes),
+        format_count(progress.missing_blobs, "file"),
+        estimate.unwrap_or_default()
+    )
+}
