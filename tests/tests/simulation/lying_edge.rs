@@ -742,3 +742,18 @@ fn pending_attaches_do_not_keep_an_expired_descriptor() -> Result<()> {
         Ok(())
     })
 }
+
+/// Without a connection, the descriptor's memory would be charged to no client prefix.
+#[test]
+fn client_that_causes_an_abort_leaves_no_descriptor() -> Result<()> {
+    run_seeds(1, |site, seed| {
+        let mut edge = LyingEdge::start_download(site, seed, AdmissionConfig::default())?;
+        edge.send_invalid_record(HOME)?;
+        edge.run_step(TICK)?;
+        assert_eq!(
+            (edge.connections[HOME].close_reason, edge.count_holders()),
+            (Some(CloseReason::Aborted), 0)
+        );
+        Ok(())
+    })
+}

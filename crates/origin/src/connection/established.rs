@@ -174,6 +174,10 @@ impl Established {
         };
         // An alert does not wait behind a response.
         if matches!(self.phase, Phase::Closing) || !self.transport.is_flushed() {
+            // The descriptor would outlive the connection, which charges it to the client's prefix.
+            if let Some(descriptor) = self.descriptor.take() {
+                descriptor.end_download();
+            }
             return abort("invalid_record");
         }
         count_error("invalid_record");
