@@ -57,3 +57,8 @@ download of an expired generation. The old process now writes its pins to a file
 process, because an edge that has every tag still needs content after it exits. Collection no longer stops during a drain.
 
 SIGTERM never ended a sole origin with traffic, since edges kept sending it clients. A drain now refuses connections after 2 s.
+
+Three restarts begun together all passed the quorum check. A successor now announces its restart at its predecessor
+(`POST /origin/restart-intent`), and counts an origin with such an announcement as down. After a refusal it withdraws its own and waits for a random
+time, so that one proceeds. A lease in the catalog was the alternative: it needs a format change, and a release that a crashed successor cannot send.
+An origin whose predecessor is 0.2.0 cannot announce, so that one upgrade must still go one origin at a time.

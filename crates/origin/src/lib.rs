@@ -15,4 +15,5 @@ mod metrics;
 pub mod node;
 mod operations;
 pub mod relay;
+pub mod restart_intent;
 mod saved_pins;

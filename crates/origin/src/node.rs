@@ -27,6 +27,7 @@ use crate::{
     lease::LeaseFile,
     operations::{self, Archive, Reporter, Revocations},
     relay::{self, Relay},
+    restart_intent,
     saved_pins::SavedPins,
 };
 
@@ -188,6 +189,7 @@ impl OriginNode {
                 rpc::Client::new(credentials.clone()),
                 catalog.subscribe_cluster(),
             ))
+            .merge(restart_intent::create_routes())
             .merge(reporter.start()?)
             .merge(operations::create_routes(
                 catalog.clone(),

@@ -7,12 +7,32 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use splitkey_admin_api::report::GetReport;
 use splitkey_catalog::ClusterView;
 use splitkey_link::{Credentials, Endpoint, rpc};
+use splitkey_origin::restart_intent::ExchangeRestartIntent;
 use tokio::time::{Instant, sleep, timeout};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A view can be a moment behind the end of the previous origin's restart, or an election.
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Each delay is a random part of it, so that one of several simultaneous restarts proceeds.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// Outlasts a survey, which makes three requests in sequence.
+const INTENT_DURATION: Duration = REPORT_TIMEOUT.saturating_mul(4);
+
+/// Returns whether `origin` is about to restart. `duration` announces that it will within that time.
+async fn exchange_restart_intent(
+    client: &rpc::Client,
+    origin: &Endpoint,
+    duration: Option<Duration>,
+) -> anyhow::Result<bool> {
+    let call = client.invoke(ExchangeRestartIntent, origin, &duration);
+    match (timeout(REPORT_TIMEOUT, call).await)
+        .with_context(|| format!("no reply within {REPORT_TIMEOUT:?}"))?
+    {
+        // Release 0.2.0 lacks the route.
+        Err(rpc::Error::Status { status, .. }) if status == 404 => Ok(false),
+        result => Ok(result?),
+    }
+}
 
 /// Returns the view of an origin that has just passed a read barrier.
 async fn fetch_view(client: &rpc::Client, origin: &Endpoint) -> anyhow::Result<ClusterView> {
@@ -28,11 +48,24 @@ pub async fn check_quorum_without_self(
     credentials: &Credentials,
 ) -> anyhow::Result<()> {
     let deadline = Instant::now() + RETRY_PERIOD;
-    loop {
-        match survey_origins(origins, credentials).await {
-            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
-            result => return result,
+    let (client, own_name) = (
+        rpc::Client::new(credentials.clone()),
+        credentials.identity().name,
+    );
+    let announce_restart = async |duration| {
+        if let Some(predecessor) = origins.iter().find(|origin| origin.name == *own_name) {
+            // An origin that cannot reach its own address must still be able to restart.
+            let _ = exchange_restart_intent(&client, predecessor, Some(duration)).await;
         }
+    };
+    loop {
+        announce_restart(INTENT_DURATION).await;
+        let Err(error) = survey_origins(origins, credentials).await else {
+            return Ok(());
+        };
+        announce_restart(Duration::ZERO).await;
+        ensure!(Instant::now() < deadline, error);
+        sleep(MAX_RETRY_DELAY.mul_f64(rand::random())).await;
     }
 }
 
@@ -56,7 +89,11 @@ async fn survey_origins(origins: &[Endpoint], credentials: &Credentials) -> anyh
             let name = &member.endpoint.name;
             let configured = origins.iter().find(|origin| origin.name == *name);
             let check = async {
-                fetch_view(client, configured.unwrap_or(&member.endpoint)).await?;
+                let origin = configured.unwrap_or(&member.endpoint);
+                // In the other order, the two answers could come from before and after a handover.
+                let is_restarting = exchange_restart_intent(client, origin, None).await?;
+                ensure!(!is_restarting, "it is restarting too");
+                fetch_view(client, origin).await?;
                 ensure!(
                     member.is_voter || !is_voter(name),
                     "it has not regained its vote"

@@ -5,6 +5,7 @@ use std::{
     net::TcpListener,
     os::unix::{fs::MetadataExt, process::CommandExt},
     process::Command,
+    time::Instant,
 };
 
 use anyhow::Result;
@@ -28,6 +29,32 @@ fn restart_that_would_lose_the_quorum_is_refused() -> Result<()> {
     assert_eq!(cluster.get(0, "/file")?.get_text(), "content");
     dead_origin.restart()?;
     restart_in_place(&cluster, origin).map(drop)
+}
+
+#[test]
+fn simultaneous_restarts_keep_the_quorum() -> Result<()> {
+    let cluster = &Cluster::start(3, 1)?;
+    cluster.origins.iter().try_for_each(Node::restart)?;
+    let outputs: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(cluster.origins.iter().map(|origin| {
+            scope.spawn(move || Ok((send_command(cluster, "restart", origin)?, Instant::now())))
+        }));
+        let outputs = threads.into_iter().map(|thread| thread.join().unwrap());
+        outputs.collect::<Result<_>>()
+    })?;
+    let mut end_times = Vec::new();
+    for (output, end_time) in outputs {
+        if output.status.success() {
+            end_times.push(end_time);
+        } else {
+            assert_failure(output, "restart refused");
+        }
+    }
+    end_times.sort();
+    // A handover takes 2 s, so restarts that end less far apart have overlapped.
+    let is_sequential = (end_times.windows(2)).all(|pair| (pair[1] - pair[0]).as_secs() >= 1);
+    assert!(!end_times.is_empty() && is_sequential, "{end_times:?}");
+    Ok(())
 }
 
 #[test]
