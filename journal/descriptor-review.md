@@ -1,0 +1,75 @@
+# Review of descriptors, the upgrade from 0.2.0 and the changed tests
+
+Descriptors put a MAC key on every origin and let several origins tag one sequence number, so a fault there could break integrity or key
+isolation. A model that did not write the code reviewed it at f70198c, and the tests up to 076aa3b. **It found no way to get a second
+plaintext for a sequence number, and no key outside an origin's memory.** It found four faults in the bounds.
+
+## Each known mistake and its test
+
+Tests are in `tests/tests/simulation/{lying_edge,takeover}.rs`, `tests/tests/origin/descriptors.rs` and `crates/tagging`, unless a module is named.
+A star means that the mistake was put into the product behind an environment variable, and that the test then failed. All 11 such mutations were detected.
+
+| Mistake | Test |
+|---|---|
+| A resumed record starts at another byte offset | `no_claim_obtains_a_second_plaintext_for_a_sequence_number`* |
+| The descriptor omits a literal of a chunked or multipart body | The same*, and `short_and_multipart_ranges_of_an_image_survive_…` |
+| A holder accepts an unknown layout | `holder_declines_an_unknown_layout_version_…` |
+| Sequence numbers are not all fixed at sealing | `no_claim_obtains_…`*; new: `drain_seals_a_running_response_after_earlier_ones_…`* |
+| The home's credit check, timeout or lost link ends a moved download | `only_the_end_of_the_download_or_a_long_disuse_drops_a_descriptor`* |
+| The edge passes on duplicates from the previous origin | `downloads_survive_any_sequence_of_faults_that_leaves_a_holder`* |
+| An edge renews a descriptor for ever | `descriptor_that_an_edge_keeps_in_use_lasts_only_until_its_expiry`*; new: `pending_attaches_do_not_keep_an_expired_descriptor` |
+| A revoked edge*, another edge* or a holder without a quorum gets tags | `holder_tags_nothing_past_the_end_for_another_edge_or_without_a_barrier` |
+| A taken-down blob is taken over | `no_origin_takes_over_or_keeps_a_taken_down_file`* |
+| A restarted holder collects the blob | `restarted_holders_keep_a_removed_file_for_its_download` |
+| Repeats are free, or a claim earns a reserve | `repeated_attaches_are_charged_as_handshakes`*, `claims_of_an_attach_earn_no_lookahead_or_reserve` |
+| The byte count is no upper bound, or a false stall is logged | `successor_of_the_only_origin_takes_over_and_each_process_logs_its_part` |
+| A worker has links to few origins | `assignment::every_worker_links_to_the_nearest_origins_that_accept_connections`. Links follow the origins that accept; none opens for one download |
+| An alert or a pipelined request follows the sealing | `no_claim_obtains_…` and `drain_seals_…` |
+| `max_fragment_length` changes the records | `tls_options::max_fragment_length_selects_passthrough`: such a connection has no tagger |
+| A removed origin still gets descriptors | New: `removed_origin_gets_no_descriptor`*. `revoke` refuses an origin that is a member |
+| An edge calls the route for descriptors | `routes::every_route_that_an_edge_can_reach_…` |
+| A key reaches an edge, a disk or a log | `key_isolation::takeover_puts_the_server_mac_key_only_in_the_memory_of_origins`, now with the logs at their default level |
+| An ID is reused | None. IDs are random, and a table never replaces an entry |
+
+## Faults found
+
+The first four have tests that failed before their fixes.
+
+| Fault | Fix |
+|---|---|
+| An attach counted as a use while it waited for its barrier, so overlapping attaches kept an expired descriptor, and its blob, for ever | An expired descriptor is neither found nor renewed |
+| A client's invalid record aborted the connection and left its descriptor on every origin for 10 minutes, charged to nobody. With 512 ranges, about 2,300 of them fill an edge's share | That abort ends the descriptor |
+| Each edge could take a fifth of the free table, so 10 colluding edges left about what release day needs, and more left nothing | Each edge may always have 2 MiB. A greater divisor would only have raised the number of edges needed, and limited large ones |
+| An update held up to 4,096 descriptors of any size. One that outlasted its 30 s would be repeated for ever | 4 MiB per update |
+| Not fixed here: a range that is sealed after 5 s closes its connection without notice. Python's `http.client` then raises `RemoteDisconnected` at its next request | |
+| From the source only, not fixed here: one edge's claimed rates make an origin look full to all edges, which stops their optional moves. Probes get no descriptor, which is one more way to recognize them | |
+
+## Real clients
+
+`descriptors/real_clients.rs` pauses each download, kills all three origins in turn, and has no outage reserve. The threshold is 32 MiB and the
+file 48 MiB. curl, wget, aria2, urllib and Chromium finish on their first connection. apt gets no descriptor, and completes its pipeline by retrying.
+In one manual run, urllib read a chunked body of 1,060 MiB whose literal at 1 GiB came from a successor.
+
+## The upgrade from 0.2.0
+
+- **No divergence.** `experiments/descriptor-review/catalog-divergence.rs` applied 4,000 random logs of formats 1 and 2 to both releases' state machines:
+  1.2 million commands and 179,901 generations. Every outcome and every snapshot was identical. It draws no extension commands.
+- **Stored data.** In one run, three origins and an edge of 8e5b3ee were upgraded in place, with two 150 MiB downloads, and publishes, settings and
+  takedowns from both releases' commands. All 349 files verified. After every node was then killed, the edge needed no fill, and no file held the taken-down bytes.
+- In that run the first upgraded origin wrote a pack, which raised its blob store's format while the others still ran 0.2.0. Packs now wait for the catalog's format.
+- The deletion guard refuses a directory of 90 files that keeps none or one, but not one that keeps two or disappears. Those look like an ordinary clean-up.
+- Files and directories that became private were withdrawn, also behind symlinks, under `--immutable` and with `--delete-after`. `id_dsa`, `.htpasswd-old` and
+  `.htpasswd_admin` were not taken for secrets; they now are.
+
+## Tests that changed since 0.2.0
+
+The comparison was of each test function's text at both commits, and of the diffs of `tools/faults`, `tools/checker` and the mutations.
+
+| Change | Judgement |
+|---|---|
+| `change_of_root_counts_as_a_change_of_content` was deleted | Restored. Its condition now has the date of the earlier root's copy, since the current date rightly gives 304 |
+| `wasted_reserves_…` waits 2,400 s instead of 600 | Looser, with the product: the default budget is four times as large, so its refill rate is the same. An explicit budget refills four times as slowly |
+| The fault suite runs with `tagging.outage_reserve=5s` | Stricter for takeover, but no longer covers the default reserve |
+| The checker lets a listing's date advance with the settings, and accepts 200 for a dated listing during an upgrade | Looser, as the product's documented behaviour requires. Neither accepts stale content |
+| The fault suite skips rollbacks to an equal tree, and never removes origin-0 of a mixed cluster | `unchanged_publishes_make_no_generation_and_use_no_quota` covers the first |
+| Other tests of the cache, read-ahead and quotas were deleted | Each has a replacement for the new mechanism. Those of `concentrate_load` went with it |
