@@ -10,7 +10,7 @@ const MAX_REPORTED_COUNT: usize = 100;
 
 /// Access files of web servers, version control data, and credentials of common tools. Other names
 /// with a leading dot are published, because archives need `.well-known`, `.treeinfo` and `.disk`.
-const SECRET_NAMES: [&str; 23] = [
+const SECRET_NAMES: [&str; 24] = [
     ".aws",
     ".bash_history",
     ".bzr",
@@ -30,18 +30,20 @@ const SECRET_NAMES: [&str; 23] = [
     ".pypirc",
     ".ssh",
     ".svn",
+    "id_dsa",
     "id_ecdsa",
     "id_ed25519",
     "id_rsa",
     "rsyncd.secrets",
 ];
 
-/// A name with a leading dot also matches with a suffix, as in `.env.local` or `.htpasswd~`.
+/// A name with a leading dot also matches with a suffix, as in `.env.local` or `.htpasswd-old`.
 fn is_secret_name(name: &[u8]) -> bool {
     SECRET_NAMES
         .iter()
         .any(|secret| match name.strip_prefix(secret.as_bytes()) {
             Some([b'.' | b'~', ..]) => secret.starts_with('.'),
+            Some([b'-' | b'_', ..]) => secret.starts_with(".ht"),
             suffix => suffix == Some(&[]),
         })
 }
@@ -119,6 +121,28 @@ pub(super) fn report_confidential_paths(directories: &[SourceDirectory]) {
             eprintln!(
                 "warning: {count} paths were skipped because of their {remedy} publishes them, and \
                  --exclude hides this warning"
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn variants_of_access_files_are_secret() {
+        for (name, is_expected_secret) in [
+            (".htpasswd-old", true),
+            (".htpasswd_admin", true),
+            ("id_dsa", true),
+            ("id_dsa.pub", false),
+            (".git_archival.txt", false),
+        ] {
+            assert_eq!(
+                is_secret_name(name.as_bytes()),
+                is_expected_secret,
+                "{name}"
             );
         }
     }
