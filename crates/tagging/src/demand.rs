@@ -18,8 +18,6 @@ const SLOW_GROWTH_LENGTH: u64 = 16 << 20;
 const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
 const MIN_RESERVE: u64 = 512 << 10;
-/// How far ahead a range is tagged only because another waits behind it: the largest pipeline window.
-const MAX_EXTENSION: u64 = 64 << 20;
 
 /// A connection's age counts from the credit that reaches this length. A head can precede its content
 /// by seconds.
@@ -89,19 +87,6 @@ impl Demand {
             refill: self.refill + self.outage_reserve,
             shared_limit: self.shared_limit + self.outage_reserve,
             outage_reserve: 0,
-            ..self
-        }
-    }
-
-    /// Makes everything before `end` urgent, as far as the lookahead allows.
-    pub fn extend_to(self, end: u64) -> Self {
-        let end = end.min(self.limit).min(self.drained + MAX_EXTENSION);
-        Self {
-            urgent: self.urgent.max(end),
-            due: self.due.max(end),
-            deferrable: self.deferrable.max(end),
-            refill: self.refill.max(end),
-            shared_limit: self.shared_limit.max(end),
             ..self
         }
     }

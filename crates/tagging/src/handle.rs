@@ -330,13 +330,6 @@ impl TagHandle {
         );
     }
 
-    /// Call it after pushing a blob range behind one that has not been emitted in full.
-    pub fn update_demand(&mut self, id: StreamId, now: Instant) {
-        if let Some(stream) = find_stream(&mut self.links, id) {
-            self.needs_messages |= stream.update_demand(&self.tagging.shared, now);
-        }
-    }
-
     fn push_output(&mut self, id: StreamId, output: Output) {
         if let Some(stream) = find_stream(&mut self.links, id) {
             stream.push_output(output);

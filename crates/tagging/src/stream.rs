@@ -362,15 +362,7 @@ impl Stream {
     /// Returns the demand for `range`, which starts at the current position.
     fn get_range_demand(&self, range: &Range<u64>, shared: &TaggingState) -> Demand {
         let demand = get_demand(&self.meter, &self.permit, shared);
-        let demand = demand.convert_to_offsets(self.position, range.start);
-        // The edge learns of the next range, and starts its fill, only after this one's last tag.
-        let is_followed = (self.outputs.iter())
-            .any(|output| matches!(output, Output::Blob { is_started, .. } if !is_started));
-        if is_followed {
-            demand.extend_to(range.end)
-        } else {
-            demand
-        }
+        demand.convert_to_offsets(self.position, range.start)
     }
 
     fn schedule_range(&mut self, blob: BlobRef, range: Range<u64>, context: Context<'_>) {
@@ -415,11 +407,6 @@ impl Stream {
             .pop_front_if(|(end, _)| *end <= drained)
             .is_some()
         {}
-        self.update_demand(shared, now)
-    }
-
-    /// Returns the same as [`Self::handle_credit`].
-    pub fn update_demand(&mut self, shared: &TaggingState, now: Instant) -> bool {
         let State::Scheduled(scheduled) = &self.state else {
             return false;
         };

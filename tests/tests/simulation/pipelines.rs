@@ -20,11 +20,12 @@ fn fast_client_has_every_queued_response_filled_while_the_first_one_waits() -> R
 
         world.misses.is_stalled.set(true);
         world.misses.prefetch_count.set(0);
-        for file_index in [LARGE_FILE, SMALL_FILE, LARGE_FILE, MEDIUM_FILE, SMALL_FILE] {
+        // These exceed the least window.
+        for file_index in [MEDIUM_FILE; 9] {
             world.clients[0].add_request(Request::for_file(file_index));
         }
-        world.run_until("the four later fills have started", SECOND / 2, |world| {
-            world.misses.prefetch_count.get() == 4
+        world.run_until("the eight later fills have started", SECOND / 2, |world| {
+            world.misses.prefetch_count.get() == 8
         })?;
         world.misses.is_stalled.set(false);
         world.run_until("every file has arrived", 5 * SECOND, |world| {

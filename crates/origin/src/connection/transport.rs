@@ -193,12 +193,6 @@ impl Transport {
             .environment
             .handle
             .push_blob_range(stream, pin, offset, length);
-        if self.output.range_ends.len() > 1 {
-            context
-                .environment
-                .handle
-                .update_demand(stream, context.now);
-        }
     }
 
     pub(super) fn write_alert(&mut self, alert: Alert, context: &mut Context) {
