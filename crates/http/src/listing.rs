@@ -71,8 +71,8 @@ impl ListingBody {
         (self.cursor, self.length, self.is_measured) = (Cursor::Start, length, true);
     }
 
+    /// Returns the length that has been measured so far.
     pub fn get_length(&self) -> u64 {
-        assert!(self.is_measured, "the listing has not been measured");
         self.length
     }
 

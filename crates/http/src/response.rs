@@ -24,7 +24,7 @@ pub enum Body {
 }
 
 impl Body {
-    /// A listing must have been measured.
+    /// For a listing whose measurement has not ended, this is a lower bound.
     pub fn get_length(&self) -> u64 {
         match self {
             Self::None => 0,
@@ -101,6 +101,12 @@ impl Response {
 
     /// Returns the head and the body to send. A text body is appended to the head.
     pub(super) fn finish(mut self, request: &Request, date: &str) -> (Vec<u8>, Body) {
+        // A caller that must not block measures a listing beforehand, a slice at a time.
+        while let Body::Listing(listing) = &mut self.body
+            && !listing.is_measured()
+        {
+            listing.measure_slice();
+        }
         let cache_control = std::mem::take(&mut self.cache_control);
         self.add_field("Cache-Control", &[cache_control.as_bytes()]);
         self.add_field("Date", &[date.as_bytes()]);

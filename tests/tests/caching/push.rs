@@ -1,7 +1,9 @@
 //! Small blobs that origins send with their tags.
 
 use anyhow::Result;
-use splitkey_harness::{Cluster, ClusterOptions, Content, Mode, identify_version};
+use splitkey_harness::{
+    Cluster, ClusterOptions, Content, Mode, http::format_request, identify_version,
+};
 
 const FILE_COUNT: usize = 40;
 const FILE_SIZES: [usize; 4] = [1000, 65_537, 300_000, 1 << 20];
@@ -72,5 +74,32 @@ fn nothing_is_pushed_for_heads_and_ranges_or_beyond_the_uplinks_burst() -> Resul
     assert_eq!(client.get("/8", &[("Range", "bytes=0-9")])?.status, 206);
     assert_eq!(client.get("/3", &[])?.body.len(), 1 << 20);
     assert_eq!(cluster.read_metrics()?.sum(PUSHED_BYTES), 1000.0);
+    Ok(())
+}
+
+#[test]
+fn every_kind_of_request_may_follow_a_pushed_blob_in_a_pipeline() -> Result<()> {
+    let (cluster, _) = start_cluster(ClusterOptions::new(1, 1))?;
+    let requests = [
+        ("GET", "/0", None, 200),
+        ("GET", "/", None, 200),
+        ("GET", "/absent", None, 404),
+        ("GET", "/0", None, 200),
+        ("GET", "/1", Some(("Range", "bytes=0-9,60000-")), 206),
+        ("GET", "/4", Some(("Range", "bytes=5000-")), 416),
+        ("GET", "/8", Some(("If-None-Match", "*")), 304),
+        ("GET", "/2", None, 200),
+        ("DELETE", "/12", None, 405),
+    ];
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    client.send_bytes(String::from_iter(requests.map(
+        |(method, path, header, _)| {
+            format_request(method, path, &cluster.hostname, header.as_slice())
+        },
+    )))?;
+    for (_, path, _, expected_status) in requests {
+        assert_eq!(client.read_response()?.status, expected_status, "{path}");
+    }
+    assert_eq!(cluster.read_metrics()?.sum(PUSHED_BYTES), 301_000.0);
     Ok(())
 }
