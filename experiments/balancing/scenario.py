@@ -66,7 +66,7 @@ def run_scenario(directory, processes):
             ["curl", "-fsSo", "/dev/null", "--cacert", cluster["ca_certificate"], url],
             check=True,
         )
-    options = f"--clients {download_count} --downloads {download_count} --ramp 20s --duration 90s --drain 0s --mix image --modes sha1,sha256 --random-offsets --slow 1 --slow-rate 1250kB --slow-spread 0.5 --retries 8 --rate 100 --rate-mix package --threads 14"
+    options = f"--clients {download_count} --downloads {download_count} --ramp 20s --duration 90s --drain 0s --mix image --modes sha1,sha256 --random-offsets --slow 1 --slow-rate 1250kB --slow-spread 0.5 --retries 8 --rate 100 --rate-mix package --threads 14 --history {directory}/history"
     command = [
         load_generator,
         "run",
@@ -102,6 +102,20 @@ def run_scenario(directory, processes):
             ]
             processes.append(subprocess.Popen(command, stdout=log, stderr=log))
     load.wait()
+    entries = [json.loads(line) for line in (directory / "history").open()]
+    # A stall that began before the first byte is a wait after a refusal.
+    stalled = [
+        entry
+        for entry in entries
+        if entry["body_time"] and entry.get("stall", [0])[0] >= entry["body_time"]
+    ]
+    stalls = [(entry["stall"][1] - entry["stall"][0]) / 1e6 for entry in stalled]
+    refused_count = sum(
+        entry.get("status") == 503 and "image" not in entry["path"] for entry in entries
+    )
+    print(
+        f"stalls over 2 s: {sum(stall > 2 for stall in stalls)}, longest {max(stalls, default=0):.1f} s; refused packages: {refused_count}"
+    )
 
 
 with tempfile.TemporaryDirectory() as path:

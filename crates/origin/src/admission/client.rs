@@ -168,23 +168,19 @@ impl ClientShare {
         Ok(ConnectionPermit(self))
     }
 
-    /// Returns the seconds of the response's `Retry-After`. They are random, so that clients do not
-    /// return together, and grow until refused downloads return no faster than their budget refills.
-    pub fn charge_refusal(&self, refusal: Refusal, now: Instant) -> u32 {
-        let used_fraction = (refusal == Refusal::TagWork).then(|| {
-            self.update_ledger(|ledger| {
-                let fraction = ledger.budgets[Resource::TagRefusals]
-                    .advance_to(now)
-                    .get_used_fraction();
-                // Requests on open connections must not use up the other clients' shares.
-                if ledger.check_costs(&[TAG_REFUSAL_COST]).is_ok() {
-                    ledger.charge(Resource::TagRefusals, TAG_REFUSAL_COST.1);
-                }
-                fraction
-            })
-        });
-        let added_seconds = (used_fraction.unwrap_or(0.0) * MAX_ADDED_RETRY_SECONDS) as u32;
-        rand::random_range(1 + added_seconds / 2..=5 + added_seconds)
+    /// Counts a refused long download, and returns the seconds to add to its `Retry-After`. They grow
+    /// until such clients return no faster than the budget refills.
+    pub fn charge_refusal(&self, now: Instant) -> u32 {
+        self.update_ledger(|ledger| {
+            let used_fraction = ledger.budgets[Resource::TagRefusals]
+                .advance_to(now)
+                .get_used_fraction();
+            // Requests on open connections must not use up the other clients' shares.
+            if ledger.check_costs(&[TAG_REFUSAL_COST]).is_ok() {
+                ledger.charge(Resource::TagRefusals, TAG_REFUSAL_COST.1);
+            }
+            (used_fraction * MAX_ADDED_RETRY_SECONDS) as u32
+        })
     }
 
     /// Returns an empty reservation of `resource`, which must be `Memory` or `UnreadResponses`.
@@ -289,10 +285,8 @@ mod tests {
         let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
         let get_client = |address: &str| edge.get_client_share(address.parse().unwrap());
         let (client, now) = (get_client("192.0.2.1"), Instant::now());
-        let delays =
-            Vec::from_iter((0..20_000).map(|_| client.charge_refusal(Refusal::TagWork, now)));
-        assert!(delays[0] <= 5 && (75..=180).contains(&delays[19_999]));
-        assert!(client.charge_refusal(Refusal::NoQuorum, now) <= 5);
+        let delays = Vec::from_iter((0..20_000).map(|_| client.charge_refusal(now)));
+        assert_eq!([delays[0], delays[19_999]], [0, 155]);
         assert_eq!(
             client.clone().admit_connection(now).err(),
             Some(Refusal::TagWork)

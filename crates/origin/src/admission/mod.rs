@@ -105,7 +105,7 @@ pub(crate) enum Resource {
     /// The part of `Memory` that queues responses for clients which have not shown that they read.
     UnreadResponses,
     Handshakes,
-    /// Responses with [`Refusal::TagWork`], whose handshakes take CPU time from admitted downloads.
+    /// Long downloads with [`Refusal::TagWork`], whose handshakes take CPU time from admitted downloads.
     TagRefusals,
     /// Running out of it shortens outage reserves, and refuses nothing.
     OutageReserve,

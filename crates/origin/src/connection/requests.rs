@@ -21,7 +21,7 @@ use super::{
     transport::Alert,
     unread::{HEAD_COST, estimate_cost},
 };
-use crate::admission::{BodyPermit, ClientShare, Queue, Refusal, Stage, Work};
+use crate::admission::{BodyPermit, Queue, Refusal, Stage, Work};
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;
@@ -110,7 +110,7 @@ impl Established {
                 request.keep_alive = false;
             }
             let Some(state) = state else {
-                let response = refuse(Refusal::NoQuorum, &self.client, context);
+                let response = refuse(Refusal::NoQuorum, 0, context);
                 self.start_response(&request, response, None, context);
                 offset += request.length;
                 if self.can_start_response(context) {
@@ -162,7 +162,7 @@ impl Established {
         if let Body::Listing(listing) = &mut response.body
             && let Err(refusal) = self.measure_listing(listing, context)
         {
-            response = refuse(refusal, &self.client, context);
+            response = refuse(refusal, 0, context);
         }
         // The request stays in the input until its response starts, and a listing needs no lookup.
         let input = mem::take(&mut self.requests.bytes);
@@ -249,7 +249,10 @@ impl Established {
                         .peer
                         .controller
                         .is_over_limit(Queue::Uplink, Stage::LaterRequest);
-                response = refuse(refusal, &self.client, context);
+                let is_charged = refusal == Refusal::TagWork
+                    && response.body.get_length() > LONG_DOWNLOAD_LENGTH;
+                let added_seconds = is_charged.then(|| self.client.charge_refusal(context.now));
+                response = refuse(refusal, added_seconds.unwrap_or(0), context);
                 self.start_response(&request, response, None, context);
             }
         }
@@ -466,10 +469,11 @@ fn get_deferral_timeout(refusal: Refusal) -> Duration {
     })
 }
 
-fn refuse(refusal: Refusal, client: &ClientShare, context: &Context) -> Response {
+/// `Retry-After` is random, so that refused clients do not return together.
+fn refuse(refusal: Refusal, added_seconds: u32, context: &Context) -> Response {
     context.peer.count_refusal(refusal);
     Response::with_refusal(
         refusal.as_str(),
-        client.charge_refusal(refusal, context.now),
+        rand::random_range(1 + added_seconds / 2..=5 + added_seconds),
     )
 }

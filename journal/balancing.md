@@ -1,0 +1,68 @@
+# Moving downloads, and balancing origins by committed demand
+
+## Problem
+
+With 200,000 downloads at 10 Mbit/s, release 0.2.0 gave the first origin by name twice the connections of others, because every edge worker linked to it.
+The load that edges saw was CPU time, which optional work on reserves fills. One origin gave 3,316 refusals while others built reserves, and its death cut 35,800 downloads.
+
+## Decisions
+
+**The edge decides every move.** The first sketch had a `Release` frame, by which an origin asks the edge to move a download. An overloaded origin does not know which
+others an edge reaches, and `Status` already says that one is draining. So the frame was never built.
+
+**A flag in the ping negotiates the version.** A second ALPN identifier does not work: 0.2.0 accepts a link only if exactly one is offered.
+
+**Make before break.** The previous origin keeps sending until the next has accepted, and the edge skips duplicates by record index. A refused move costs nothing.
+
+**A full mesh up to 8 workers.** On 0.2.0, a full mesh gave each of 8 origins 247 to 255 of 2,000 connections, and the partial one gave the first 450. Links on demand were
+not built or measured: they add two round trips to a takeover, and an edge cannot balance toward an origin whose demand it does not hear. Larger edges use overlapping
+windows, so that 1,000 edges of up to 32 workers take 8,000 descriptors of each equally near origin.
+
+**Distance counts for new connections, not for moves.** Tags arrive seconds early. Balancing only among equally near origins would also split them whenever the read barrier's latency does.
+
+**Capacity is tagged bytes over busy wall time.** Machines that gave a process 6.5 of 8 cores made CPU time useless. At saturation this estimate is the throughput. Its weakness:
+sharing and a warm cache make a busy origin more efficient, so a fresh one measured 5.5 GB/s where it later reached 17, and admits in stages.
+
+**A download counts with at most 25 Mbit/s.** Unpaced clients use any capacity, so without a limit a few of them would make an origin refuse everybody.
+
+**`TCP_RTO_MAX_MS` is gone.** Downloads attach on the replacement link. In the simulation, whose old links stay silent for twice each outage, two outages of 60 s, 55 s apart, stall nothing.
+The reserves of the old links stay charged, so `admission.outage_reserve_memory` went from 8 GiB (28,000 reserves) to 32.
+
+## The gain
+
+`demand_converges_without_oscillation_on_delayed_reports` has 200,000 downloads on 8 origins. Cells are the largest deviation from the mean utilization 30 s after an
+origin is added to six, and the moves until then; 28,600 are needed.
+
+| Part of the excess moved in a second | 600 workers, reports 1 s old | 600, 2 s, two origins nearer | 16,000, 5 s |
+|---|---|---|---|
+| 0.05 | 21%; 24,300 | 19%; 24,400 | 13%; 24,900 |
+| **0.15** | 3.0%; 29,500 | 2.5%; 29,300 | 3.5%; 41,500 |
+| 0.5 | 2.1%; 32,400 | 1.1%; 69,600 | Oscillates: 57%; 411,000 |
+
+## Processes
+
+`experiments/balancing/scenario.py SPLITKEY SPLITKEY_LOAD 4500 4GB faults`, without retries, on a 32-core guest without AVX-512: five origins of one core, 4,500 downloads at 10 Mbit/s
+and 100 packages a second. Two origins are killed 15 s apart, and one returns. Three runs:
+
+| | Runs |
+|---|---|
+| Refusals | 0, 0, 0 |
+| Longest stall | 0.74, 0.52, 0.27 s |
+| Requests that failed, of 13,440; 2,100 to 2,200 connections were on the killed origins | 6, 6, 7 |
+| Busiest origin over the mean utilization, 5 s after the second death | 3%, 1%, 1% |
+| The returned origin under the mean, 25 s after its start | 5%, 4%, 5% |
+
+The failed requests were not classified; packages in flight at a death fail. In the first run one origin had a slow core, and kept 432 downloads where the others had 900 to 1,100.
+
+## A congestion collapse
+
+On separate machines, with three origins of two cores and a demand of 45 GB/s, goodput fell to 6 GB/s and 6,581 admitted downloads stalled.
+
+| Cause | Change |
+|---|---|
+| 17,000 refused clients returned every 3 s. Their 1,800 handshakes a second on each origin preempted the tagging threads, so the measured capacity fell from 5.5 to 2.4 GB/s | Refusals have a budget of 150 a second, and `Retry-After` grows with its use. Past its share of that budget, a network gets no handshake |
+| 56,666 attempts to move late downloads between overloaded origins | A late download moves only to an origin below 0.88 |
+| The [scheduler](tag-scheduler.md) starved edges with many downloads | Fixed there |
+| In another run, a publish took CPU time for 80 s, and 4,300 images and 78 packages were refused although reserves were full | With 30 s of reserves, admission uses the recent peak capacity. Packages are not refused for the images' lateness |
+
+These were not measured one by one.
