@@ -54,6 +54,8 @@ impl SiteStatus {
         let in_dns_count = self.count_edges_in_dns();
         let requests = &self.recent_requests;
         let is_share_high = self.has_problem(ProblemKind::OriginShare);
+        let is_share_insignificant =
+            self.origin_share >= Some(ORIGIN_SHARE_LIMIT) && !is_share_high;
         let origin_count = self.origins.len();
         let up_origin_count = self
             .origins
@@ -140,8 +142,11 @@ impl SiteStatus {
             ),
             (
                 "Origin share",
-                create_checked_cell(format_ratio(self.origin_share), is_share_high),
-                match self.origin_share >= Some(ORIGIN_SHARE_LIMIT) && !is_share_high {
+                create_checked_cell(
+                    format_ratio(self.origin_share.filter(|_| !is_share_insignificant)),
+                    is_share_high,
+                ),
+                match is_share_insignificant {
                     true => "too little traffic to matter".into(),
                     false => format!("last minute; limit {}%", ORIGIN_SHARE_LIMIT * 100.0),
                 },

@@ -363,6 +363,7 @@ fn history_keeps_the_traffic_of_a_dead_origin() -> Result<()> {
     cluster.wait_for_status("the saved history has the cut", has_cut)?;
     let mut browser = Browser::start(&cluster.create_directory()?)?;
     let page = check_status_page(&mut browser, &get_page_url(&cluster, ""), "history")?;
+    assert!(!page.contains("down since"), "{page}");
     assert_contains(
         &page,
         &["The charts include what was last copied from origin-1, origin-2"],

@@ -177,7 +177,7 @@ impl ProblemKind {
             ),
             Self::OutOfDns => (
                 Warning,
-                "Other edges carry the edge's load.",
+                "DNS names other edges instead, as long as any passes its probes.",
                 "Read the edge's error in a DNS server's /edges.json.",
             ),
             Self::RefusesConnections => (
@@ -204,6 +204,11 @@ pub(crate) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
     let mut problems = site::list_problems(status);
     problems.extend(origins::list_problems(status));
     problems.extend(edges::list_problems(status));
+    // A restarted origin may take no heartbeats until it has a quorum, so these edges may be running.
+    if status.generation.is_none() && status.edges.iter().all(|edge| edge.state == "down") {
+        use ProblemKind::{Down, NoEdge, RegionDown};
+        problems.retain(|problem| !matches!(problem.kind, NoEdge | RegionDown | Down));
+    }
     problems.sort_by_cached_key(|problem| {
         let (message, region) = (problem.message.clone(), problem.region.clone());
         (problem.severity, problem.kind, message, region)

@@ -93,9 +93,7 @@ fn check_read_groups(status: &SiteStatus) -> impl Iterator<Item = Problem> {
 fn check_edges(status: &SiteStatus) -> Option<Problem> {
     let mut up_edges = status.edges.iter().filter(|edge| edge.state == "up");
     match (up_edges.next(), up_edges.next()) {
-        (None, _) if status.origins.iter().any(OriginStatus::is_reachable) => {
-            Some(create_problem(ProblemKind::NoEdge, "no edge is up"))
-        }
+        (None, _) => Some(create_problem(ProblemKind::NoEdge, "no edge is up")),
         (Some(edge), None) if status.edges.len() > 1 => Some(create_problem(
             ProblemKind::NoRedundancy,
             format!("cannot lose {}, the only edge that is up", edge.name),
