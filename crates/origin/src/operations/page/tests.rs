@@ -183,7 +183,7 @@ fn unknown_region_stays_text() {
 
 fn disconnect_origins(replies: &mut [Reply]) {
     for reply in replies {
-        (reply.report, reply.health) = (Err("os error 111".into()), None);
+        (reply.report, reply.health) = (Err("Connection refused (os error 111)".into()), None);
         reply.evidence = EvidenceReport::default();
     }
 }
