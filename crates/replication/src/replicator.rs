@@ -386,7 +386,11 @@ impl Replicator {
                 return;
             }
             let (exchange, peers) = (&self.0.exchange, self.list_peers());
-            if let Err(error) = exchange.download_blobs(&segmented, &peers, is_urgent).await {
+            let wait_until_silent = |peer| self.0.catalog.wait_until_silent(peer);
+            if let Err(error) = exchange
+                .download_blobs(&segmented, &peers, is_urgent, wait_until_silent)
+                .await
+            {
                 tracing::warn!("cannot store blobs: {error}");
                 return sleep(WRITE_RETRY_DELAY).await;
             }

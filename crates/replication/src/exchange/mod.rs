@@ -123,11 +123,13 @@ impl Exchange {
 
     /// Pulls `blobs` until each is complete or no peer can supply more of it, and commits the
     /// complete ones. A blob may be in only one call at a time, which must run to completion.
-    pub async fn download_blobs(
+    /// A peer is excluded once `wait_until_silent` returns for it.
+    pub async fn download_blobs<'a, Silence: Future<Output = ()>>(
         self: &Arc<Self>,
         blobs: &[BlobRef],
-        peers: &[Endpoint],
+        peers: &'a [Endpoint],
         is_urgent: bool,
+        wait_until_silent: impl Fn(&'a Endpoint) -> Silence,
     ) -> io::Result<()> {
         let (exchange, owned_blobs) = (self.clone(), blobs.to_vec());
         let incoming: Vec<_> = spawn_blocking(move || {
@@ -142,7 +144,11 @@ impl Exchange {
             (self.schedule.lock()).add_download(blob, presence, names, is_urgent);
         }
         let polls = async {
-            futures::future::join_all(peers.iter().map(|peer| self.poll_peer(peer, blobs))).await;
+            let mut polls = Vec::new();
+            for peer in peers {
+                polls.push(self.poll_peer_until(peer, blobs, wait_until_silent(peer)));
+            }
+            futures::future::join_all(polls).await;
             std::future::pending().await
         };
         let is_finished = || {
@@ -201,6 +207,23 @@ impl Exchange {
         }
     }
 
+    async fn poll_peer_until(
+        self: &Arc<Self>,
+        peer: &Endpoint,
+        blobs: &[BlobRef],
+        silence: impl Future<Output = ()>,
+    ) {
+        tokio::select! {
+            () = self.poll_peer(peer, blobs) => {}
+            () = silence => {}
+        }
+        self.update_schedule(|schedule| {
+            for &blob in blobs {
+                schedule.record_failure(&peer.name, blob);
+            }
+        });
+    }
+
     /// Follows what `peer` holds of `blobs`, and keeps its window full. Returns if it fails.
     async fn poll_peer(self: &Arc<Self>, peer: &Endpoint, blobs: &[BlobRef]) {
         let mut incomplete = blobs.to_vec();
@@ -209,11 +232,7 @@ impl Exchange {
                 let client = &self.control_client;
                 let request = client.invoke(GetAvailability, peer, &incomplete);
                 let Ok(Ok(reply)) = timeout(pack::STALL_TIMEOUT, request).await else {
-                    return self.update_schedule(|schedule| {
-                        for &blob in blobs {
-                            schedule.record_failure(&peer.name, blob);
-                        }
-                    });
+                    return;
                 };
                 self.update_schedule(|schedule| {
                     for (blob, availability) in
@@ -384,7 +403,7 @@ mod tests {
             hash: BlobHash([index as u8; 32]),
             size: SEGMENT_SIZE,
         });
-        let download = exchange.download_blobs(&blobs, &peers, false);
+        let download = exchange.download_blobs(&blobs, &peers, false, |_| std::future::pending());
         timeout(pack::STALL_TIMEOUT, download)
             .await
             .expect("the download ends")
