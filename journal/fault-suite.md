@@ -139,3 +139,5 @@ replaced settings, 121 resumed or validated copies of other content, and 4 of 4 
   to be measured got the header fields of the worker's latest settings instead of its own: 6 cases in 109,000 responses.
 - Without a shorter `tagging.outage_reserve`, the reserve covers the whole long file, and no takeover is needed.
 - The checker first rejected two intended changes: settings advance a listing's date, and a moved redirect answers 412 itself.
+- A pipeline of a cold file and a listing aborted origins. One run still passed, because a fault restarted that origin before its exit
+  was noticed. A run now also fails on a panic in any log.

@@ -119,7 +119,8 @@ impl<'a> Injector<'a> {
                 self.finish_upgrade()?;
             }
         }
-        self.wait_until_all_ready()
+        self.wait_until_all_ready()?;
+        self.machines.check_logs_for_panics()
     }
 
     fn run_round(&mut self, kinds: &[FaultKind]) -> Result<()> {

@@ -341,6 +341,17 @@ impl Machines {
         self.start_node(node)
     }
 
+    /// A panic may end only one task, or a process that a fault restarts before its exit is noticed.
+    pub fn check_logs_for_panics(&self) -> Result<()> {
+        for node in self.list_nodes() {
+            let log = fs::read_to_string(self.get_file_path(node, "restarted.log"))?;
+            if let Some(line) = log.lines().find(|line| line.contains("panicked at")) {
+                anyhow::bail!("{}: {line}", node.name);
+            }
+        }
+        Ok(())
+    }
+
     /// Steps the wall clock of a running node, within a second.
     pub fn set_clock_offset(&self, node: &Node, seconds: i64) -> Result<()> {
         let temporary_path = self.get_file_path(node, "clock.new");
