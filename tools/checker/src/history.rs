@@ -219,6 +219,8 @@ pub struct Response {
     /// The `Content-Range` of each part of a multipart body, as far as it arrived.
     pub part_ranges: Vec<String>,
     pub retry_after: Option<u64>,
+    /// The body of a 503, if all of it arrived.
+    pub refusal_message: Option<String>,
     pub location: Option<String>,
     /// See [`SettingsWrite::version`].
     pub settings_version: Option<u64>,

@@ -182,13 +182,18 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
             "the server issued a session ID or a ticket",
         );
     }
+    let max_retry_seconds = match &response.refusal_message {
+        Some(message) if !message.contains("(tag_work)") => 5,
+        _ => 180,
+    };
+    let has_valid_delay = (1..=max_retry_seconds).contains(&response.retry_after.unwrap_or(0));
     if response.status == 503
         && exchange.edge.is_some()
-        && !(matches!(response.retry_after, Some(1..=180)) && response.content_length > Some(0))
+        && !(has_valid_delay && response.content_length > Some(0))
     {
         add_violation(
             Guarantee::Refusals,
-            "expected a body and a Retry-After of 1 to 180",
+            "expected a body and a Retry-After of 1 to 5, or up to 180 for a lack of tag capacity",
         );
     }
     let is_immutable = model.is_immutable(&exchange.request.path);

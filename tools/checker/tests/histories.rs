@@ -432,6 +432,13 @@ fn revoked_edge_resumable_session_and_malformed_refusal_are_detected() {
     assert_violations([revocation, create_read(70, 1)], &[Revocation]);
     assert_violations([create_refusal(None)], &[Refusals]);
     assert_violations([create_refusal(Some(181))], &[Refusals]);
+    for (reason, expected) in [("uplink", &[Refusals][..]), ("tag_work", &[])] {
+        let refusal = create_edited_read(70, 1, |_, response| {
+            (response.status, response.retry_after) = (503, Some(6));
+            response.refusal_message = Some(format!("The request was refused ({reason})."));
+        });
+        assert_violations([refusal], expected);
+    }
     let resumable = create_edited_read(50, 1, |_, response| response.is_session_resumable = true);
     assert_violations([resumable], &[FreshSessions]);
 }

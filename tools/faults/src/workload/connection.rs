@@ -224,6 +224,9 @@ impl Connection {
             }
             std::thread::sleep(get_read_delay());
         }
+        if response.status == 503 {
+            response.refusal_message = Some(String::from_utf8_lossy(&text).into());
+        }
         if is_listing && response.status == 200 {
             response.body = Body::Listing(parse_listing(&String::from_utf8_lossy(&text)));
         }
