@@ -2,7 +2,7 @@
 
 Descriptors put a MAC key on every origin and let several origins tag one sequence number, so a fault there could break integrity or key
 isolation. A model that did not write the code reviewed it at f70198c, and the tests up to e310b89. **It found no way to get a second
-plaintext for a sequence number, and no key outside an origin's memory.** It found four faults in the bounds.
+plaintext for a sequence number, and no key outside an origin's memory.** It found five faults in the bounds.
 
 ## Each known mistake and its test
 
@@ -41,6 +41,7 @@ The first four have tests that failed before their fixes.
 | A client's invalid record aborted the connection and left its descriptor on every origin for 10 minutes, charged to nobody. With 512 ranges, about 2,300 of them fill an edge's share | That abort ends the descriptor |
 | Each edge could take a fifth of the free table, so 10 colluding edges left about what release day needs, and more left nothing | Each edge may always have 2 MiB. A greater divisor would only have raised the number of edges needed, and limited large ones |
 | An update held up to 4,096 descriptors of any size. One that outlasted its 30 s would be repeated for ever | 4 MiB per update |
+| A holder's first offer crossed the end of a download, and gave the descriptor back to its home for 10 minutes. A flaky test showed it | Origins remember ended IDs for 10 to 20 s |
 | A range that was sealed after 5 s closed its connection without notice. Python's `http.client` then raised `RemoteDisconnected` at its next request | Such a range now has `Connection: close` |
 | From the source: one edge's claimed rates made an origin look full to all edges, which stopped their optional moves | The demand that a link is told limits the other edges' claims |
 | From the source: probes get no descriptor, which is one more way to recognize them | None. An edge could already recognize them |
@@ -74,4 +75,5 @@ The comparison was of each test function's text at both commits, and of the diff
 | The checker accepted a `Retry-After` of 180 s instead of 5 for every 503 | Restored to 5 where the body names another reason than tag capacity |
 | The checker lets a listing's date advance with the settings, and accepts 200 for a dated listing during an upgrade | Looser, as the product's documented behaviour requires. Neither accepts stale content |
 | The fault suite skips rollbacks to an equal tree, and never removes origin-0 of a mixed cluster | `unchanged_publishes_make_no_generation_and_use_no_quota` covers the first |
+| `short_and_multipart_ranges_…` counted the descriptors of its reference downloads, and could kill an origin too early | It now first waits until those are gone, which is one more assertion |
 | Other tests of the cache, read-ahead and quotas were deleted | Each has a replacement for the new mechanism. Those of `concentrate_load` went with it |

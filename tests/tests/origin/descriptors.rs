@@ -96,13 +96,19 @@ fn short_and_multipart_ranges_of_an_image_survive_a_crash_of_each_origin_in_turn
         OFFSET + MIB,
         OFFSET + 5 * MIB
     );
-    let mut downloads = Vec::new();
+    let (mut cases, mut downloads) = (Vec::new(), Vec::new());
     for (mode, range) in [
         (Mode::Sha1, format!("bytes={OFFSET}-")),
         (Mode::Sha256, multipart_range),
     ] {
         let headers = [("Range", &*range)];
         let expected_body = cluster.connect(0, mode)?.get("/image", &headers)?.body;
+        cases.push((mode, range, expected_body));
+    }
+    // Those downloads may have had descriptors too.
+    wait_for_descriptors(&cluster.origins, 0)?;
+    for (mode, range, expected_body) in cases {
+        let headers = [("Range", &*range)];
         let mut client = cluster.connect(0, mode)?;
         client.send_request("GET", "/image", &headers)?;
         let head = client.read_head()?;

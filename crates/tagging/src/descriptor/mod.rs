@@ -294,6 +294,29 @@ mod tests {
     }
 
     #[test]
+    fn offer_that_crosses_the_end_of_a_download_does_not_restore_its_descriptor() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, now) = (BlobStore::open(directory.path()).unwrap(), Instant::now());
+        let tables = [(); 2].map(|()| DescriptorTable::new(store.clone()));
+        let mut senders = tables.each_ref().map(DescriptorTable::create_sender);
+        let mut send_updates = |index: usize| {
+            while let Some(update) = senders[index].create_update(now)
+                && senders[index].handle_reply(Some(tables[1 - index].apply_update(update, now)))
+            {
+            }
+        };
+        let descriptor = tables[0].add_descriptor(create_descriptor("edge", 0), now);
+        send_updates(0);
+        descriptor.end_download();
+        send_updates(1);
+        send_updates(0);
+        assert_eq!(
+            tables.each_ref().map(DescriptorTable::count_descriptors),
+            [0, 0]
+        );
+    }
+
+    #[test]
     fn receiver_gets_every_descriptor_after_lost_updates() {
         const COUNT: usize = 10_000;
         let directory = tempfile::tempdir().unwrap();

@@ -75,6 +75,8 @@ impl DescriptorTable {
             let idle_deadline = to_time(offer.idle_seconds).min(now + IDLE_TIMEOUT);
             if let Some(entry) = state.entries.get_mut(&offer.id) {
                 entry.idle_deadline = entry.idle_deadline.max(idle_deadline);
+            } else if state.has_ended(offer.id) {
+                continue;
             } else if let Some((descriptor, expires_at)) = descriptor {
                 let store = &self.0.store;
                 state.insert_descriptor(offer.id, descriptor, expires_at, idle_deadline, store);
@@ -83,7 +85,7 @@ impl DescriptorTable {
             }
         }
         for id in update.ended_ids {
-            state.remove_unused(id);
+            state.record_end(id);
         }
         UpdateReply {
             process_id: self.0.process_id,

@@ -1,7 +1,7 @@
 //! The descriptors that one origin process holds. They are never written to disk.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -56,6 +56,9 @@ pub(super) struct TableState {
     memory_by_edge: HashMap<Arc<str>, u64>,
     memory: u64,
     scanned_at: Option<Instant>,
+    /// The downloads that ended since the last scan, and in the interval before it. An offer can
+    /// cross the announcement of the end.
+    ended_ids: [HashSet<DescriptorId>; 2],
 }
 
 impl TableState {
@@ -92,8 +95,18 @@ impl TableState {
         })
     }
 
+    pub fn has_ended(&self, id: DescriptorId) -> bool {
+        self.ended_ids.iter().any(|ids| ids.contains(&id))
+    }
+
+    /// Returns the same as [`Self::remove_unused`].
+    pub fn record_end(&mut self, id: DescriptorId) -> bool {
+        self.ended_ids[0].insert(id);
+        self.remove_unused(id)
+    }
+
     /// Returns false if the descriptor is unknown or in use here.
-    pub fn remove_unused(&mut self, id: DescriptorId) -> bool {
+    fn remove_unused(&mut self, id: DescriptorId) -> bool {
         let is_unused = self
             .entries
             .get(&id)
@@ -213,6 +226,7 @@ impl DescriptorTable {
             return;
         }
         state.scanned_at = Some(now);
+        state.ended_ids[1] = std::mem::take(&mut state.ended_ids[0]);
         let (mut renewed_ids, mut expired_ids) = (Vec::new(), Vec::new());
         for (&id, entry) in &mut state.entries {
             if now >= entry.expires_at || entry.use_count == 0 && now >= entry.idle_deadline {
@@ -279,7 +293,7 @@ impl Drop for DescriptorUse {
         entry
             .expect("a descriptor in use stays in its table")
             .use_count -= 1;
-        if self.is_last && state.remove_unused(self.id) {
+        if self.is_last && state.record_end(self.id) {
             state.announce_change(Change::Ended(self.id));
         }
     }
