@@ -76,4 +76,5 @@ The comparison was of each test function's text at both commits, and of the diff
 | The checker lets a listing's date advance with the settings, and accepts 200 for a dated listing during an upgrade | Looser, as the product's documented behaviour requires. Neither accepts stale content |
 | The fault suite skips rollbacks to an equal tree, and never removes origin-0 of a mixed cluster | `unchanged_publishes_make_no_generation_and_use_no_quota` covers the first |
 | `short_and_multipart_ranges_…` counted the descriptors of its reference downloads, and could kill an origin too early | It now first waits until those are gone, which is one more assertion |
+| In one seed of `no_claim_obtains_…`, the home came to tag the whole response before its first tick, so no descriptor existed | The credit before the sealing is halved. The seeds, actions and assertions are the same |
 | Other tests of the cache, read-ahead and quotas were deleted | Each has a replacement for the new mechanism. Those of `concentrate_load` went with it |

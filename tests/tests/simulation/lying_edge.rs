@@ -534,7 +534,9 @@ fn no_claim_obtains_a_second_plaintext_for_a_sequence_number() -> Result<()> {
         };
         edge.send_request(LARGE_FILE, &[headers, &[("Connection", "close")]].concat())?;
         if edge.random.random() {
-            edge.send_full_credit(HOME)?;
+            // After a full credit, the home may tag the whole response and need no descriptor.
+            let drained = edge.connections[HOME].received_length / 2;
+            edge.send_frame(HOME, EdgeFrame::Credit { drained })?;
         }
         edge.run_step(TICK)?;
         // No action reaches this connection, so origin 2 keeps the descriptor even if another origin
