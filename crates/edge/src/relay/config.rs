@@ -33,7 +33,7 @@ pub struct RelayConfig {
     #[serde(with = "humantime_serde")]
     pub link_timeout: Duration,
     /// A busy worker handles its events at this interval, instead of waking for each. 1 ms saves
-    /// 13% of the CPU time on small files and nothing on others. It is off by default because it adds
+    /// 13 to 27% of the CPU time on small files and nothing on others. It is off by default because it adds
     /// up to twice its length to each round trip. Use it on an edge that is short of CPU and serves
     /// short connections. See journal/edge-efficiency.md.
     #[serde(with = "humantime_serde")]
