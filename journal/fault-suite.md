@@ -141,3 +141,32 @@ replaced settings, 121 resumed or validated copies of other content, and 4 of 4 
 - The checker first rejected two intended changes: settings advance a listing's date, and a moved redirect answers 412 itself.
 - A pipeline of a cold file and a listing aborted origins. One run still passed, because a fault restarted that origin before its exit
   was noticed. A run now also fails on a panic in any log.
+
+## Results of release 0.2.0
+
+Release builds of commit `ab4ebaa`. Each row is one run, and none was repeated.
+
+| Run | Origins | Faults | Responses checked | Confirmed writes | Violations |
+|---|---|---|---|---|---|
+| `run --faults 70 --clients 48`, seed 21 | 3 | Every kind twice | 206,888 | 695 | 0 |
+| The same, seed 22 | 5 | The same | 308,511 | 1,073 | 0 |
+| The same, seed 23 | 8 | The same | 333,103 | 975 | 0 |
+| The same with `--regions`, seed 25 | 8 | The same | 336,504 | 1,081 | 0 |
+| `record` for 235 s | 8 | 9 power losses, 6 partitions, 5 restarts in place | 160,564 | 147 | 0 |
+| The same | 8 in regions | The same | 304,288 | 110 | 0 |
+| The same | 3 | Those that hit its machines | 143,585 | 144 | 0 |
+| `record` during an upgrade from 0.1.0 | 5 | A partition, and a power loss of all origins while two were upgraded | 143,715 | 153 | 0 |
+| `record` after that upgrade | 5 | 2 power losses of all origins, a restart in place | 109,920 | 182 | 0 |
+
+`run` used one machine with 32 cores. For `record`, each origin and edge of a site had its own virtual machine. The first three of those
+sites had four locations, 30 to 70 ms apart. Power loss dropped unsynced writes, and hit single origins, a location, all origins and all edges.
+Partitions cut off one origin, two origins, a location (once in one direction only) and half of the locations. Origin share afterwards was 1.1 to 1.2%.
+
+The upgraded site had 1 GB of content from 0.1.0, and its five origins and three edges were restarted one by one. All 4,174 downloads of
+`splitkey-load` completed meanwhile, with 399 failed requests that it retried. The catalog reached format 2 when the last origin returned. Each of 312 paths kept
+its `ETag` and `Last-Modified`, which still gave 304 and 206, also after the tree was published again.
+
+`trees` ran 1,000 steps with seed 7, and with seed 8 across an upgrade, without a violation.
+
+Two changes to the edge's cache followed that commit. With both, at `08acd62`, three development-build runs on one machine (5 origins, 8 in regions,
+and 3 mixed with release 0.1.0) had 105 faults, 180,693 responses and no violation.

@@ -119,17 +119,19 @@ The loss is a trial's longest publish minus its median. The host's load average 
 | Before | 1.76 s | 1.95 s, 0.8 to 2.9 s, 3 of 8 | 2.1 s, 0.9 to 5.9 s, 4 of 8 |
 | Repeat the proposal at the next leader; keep connections open | 1.68 s | 1.45 s, 0.9 to 2.3 s, 1 of 8 | 2.25 s, 1.8 to 6.2 s, 5 of 8 |
 | Also exclude a silent origin from segment downloads | 1.65 s | Not measured | 1.5 s, 0.6 to 8.1 s, 4 of 21 |
+| The same again, six clusters at once | 1.7 s | 1.2 s, 0.4 to 2.7 s, 3 of 15 | 2.4 s, 1.0 to 7.0 s, 9 of 15 |
 
 - An origin used to wait half an election timeout after it had lost the leader, and then failed the request. The publisher probed for another origin and
   repeated the step. Every command may be repeated, so the origin now sends it to the next leader at once.
 - Each transfer probed its peer, and cancelled the probe when it ended, which closed a pooled connection. A new leader then began with handshakes. Probes are now
   shared and run to their end, and two idle connections are kept to every member. We expected two round trips from this and got 0.1 s, which is within the noise.
-- A trace of the publisher's requests explained losses of about 6 s, in 8 of 43 trials through the leader. The paused origin was the only holder of a blob. The others'
-  downloads waited 7 s for its keep-alive, and the repeated upload joined them. After the change 1 of 21 trials still lost 8 s; we have no trace of it.
+- A trace of the publisher's requests pointed to a cause of the losses over 4.5 s, in 8 of 43 trials through the leader. The repeated upload waited 5 s and then failed, because the voters
+  could not fetch its blobs. We inferred that it had joined their downloads from the paused origin, which last until its keep-alive fails. The first run after the change seemed to confirm
+  that, but the second did not: 5 of 36 trials in all still lost over 4.5 s. That gain is not established, and at least one cause remains. A store request that joins a failed download still fails without an attempt of its own.
 
 **The floor.** With round trip R, openraft gives up a heartbeat after one interval, so the interval is 1.2 R. The lease must outlast an interval and a round trip, and is 3 R.
 The random timeout must exceed the interval, and is 1.5 to 3 R; the first of four voters waits 1.8 R on average. Pre-vote, vote and the first commit take 3 R. That is 7.8 R, or
 1.4 s, and 1.6 s in the worst draw without a split vote. With no margin at all it would be 6 R, or 1.1 s, and any jitter would cause an election.
 
 A publisher whose own origin is paused needs 1.0 s to notice (up to 2.9 s if its probes wait for the election), and then repeats its step. The upload takes 1.5 to 3 s here, and
-longer for more content, so no timeout bounds that case. **The target of 2 s holds for the median, not for every publish.**
+longer for more content, so no timeout bounds that case. **The target of 2 s is met in the median and missed in the tail.**
