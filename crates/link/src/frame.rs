@@ -10,7 +10,7 @@ use std::{
 
 use bytes::{Buf, BufMut, TryGetError};
 use serde::{Deserialize, Serialize};
-use splitkey_store::{BlobHash, BlobRef};
+use splitkey_store::{BlobHash, BlobRef, RendezvousSeed};
 
 /// Chosen by the edge, strictly increasing on each link.
 pub type ConnectionId = u64;
@@ -216,6 +216,11 @@ pub enum OriginFrame<'a> {
     Blob(&'a [u8]),
     /// Version 2, link frame: this many bytes, which the edge ignores.
     Padding(usize),
+    /// Version 2, link frame: names the edge that has received a blob in a `Blob` frame.
+    Holder {
+        hash: BlobHash,
+        edge: RendezvousSeed,
+    },
     /// Version 2. The connection's later records, close_notify included, are those of descriptor
     /// `id` from index 0.
     Descriptor {
@@ -320,6 +325,11 @@ impl<'a> OriginFrame<'a> {
                     payload.put_slice(content);
                     0x90
                 }
+                Self::Holder { hash, edge } => {
+                    payload.put_slice(&hash.0);
+                    payload.put_u64(edge.0);
+                    0x92
+                }
                 Self::KeyGrant { key, tag_length } => {
                     payload.put_slice(key);
                     payload.put_u8(tag_length);
@@ -390,6 +400,10 @@ impl<'a> OriginFrame<'a> {
                 0x81 => Self::Raw(std::mem::take(payload)),
                 0x91 => Self::Padding(std::mem::take(payload).len()),
                 0x90 => Self::Blob(std::mem::take(payload)),
+                0x92 => Self::Holder {
+                    hash: BlobHash(*take_array(payload)?),
+                    edge: RendezvousSeed(payload.try_get_u64()?),
+                },
                 0x82 => Self::KeyGrant {
                     key: take_array(payload)?,
                     tag_length: payload.try_get_u8()?,

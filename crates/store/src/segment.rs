@@ -52,8 +52,8 @@ impl Segment {
 }
 
 /// A node's seed for rendezvous hashing. The node with the highest score owns a segment.
-#[derive(Clone, Copy, Debug)]
-pub struct RendezvousSeed(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RendezvousSeed(pub u64);
 
 impl RendezvousSeed {
     pub fn from_name(node_name: &str) -> Self {

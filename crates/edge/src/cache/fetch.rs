@@ -69,7 +69,6 @@ pub(super) struct FetchState {
     /// Oldest first.
     requests: Vec<OpenRequest>,
     is_marked: bool,
-    holder_name: Option<Arc<str>>,
 }
 
 impl FetchState {
@@ -97,7 +96,7 @@ pub struct Fetch {
     segment_id: u64,
     memory: Arc<MemoryTier>,
     pub(super) state: Mutex<FetchState>,
-    route_change: Notify,
+    mark_signal: Notify,
     /// Signals that the content has arrived with its tags, so the fill can stop.
     pub(super) push_signal: Notify,
 }
@@ -109,7 +108,7 @@ impl Fetch {
             segment_id: unit.segment().compute_id(),
             memory,
             state: Mutex::default(),
-            route_change: Notify::new(),
+            mark_signal: Notify::new(),
             push_signal: Notify::new(),
         })
     }
@@ -146,19 +145,12 @@ impl Fetch {
         self.state.lock().is_marked
     }
 
-    /// Returns the name of the edge that has received the segment with its tags, once.
-    pub fn take_holder_name(&self) -> Option<Arc<str>> {
-        self.state.lock().holder_name.take()
+    pub async fn wait_for_mark(&self) {
+        self.mark_signal.notified().await;
     }
 
-    pub fn set_holder_name(&self, name: Arc<str>) {
-        self.state.lock().holder_name = Some(name);
-        self.route_change.notify_one();
-    }
-
-    /// Returns when the fetch may have been marked or been given a holder.
-    pub async fn wait_for_route_change(&self) {
-        self.route_change.notified().await;
+    pub fn is_prefetch(&self) -> bool {
+        self.state.lock().get_priority() == Some(Priority::Prefetch)
     }
 
     pub(super) fn add_request(&self, request: ChunkRequest) -> Delivery {
@@ -173,7 +165,7 @@ impl Fetch {
             return delivery;
         }
         if request.is_marked && !std::mem::replace(&mut state.is_marked, true) {
-            self.route_change.notify_one();
+            self.mark_signal.notify_one();
         }
         if state.requests.len() == state.requests.capacity() {
             state.requests.retain(|request| !request.sender.is_closed());

@@ -3,7 +3,7 @@
 use std::{collections::hash_map::Entry, sync::Arc};
 
 use splitkey_link::fill::{FillUnit, Layout};
-use splitkey_store::{Proof, SEGMENT_SIZE, Segment};
+use splitkey_store::{BlobHash, Proof, RendezvousSeed, SEGMENT_SIZE, Segment};
 
 use super::{
     CHUNK_SIZE, Cache, Fetch,
@@ -64,16 +64,17 @@ impl Cache {
         }
     }
 
+    /// Records which edge has received a blob with its tags, for a miss that may follow.
+    pub fn record_holder(&self, hash: BlobHash, edge: RendezvousSeed) {
+        self.0.source.record_holder(hash, edge);
+    }
+
     pub(super) fn peek_chunk(&self, request: ChunkRequest) -> Option<Arc<Chunk>> {
         (request.list_keys()).find_map(|key| self.0.memory.peek_chunk(&key))
     }
 
     /// Joins or starts the fetch of a chunk. Returns `None` if the chunk is in memory.
-    pub(super) fn request_chunk(
-        &self,
-        request: ChunkRequest,
-        holder_name: Option<Arc<str>>,
-    ) -> Option<Delivery> {
+    pub(super) fn request_chunk(&self, request: ChunkRequest) -> Option<Delivery> {
         let whole = FillUnit::from(request.unit.segment());
         let mut fetches = self.0.fetches.lock();
         if self.peek_chunk(request).is_some() {
@@ -88,16 +89,13 @@ impl Cache {
         let fetch = entry.or_insert_with_key(create_fetch).clone();
         let delivery = fetch.add_request(request);
         drop(fetches);
-        if let Some(name) = holder_name {
-            fetch.set_holder_name(name);
-        }
         if is_new && !uses_excerpt && self.0.disk.may_contain(fetch.segment_id()) {
             let cache = self.clone();
             (self.0.runtime).spawn_blocking(move || cache.read_from_disk(fetch));
         } else {
             let is_raised = |stage| matches!(stage, Stage::Queued(old) if request.priority < old);
             if is_new || is_raised(fetch.state.lock().stage) {
-                self.enqueue_fill(fetch, request.priority);
+                self.enqueue_fill(fetch);
             }
         }
         Some(delivery)
@@ -125,7 +123,7 @@ impl Cache {
             };
             let chunk = (self.0.disk).read_chunk((segment, fetch.segment_id()), index, true);
             let Some((data, proof)) = chunk else {
-                return self.enqueue_fill(fetch, Priority::Prefetch);
+                return self.enqueue_fill(fetch);
             };
             let start = segment.range().start + index as u64 * CHUNK_SIZE;
             fetch.publish_chunk(start, data, &proof, Provenance::Disk);
@@ -144,13 +142,13 @@ impl Cache {
         state.stage != Stage::Dequeued
     }
 
-    /// Queues the fill at the priority of its most urgent request, and at least at `min_priority`.
-    fn enqueue_fill(&self, fetch: Arc<Fetch>, min_priority: Priority) {
+    /// Queues the fill at the priority of its most urgent request.
+    fn enqueue_fill(&self, fetch: Arc<Fetch>) {
         let mut state = fetch.state.lock();
         if state.stage == Stage::Dequeued {
             return;
         }
-        let priority = state.get_priority().unwrap_or(min_priority);
+        let priority = state.get_priority().unwrap_or(Priority::Waiter);
         state.stage = Stage::Queued(priority);
         drop(state);
         let (hop, size) = (self.get_hop(&fetch), fetch.unit().size());
@@ -182,7 +180,7 @@ impl Cache {
             // While the fill was queued, its node may have failed or left.
             if self.get_hop(&fetch) != hop {
                 drop(charge);
-                self.enqueue_fill(fetch, Priority::Prefetch);
+                self.enqueue_fill(fetch);
                 continue;
             }
             let stage = std::mem::replace(&mut fetch.state.lock().stage, Stage::Dequeued);

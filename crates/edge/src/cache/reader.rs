@@ -34,11 +34,11 @@ const RETRY_COUNT: u32 = 155;
 const MISSING_BLOB_RETRY_COUNT: u32 = 7;
 
 /// Only a client gets retries, and is counted in the hit ratio.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Requester {
     Client,
     Peer { is_marked: bool },
-    Prefetch { holder_name: Option<Arc<str>> },
+    Prefetch,
 }
 
 /// Reads one blob from any thread, with or without a runtime. An idle reader holds no content.
@@ -200,13 +200,9 @@ impl Reader {
         let earlier = (self.get_misses().pending.take()).filter(|pending| pending.index == index);
         // The chunk may have been evicted between its delivery and this call.
         request.pins_chunk = earlier.is_some();
-        let holder_name = match &mut self.requester {
-            Requester::Prefetch { holder_name } => holder_name.take(),
-            _ => None,
-        };
         self.get_misses().pending = Some(PendingChunk {
             index,
-            delivery: self.cache.request_chunk(request, holder_name),
+            delivery: self.cache.request_chunk(request),
             ..earlier.unwrap_or_default()
         });
         if !request.pins_chunk {
@@ -226,7 +222,7 @@ impl Reader {
             },
             index,
             priority: match self.requester {
-                Requester::Prefetch { .. } => Priority::Prefetch,
+                Requester::Prefetch => Priority::Prefetch,
                 _ => Priority::Waiter,
             },
             is_marked: self.requester == Requester::Peer { is_marked: true },
@@ -275,7 +271,7 @@ impl Reader {
     fn read_chunk_ahead(&mut self, index: u64) {
         let mut request = self.create_request(index, true);
         request.priority = request.priority.max(Priority::ReadAhead);
-        if let Some(delivery) = self.cache.request_chunk(request, None) {
+        if let Some(delivery) = self.cache.request_chunk(request) {
             self.get_misses().read_ahead.push_back((index, delivery));
         }
     }

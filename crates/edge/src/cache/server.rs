@@ -22,7 +22,7 @@ use splitkey_link::{
     },
     rpc::Routes,
 };
-use splitkey_store::{Segment, stream::get_encoded_size};
+use splitkey_store::{RendezvousSeed, Segment, stream::get_encoded_size};
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
@@ -35,7 +35,7 @@ const PREFETCH_CONCURRENCY: usize = 128;
 /// This bounds what a peer can queue ahead of other fills, and what its unread responses hold.
 const PEER_BUDGET: usize = 32 << 20;
 /// An origin may name this edge as a holder while the blob is still on its way here.
-const PUSH_TIMEOUT: Duration = Duration::from_millis(250);
+const PUSH_TIMEOUT: Duration = Duration::from_millis(50);
 const PUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// By the peer's name, whether the request is marked, and whether the transfer is a bulk one.
@@ -53,7 +53,7 @@ impl Cache {
             .add_route(PADDING_ROUTE, get(serve_padding))
             .add_rpc(PrefetchSegments, async move |_, segments| {
                 let results = stream::iter(segments)
-                    .map(|segment| prefetch_segment(cache.clone(), segment, None))
+                    .map(|segment| prefetch_segment(cache.clone(), segment))
                     .buffer_unordered(PREFETCH_CONCURRENCY);
                 Ok(results
                     .filter(|&is_cached| future::ready(is_cached))
@@ -90,7 +90,8 @@ async fn accept_offer(
     let Some(segment) = path.to_segment() else {
         return StatusCode::NOT_FOUND;
     };
-    match prefetch_segment(cache, segment, Some(peer.name)).await {
+    cache.record_holder(segment.blob.hash, RendezvousSeed::from_name(&peer.name));
+    match prefetch_segment(cache, segment).await {
         true => StatusCode::OK,
         false => StatusCode::BAD_GATEWAY,
     }
@@ -105,8 +106,12 @@ async fn serve_segment(
     let segment = path
         .to_segment()
         .ok_or_else(|| (StatusCode::NOT_FOUND, "no such segment".to_owned()))?;
-    if headers.contains_key(HOLDER_HEADER) && !cache.wait_for_push(segment).await {
-        return Err((StatusCode::NOT_FOUND, "the segment is not cached".into()));
+    if let Some(value) = headers.get(HOLDER_HEADER) {
+        if let Ok(edge) = value.to_str().unwrap_or_default().parse() {
+            cache.record_holder(segment.blob.hash, RendezvousSeed(edge));
+        } else if !cache.wait_for_push(segment).await {
+            return Err((StatusCode::NOT_FOUND, "the segment is not cached".into()));
+        }
     }
     let layout = Layout::from_headers(segment, &headers);
     let is_marked = headers.contains_key(GATEWAY_HEADER);
@@ -143,7 +148,7 @@ fn encode_unit(
     let first_offset = start + u64::from(layout.first_chunk_index) * CHUNK_SIZE;
     let mut unproved_range = Some(start..end);
     stream::iter([first_offset..end, start..first_offset])
-        .flat_map(move |range| cache.read_chunks(blob, start..end, range, requester.clone()))
+        .flat_map(move |range| cache.read_chunks(blob, start..end, range, requester))
         .map_ok(move |(range, chunk)| {
             stream::iter(chunk.encode(unproved_range.take(), range).map(Ok))
         })
@@ -151,8 +156,7 @@ fn encode_unit(
 }
 
 /// Returns whether the segment is cached.
-async fn prefetch_segment(cache: Cache, segment: Segment, holder_name: Option<Arc<str>>) -> bool {
-    let requester = Requester::Prefetch { holder_name };
-    let pieces = encode_unit(cache, Layout::in_order(segment), requester);
+async fn prefetch_segment(cache: Cache, segment: Segment) -> bool {
+    let pieces = encode_unit(cache, Layout::in_order(segment), Requester::Prefetch);
     segment.size() > 0 && pieces.try_for_each(|_| future::ok(())).await.is_ok()
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use splitkey_store::{BlobHash, RendezvousSeed};
 
 use super::Fetch;
 
@@ -30,6 +31,9 @@ pub trait Source: Send + Sync + 'static {
     fn is_regional_owner(&self, _segment_id: u64) -> bool {
         false
     }
+
+    /// Reports that another edge has received a blob with its tags. Must not block.
+    fn record_holder(&self, _hash: BlobHash, _edge: RendezvousSeed) {}
 
     /// Reports that the segment of `fetch` has arrived with its tags. Must not block.
     fn handle_push(&self, _fetch: &Fetch) {}

@@ -175,9 +175,7 @@ impl Hedging {
         match self.phase {
             Phase::Fetching => self.poll_fetch(health, wait_start, now),
             Phase::Complete { winner_index } => {
-                // A holder is asked before any deadline has expired.
-                let is_holder = self.attempts[winner_index].step == Step::Holder;
-                (self.attempts).truncate(if is_holder { 0 } else { winner_index });
+                self.attempts.truncate(winner_index);
                 let until = now + self.grace_period.min(MAX_GRACE_PERIOD);
                 self.phase = Phase::Grace { until };
                 Action::Deliver
@@ -205,9 +203,11 @@ impl Hedging {
         self.target.is_marked = true;
     }
 
-    /// Makes the fill ask `node` next, and without waiting.
+    /// Makes the fill ask `node` next and without waiting, unless it has been asked.
     pub fn set_holder(&mut self, node: Arc<Node>) {
-        self.holder = Some(node);
+        let was_asked =
+            |attempt: &AttemptRecord| attempt.node.seed == node.seed && !attempt.may_be_repeated();
+        self.holder = (!self.attempts.iter().any(was_asked)).then_some(node);
     }
 
     /// Records that attempt `index` has delivered one more verified chunk.

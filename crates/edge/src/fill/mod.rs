@@ -28,7 +28,7 @@ use splitkey_link::{
     fleet::Member,
     rpc, spawn_supervised,
 };
-use splitkey_store::{SEGMENT_SIZE, Segment};
+use splitkey_store::{BlobHash, RendezvousSeed, SEGMENT_SIZE, Segment};
 use tokio::sync::watch;
 
 use self::{
@@ -37,7 +37,7 @@ use self::{
     hedging::{Action, Attempt, Failure, Hedging},
     locality::Locality,
     metrics::METRICS,
-    route::{Step, Target, View},
+    route::{Distance, Node, OwnerSet, Step, Target, View},
 };
 use crate::cache::{Fetch, FetchError, ReceiveError, Source};
 
@@ -49,6 +49,11 @@ const RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// distant ones. It is at most this long, and this fraction of the file.
 const MAX_HEAD_SIZE: u64 = 16 << 20;
 const HEAD_FRACTION_DIVISOR: u64 = 16;
+/// All edges own the rest of an image. Sending every region its copy would saturate the gateways, and
+/// delay packages by seconds (journal/fill-scheduler.md).
+const MAX_GATEWAY_OFFSET: u64 = 256 << 20;
+/// A holder is needed only from its frame until its fill starts.
+const HOLDER_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -77,10 +82,16 @@ impl Default for FillConfig {
 }
 
 impl FillConfig {
-    fn uses_nearest_site(&self, segment: &Segment) -> bool {
+    fn choose_owners(&self, segment: &Segment) -> OwnerSet {
         let (size, limit) = (segment.blob.size, self.nearest_site_limit.0);
-        size <= limit
-            || limit > 0 && segment.range().end <= MAX_HEAD_SIZE.min(size / HEAD_FRACTION_DIVISOR)
+        let is_in_head = segment.range().end <= MAX_HEAD_SIZE.min(size / HEAD_FRACTION_DIVISOR);
+        if size <= limit || limit > 0 && is_in_head {
+            OwnerSet::NearestGateways
+        } else if segment.range().end <= MAX_GATEWAY_OFFSET {
+            OwnerSet::AllGateways
+        } else {
+            OwnerSet::AllEdges
+        }
     }
 }
 
@@ -107,6 +118,7 @@ struct Inner {
     membership: Mutex<Membership>,
     health: Mutex<Health>,
     clients: Clients,
+    holders: quick_cache::sync::Cache<BlobHash, RendezvousSeed>,
     runtime: tokio::runtime::Handle,
 }
 
@@ -158,7 +170,9 @@ struct Fill {
     hedging: Arc<Mutex<Hedging>>,
     requests: FuturesUnordered<BoxFuture<'static, (Attempt, Result<(), RequestError>)>>,
     last_error: Option<String>,
-    /// A fill asks at most one holder.
+    /// Is named to the regional owner.
+    holder: Option<RendezvousSeed>,
+    /// An origin may name a holder once.
     accepts_holder: bool,
 }
 
@@ -192,6 +206,7 @@ impl Upstream {
             }),
             health: Mutex::default(),
             clients,
+            holders: quick_cache::sync::Cache::new(HOLDER_COUNT),
             runtime: tokio::runtime::Handle::current(),
         });
         spawn_supervised(maintain_connections(Arc::downgrade(&inner), locality));
@@ -227,10 +242,28 @@ impl Upstream {
         .clone()
     }
 
+    /// A holder in another region replaces the gateway, and one in this region the regional owner too.
+    fn choose_first_node(&self, fetch: &Fetch) -> Option<(Arc<Node>, Step)> {
+        let (view, target, now) = (self.get_view(), self.create_target(fetch), Instant::now());
+        let is_prefetch = fetch.is_prefetch();
+        let health = self.0.health.lock();
+        let is_avoided = |node: &Node| health.is_avoided(&node.endpoint, now);
+        let (node, step) = view.choose_node(target, &[], is_avoided)?;
+        let holder = (self.0.holders.peek(&fetch.segment().blob.hash))
+            .and_then(|seed| view.find_holder(seed, is_prefetch))
+            .filter(|holder| fetch.segment().blob.size <= SEGMENT_SIZE && !is_avoided(holder))
+            .filter(|holder| {
+                holder.distance == Distance::Region || step != Step::RegionalOwner || is_prefetch
+            });
+        Some(holder.map_or((node.clone(), step), |holder| {
+            (holder.clone(), Step::Holder)
+        }))
+    }
+
     fn create_target(&self, fetch: &Fetch) -> Target {
         Target {
             segment_id: fetch.segment_id(),
-            uses_nearest_site: self.0.config.uses_nearest_site(&fetch.segment()),
+            owners: self.0.config.choose_owners(&fetch.segment()),
             is_marked: fetch.is_marked(),
         }
     }
@@ -256,9 +289,6 @@ impl Fill {
             if self.fetch.is_marked() {
                 self.hedging.lock().mark_target();
             }
-            if let Some(name) = self.fetch.take_holder_name() {
-                self.set_holder(&name);
-            }
             let action = (self.hedging.lock()).poll_action(
                 &mut self.upstream.0.health.lock(),
                 self.fetch.get_wait_start(),
@@ -278,7 +308,7 @@ impl Fill {
                 Action::Wait(deadline) => tokio::select! {
                     biased;
                     Some((attempt, result)) = self.requests.next() => self.handle_result(&attempt, result),
-                    () = self.fetch.wait_for_route_change() => {}
+                    () = self.fetch.wait_for_mark() => {}
                     () = tokio::time::sleep_until(deadline.into()) => {}
                 },
                 Action::Deliver | Action::Fail { .. } | Action::Finish => return action,
@@ -286,19 +316,12 @@ impl Fill {
         }
     }
 
-    fn set_holder(&mut self, name: &str) {
-        if std::mem::take(&mut self.accepts_holder)
-            && let Some(node) = self.upstream.get_view().find_peer(name)
-        {
-            self.hedging.lock().set_holder(node.clone());
-        }
-    }
-
     fn handle_result(&mut self, attempt: &Attempt, result: Result<(), RequestError>) {
         if let Err(RequestError::Redirected(name)) = &result {
             // A distant holder has offered the blob, and its new connection would take seconds.
-            if self.upstream.get_view().is_at_nearest_site(name) {
-                self.set_holder(name);
+            let view = self.upstream.get_view();
+            if let Some(holder) = view.find_holder(RendezvousSeed::from_name(name), false) {
+                self.hedging.lock().set_holder(holder.clone());
             }
             self.accepts_holder = false;
         }
@@ -320,6 +343,7 @@ impl Fill {
             self.fetch.clone(),
             self.hedging.clone(),
         );
+        let holder = self.holder.filter(|_| attempt.step == Step::RegionalOwner);
         let allows_redirect = self.accepts_holder && attempt.step == Step::Origin;
         async move {
             let (node, layout) = (&attempt.node, fetch.get_layout());
@@ -333,6 +357,8 @@ impl Fill {
                     (request.headers_mut()).insert(GATEWAY_HEADER, HeaderValue::from_static("1"));
                 } else if attempt.step == Step::Holder || allows_redirect {
                     (request.headers_mut()).insert(HOLDER_HEADER, HeaderValue::from_static("?"));
+                } else if let Some(holder) = holder {
+                    request.headers_mut().insert(HOLDER_HEADER, holder.0.into());
                 }
                 let (client, _reservation) = upstream
                     .clients
@@ -363,17 +389,24 @@ impl Fill {
 
 impl Source for Upstream {
     fn fill_unit(&self, fetch: Arc<Fetch>) -> BoxFuture<'_, Result<(), FetchError>> {
-        let hedging = Hedging::new(
+        let mut hedging = Hedging::new(
             self.get_view(),
             self.create_target(&fetch),
             fetch.unit().uses_bulk_connection(),
             self.0.config.hedge_delay,
             Instant::now(),
         );
+        let first_node = self.choose_first_node(&fetch);
+        let mut holder = self.0.holders.remove(&fetch.segment().blob.hash);
+        if let Some((node, Step::Holder)) = first_node {
+            hedging.set_holder(node);
+            holder = None;
+        }
         let mut fill = Fill {
+            holder: holder.map(|(_, edge)| edge),
             upstream: self.clone(),
             hedging: Arc::new(Mutex::new(hedging)),
-            accepts_holder: fetch.segment().blob.size <= SEGMENT_SIZE,
+            accepts_holder: fetch.segment().blob.size <= SEGMENT_SIZE && !fetch.is_prefetch(),
             fetch,
             requests: FuturesUnordered::new(),
             last_error: None,
@@ -401,15 +434,16 @@ impl Source for Upstream {
     }
 
     fn get_next_hop(&self, fetch: &Fetch) -> u64 {
-        let (view, target, now) = (self.get_view(), self.create_target(fetch), Instant::now());
-        let health = self.0.health.lock();
-        let first = view.choose_node(target, &[], |node| health.is_avoided(&node.endpoint, now));
-        first.map_or(0, |(node, step)| node.get_hop_id(step))
+        (self.choose_first_node(fetch)).map_or(0, |(node, step)| node.get_hop_id(step))
+    }
+
+    fn record_holder(&self, hash: BlobHash, edge: RendezvousSeed) {
+        self.0.holders.insert(hash, edge);
     }
 
     fn handle_push(&self, fetch: &Fetch) {
         let view = self.get_view();
-        for owner in view.list_offer_recipients(self.create_target(fetch)) {
+        if let Some(owner) = view.find_offer_recipient(self.create_target(fetch)) {
             let (client, owner) = (self.0.clients.small.clone(), owner.clone());
             let request = Request::put(format_segment_uri(&fetch.segment(), None))
                 .body(Body::empty())

@@ -39,7 +39,7 @@ pub(super) struct Node {
     pub endpoint: Endpoint,
     pub distance: Distance,
     pub connections: BulkConnections,
-    seed: RendezvousSeed,
+    pub seed: RendezvousSeed,
 }
 
 impl Node {
@@ -56,12 +56,19 @@ impl Node {
     }
 }
 
+/// The edges among which one owner of a segment asks the origins. It indexes `View::gateway_sets`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum OwnerSet {
+    NearestGateways,
+    AllGateways,
+    AllEdges,
+}
+
 /// What a fill fetches, and for whom.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Target {
     pub segment_id: u64,
-    /// Uses the gateways of the nearest origins, instead of those of all origins.
-    pub uses_nearest_site: bool,
+    pub owners: OwnerSet,
     /// A peer has asked this edge for the segment with a marked request.
     pub is_marked: bool,
 }
@@ -192,30 +199,19 @@ impl View {
         !(self.regional_peers.iter()).any(|peer| self.outranks_self(peer, segment_id))
     }
 
-    pub fn find_peer(&self, name: &str) -> Option<&Arc<Node>> {
-        (self.gateway_sets[2].peers.iter()).find(|peer| peer.endpoint.name == name)
+    /// Returns the peer `seed`, if it is in this region or next to the nearest origins, or `may_be_distant`.
+    pub fn find_holder(&self, seed: RendezvousSeed, may_be_distant: bool) -> Option<&Arc<Node>> {
+        let is_any_peer = may_be_distant || self.count_gateways() == 0;
+        let peers = &self.gateway_sets[if is_any_peer { 2 } else { 0 }].peers;
+        (self.regional_peers.iter().chain(peers)).find(|peer| peer.seed == seed)
     }
 
-    /// Whether the peer `name` is as near to this edge's nearest origins as any edge is.
-    pub fn is_at_nearest_site(&self, name: &str) -> bool {
-        let mut gateways = self.gateway_sets[0].peers.iter();
-        self.count_gateways() == 0 || gateways.any(|peer| peer.endpoint.name == name)
-    }
-
-    /// Lists the owners to which this edge offers a segment that it has received with its tags. A
-    /// gateway offers nothing: an origin names it to the owner that asks, which is next to both.
-    pub fn list_offer_recipients(&self, target: Target) -> Vec<&Arc<Node>> {
-        if self.count_gateways() == 0 || self.gateway_sets[0].includes_self {
-            return Vec::new();
-        }
-        let find_owner = |peers, min_score| {
-            self.find_best_peers(peers, target.segment_id, min_score, |_| false)[0]
-        };
-        let gateways = &self.gateway_sets[usize::from(!target.uses_nearest_site)].peers;
-        let own_score = self.score_peer(self.own_seed, target.segment_id);
-        let mut owners = Vec::from_iter(find_owner(&self.regional_peers, own_score));
-        owners.extend(find_owner(gateways, 0));
-        owners
+    /// Returns the gateway to which this edge offers a segment that it has received with its tags. An
+    /// edge next to an origin offers nothing, because other regions can fill from it.
+    pub fn find_offer_recipient(&self, target: Target) -> Option<&Arc<Node>> {
+        let gateways = &self.gateway_sets[target.owners as usize].peers;
+        let [owner, _] = self.find_best_peers(gateways, target.segment_id, 0, |_| false);
+        owner.filter(|_| !self.gateway_sets[0].includes_self)
     }
 
     pub fn count_edges(&self) -> usize {
@@ -277,7 +273,7 @@ impl View {
         is_avoided: impl Fn(&Node) -> bool,
     ) -> Option<(&Arc<Node>, Step)> {
         let segment_id = target.segment_id;
-        let mut sets = self.gateway_sets[usize::from(!target.uses_nearest_site)..].iter();
+        let mut sets = self.gateway_sets[target.owners as usize..].iter();
         let set =
             sets.find(|set| set.includes_self || !set.peers.iter().all(|peer| is_avoided(peer)))?;
         let is_gateway = set.includes_self || target.is_marked;
@@ -333,7 +329,7 @@ impl View {
 mod tests {
     use rand::prelude::*;
 
-    use super::*;
+    use super::{OwnerSet::*, *};
 
     type Views = HashMap<String, View>;
 
@@ -390,7 +386,7 @@ mod tests {
     fn create_target(segment_id: u64) -> Target {
         Target {
             segment_id,
-            uses_nearest_site: false,
+            owners: AllGateways,
             is_marked: false,
         }
     }
@@ -412,13 +408,17 @@ mod tests {
 
     #[test]
     fn segment_enters_each_region_once_and_leaves_the_origins_once_or_once_per_site() {
-        for (site_count, uses_nearest_site, expected_copy_count) in
-            [(0, true, 1), (1, true, 1), (4, false, 1), (4, true, 4)]
-        {
+        for (site_count, owners, expected_copy_count) in [
+            (0, NearestGateways, 1),
+            (1, NearestGateways, 1),
+            (4, AllGateways, 1),
+            (4, NearestGateways, 4),
+            (4, AllEdges, 1),
+        ] {
             let views = create_views(300, 30, site_count, || true);
             for segment_id in StdRng::seed_from_u64(1).random_iter().take(20) {
                 let target = Target {
-                    uses_nearest_site,
+                    owners,
                     ..create_target(segment_id)
                 };
                 let routes: Vec<_> = views
@@ -434,7 +434,9 @@ mod tests {
                     list_hops(Distance::Remote).count(),
                     30 - expected_copy_count
                 );
-                for (name, origin) in list_hops(Distance::Origin).filter(|_| site_count > 0) {
+                for (name, origin) in
+                    list_hops(Distance::Origin).filter(|_| site_count > 0 && owners != AllEdges)
+                {
                     let region = name["edge-".len()..].parse::<usize>().unwrap() % 30;
                     assert_eq!(origin.endpoint.name, format!("origin-{region}"));
                 }
@@ -492,7 +494,7 @@ mod tests {
         for round in 0..300 {
             let views = create_views(20, 3, round % 3, || random.random_bool(0.6));
             let target = Target {
-                uses_nearest_site: random.random(),
+                owners: [NearestGateways, AllGateways, AllEdges][random.random_range(0..3)],
                 ..create_target(random.random())
             };
             let mut waits_for = HashMap::new();

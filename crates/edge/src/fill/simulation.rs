@@ -13,7 +13,7 @@ use super::{
     FillConfig, Topology,
     health::Health,
     hedging::{Action, Failure, Hedging},
-    route::{Distance, Step, Target, View},
+    route::{Distance, OwnerSet, Step, Target, View},
 };
 
 const EDGE_COUNT: usize = 24;
@@ -190,7 +190,7 @@ impl Simulation {
         }
         let target = Target {
             segment_id,
-            uses_nearest_site: false,
+            owners: OwnerSet::AllGateways,
             is_marked: false,
         };
         let min_timeout = FillConfig::default().hedge_delay;
@@ -324,7 +324,7 @@ fn measure_hedge_delay(has_waiter: bool, chunk_seconds: &[u64]) -> Duration {
     );
     let target = Target {
         segment_id: (0..).find(|&id| !view.is_regional_owner(id)).unwrap(),
-        uses_nearest_site: false,
+        owners: OwnerSet::AllGateways,
         is_marked: false,
     };
     let (start, mut health) = (Instant::now(), Health::default());

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobHash, BlobRef, RendezvousSeed};
 
 use crate::cache::{Cache, Reader};
 
@@ -36,6 +36,9 @@ pub trait ContentSource {
     /// Receives the whole content of a blob that an origin has sent unasked.
     fn insert_pushed_blob(&self, _content: &[u8]) {}
 
+    /// Learns which edge has received a blob in that way.
+    fn record_holder(&self, _hash: BlobHash, _edge: RendezvousSeed) {}
+
     /// Starts loading the beginning of the range, which will be read after other ranges.
     fn prefetch(_reader: &mut Self::Reader) {}
 
@@ -56,6 +59,10 @@ impl ContentSource for Cache {
 
     fn insert_pushed_blob(&self, content: &[u8]) {
         Cache::insert_pushed_blob(self, content);
+    }
+
+    fn record_holder(&self, hash: BlobHash, edge: RendezvousSeed) {
+        Cache::record_holder(self, hash, edge);
     }
 
     fn prefetch(reader: &mut Reader) {

@@ -467,6 +467,23 @@ async fn owner_fills_from_the_named_holder_or_else_from_the_origin() {
 }
 
 #[tokio::test]
+async fn holder_that_is_named_with_the_tags_spares_the_origin_every_request() {
+    let (fleet, config) = (Fleet::new(), create_config_without_hedging());
+    let request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
+    let edges = [("holder", "1"), ("a", "1"), ("b", "2"), ("c", "2")]
+        .map(|(name, region)| fleet.start_edge(name, region, &config));
+    for content in (0..24).map(|seed| generate_content(seed, 1000)) {
+        edges[0].insert_pushed_blob(&content);
+        let blob = fleet.store.insert(&content).unwrap();
+        for edge in &edges[1..] {
+            edge.record_holder(blob.hash, RendezvousSeed::from_name("holder"));
+            assert_serves(edge, &content).await;
+        }
+    }
+    assert_eq!(request_count.load(SeqCst), 0);
+}
+
+#[tokio::test]
 async fn owner_fills_an_offered_segment_from_its_sender() {
     let (fleet, config) = (Fleet::new(), create_config_without_hedging());
     let copy_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);

@@ -30,7 +30,8 @@ pub const CHUNK_SIZE: u64 = 256 << 10;
 pub const GATEWAY_HEADER: &str = "splitkey-gateway";
 
 /// In a request to an origin, it allows an empty response with this header, which names the edge that
-/// received the blob with its tags. In a request to that edge, it forbids a fill.
+/// received the blob with its tags. In a request to an edge, `?` forbids a fill, and a number is the
+/// holder's `RendezvousSeed`.
 pub const HOLDER_HEADER: &str = "splitkey-holder";
 /// Most packages are at most this long, and must not queue behind images.
 const MAX_SMALL_SIZE: u64 = 1 << 20;

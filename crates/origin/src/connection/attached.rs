@@ -107,7 +107,7 @@ impl Attached {
             return Err(CloseReason::Refused);
         }
         let blob = self.descriptor.get_descriptor().get_blob();
-        context.environment.served_blobs.insert(blob, ());
+        context.environment.served_blobs.insert(blob, 0.into());
         self.start_tagging(context)
     }
 

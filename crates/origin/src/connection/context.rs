@@ -122,8 +122,8 @@ pub(crate) struct Environment {
     pub evidence: Evidence,
     pub response_counts: ResponseCounts,
     /// Blobs served since the last new link or read error. They are known to be in the store, and
-    /// serving them again probably causes no more fill.
-    pub served_blobs: quick_cache::unsync::Cache<BlobRef, ()>,
+    /// serving them again probably causes no more fill. Each has a saturating count of its responses.
+    pub served_blobs: quick_cache::unsync::Cache<BlobRef, std::cell::Cell<u8>>,
     /// The lengths of listings that took more than one slice to measure.
     pub listing_lengths: quick_cache::unsync::Cache<(Vec<u8>, u64), u64>,
     /// This origin is shutting down.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use splitkey_catalog::FreshState;
 use splitkey_http::{Body, Request};
 use splitkey_link::frame::{LINK_ID, OriginFrame, PIPELINE_WINDOW};
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, RendezvousSeed};
 
 use super::{Context, Environment, Peer};
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 const MAX_BACKLOG: usize = 2 << 20;
 /// More than apt's pipeline depth.
 const MAX_PIPELINED_LOOKUPS: usize = 16;
+/// A worker names a blob's holder in this many responses. Later ones are mostly hits at their edge.
+pub(super) const MAX_HOLDER_FRAME_COUNT: u8 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct LookupRequest {
@@ -94,6 +96,24 @@ impl Peer {
         {
             (self.output).push(SentKind::Fill, LINK_ID, OriginFrame::Blob(content));
             METRICS.pushed_bytes.inc_by(lookup.blob.size);
+        } else {
+            self.name_holder(lookup.blob, environment);
+        }
+    }
+
+    /// Lets the edge fill `blob` from the edge that it was pushed to, without asking an origin.
+    pub(super) fn name_holder(&mut self, blob: BlobRef, environment: &Environment) {
+        if is_pushable(blob)
+            && self.link_version >= 2
+            && let Some(name) = environment.sent_blobs.get_holder(blob)
+            && name != self.identity.name
+        {
+            let (hash, edge) = (blob.hash, RendezvousSeed::from_name(&name));
+            (self.output).push(
+                SentKind::Control,
+                LINK_ID,
+                OriginFrame::Holder { hash, edge },
+            );
         }
     }
 

@@ -17,7 +17,7 @@ use super::{
     Context, Established, InputOffset, Lookup, LookupRequest, Transition, abort,
     body::OriginBody,
     established::Phase,
-    push::add_pipelined_lookups,
+    push::{MAX_HOLDER_FRAME_COUNT, add_pipelined_lookups},
     transport::Alert,
     unread::{HEAD_COST, estimate_cost},
 };
@@ -330,7 +330,14 @@ impl Established {
                         work.add_queue(Queue::BulkTags);
                     }
                 }
-                let is_cold = environment.served_blobs.get(blob).is_none();
+                let response_count = (environment.served_blobs.get(blob))
+                    .map(|count| count.replace(count.get().saturating_add(1)));
+                if mode != Mode::Passthrough
+                    && response_count.is_some_and(|count| count < MAX_HOLDER_FRAME_COUNT)
+                {
+                    peer.name_holder(*blob, environment);
+                }
+                let is_cold = response_count.is_none();
                 (mode == Mode::Passthrough, is_cold.then_some(*blob))
             }
         };
@@ -367,7 +374,7 @@ impl Established {
                 Some(lookup) if !is_sent_by_origin => peer.offer_blob(lookup, environment, *now),
                 Some(_) => {}
             }
-            environment.served_blobs.insert(blob, ());
+            environment.served_blobs.insert(blob, 1.into());
         }
         let permit = is_sent_by_origin
             .then(|| self.client.admit_body(length, *now))

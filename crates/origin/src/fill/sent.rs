@@ -139,6 +139,11 @@ impl SentBlobs {
         if self.0.own_blobs.receiver_count() > 0 {
             let _ = timeout(2 * REPORT_INTERVAL, wait_for_report).await;
         }
+        self.get_holder(blob)
+    }
+
+    /// [`Self::find_holder`] without the wait for other origins' reports.
+    pub(crate) fn get_holder(&self, blob: BlobRef) -> Option<Arc<str>> {
         let fingerprint = compute_fingerprint(blob);
         let holder = *self.get_shard(fingerprint).lock().get(&fingerprint)?;
         (holder != 0).then(|| self.get_name(holder))

@@ -204,6 +204,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     }
                 }
                 OriginFrame::Blob(content) => self.source.insert_pushed_blob(content),
+                OriginFrame::Holder { hash, edge } => self.source.record_holder(hash, edge),
                 // The frame crossed this edge's `Close`.
                 _ => {}
             }
@@ -247,6 +248,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             | OriginFrame::Demand(_)
             | OriginFrame::Blob(_)
             | OriginFrame::Padding(_)
+            | OriginFrame::Holder { .. }
             | OriginFrame::Status { .. }
             | OriginFrame::Pong(_)
             | OriginFrame::Load(_) => {
