@@ -24,7 +24,7 @@ pub(super) struct ChunkRequest {
     pub index: u64,
     pub priority: Priority,
     /// A peer asks this edge as a gateway.
-    pub is_marked: bool,
+    pub is_for_gateway: bool,
     /// The delivery holds the chunk. Otherwise the reader looks it up again, so that a reader whose
     /// client has stalled holds no memory outside the tier's limit.
     pub pins_chunk: bool,
@@ -68,7 +68,7 @@ pub(super) struct FetchState {
     pub chunks: [Option<Arc<Chunk>>; CHUNKS_PER_SEGMENT as usize],
     /// Oldest first.
     requests: Vec<OpenRequest>,
-    is_marked: bool,
+    is_for_gateway: bool,
 }
 
 impl FetchState {
@@ -96,7 +96,7 @@ pub struct Fetch {
     segment_id: u64,
     memory: Arc<MemoryTier>,
     pub(super) state: Mutex<FetchState>,
-    mark_signal: Notify,
+    gateway_signal: Notify,
     /// Signals that the content has arrived with its tags, so the fill can stop.
     pub(super) push_signal: Notify,
 }
@@ -108,7 +108,7 @@ impl Fetch {
             segment_id: unit.segment().compute_id(),
             memory,
             state: Mutex::default(),
-            mark_signal: Notify::new(),
+            gateway_signal: Notify::new(),
             push_signal: Notify::new(),
         })
     }
@@ -141,12 +141,12 @@ impl Fetch {
     }
 
     /// Whether a peer has asked this edge for the unit as a gateway.
-    pub fn is_marked(&self) -> bool {
-        self.state.lock().is_marked
+    pub fn is_for_gateway(&self) -> bool {
+        self.state.lock().is_for_gateway
     }
 
-    pub async fn wait_for_mark(&self) {
-        self.mark_signal.notified().await;
+    pub async fn wait_for_gateway_request(&self) {
+        self.gateway_signal.notified().await;
     }
 
     pub fn is_prefetch(&self) -> bool {
@@ -164,8 +164,8 @@ impl Fetch {
             let _ = sender.send(Ok(request.pins_chunk.then(|| chunk.clone())));
             return delivery;
         }
-        if request.is_marked && !std::mem::replace(&mut state.is_marked, true) {
-            self.mark_signal.notify_one();
+        if request.is_for_gateway && !std::mem::replace(&mut state.is_for_gateway, true) {
+            self.gateway_signal.notify_one();
         }
         if state.requests.len() == state.requests.capacity() {
             state.requests.retain(|request| !request.sender.is_closed());

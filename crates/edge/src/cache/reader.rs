@@ -37,7 +37,7 @@ const MISSING_BLOB_RETRY_COUNT: u32 = 7;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Requester {
     Client,
-    Peer { is_marked: bool },
+    Peer { is_for_gateway: bool },
     Prefetch,
 }
 
@@ -225,7 +225,10 @@ impl Reader {
                 Requester::Prefetch => Priority::Prefetch,
                 _ => Priority::Waiter,
             },
-            is_marked: self.requester == Requester::Peer { is_marked: true },
+            is_for_gateway: self.requester
+                == Requester::Peer {
+                    is_for_gateway: true,
+                },
             pins_chunk: false,
         }
     }

@@ -114,14 +114,18 @@ async fn serve_segment(
         }
     }
     let layout = Layout::from_headers(segment, &headers);
-    let is_marked = headers.contains_key(GATEWAY_HEADER);
+    let is_for_gateway = headers.contains_key(GATEWAY_HEADER);
     let budget = (peer_budgets.lock())
-        .entry((peer.name, is_marked, layout.unit.uses_bulk_connection()))
+        .entry((
+            peer.name,
+            is_for_gateway,
+            layout.unit.uses_bulk_connection(),
+        ))
         .or_insert_with(|| Arc::new(Semaphore::new(PEER_BUDGET)))
         .clone();
     let charge = get_charge(layout.unit.size()) as u32;
     let permit = Arc::new(budget.acquire_many_owned(charge).await);
-    let mut pieces = encode_unit(cache, layout, Requester::Peer { is_marked })
+    let mut pieces = encode_unit(cache, layout, Requester::Peer { is_for_gateway })
         .map_ok(move |piece| hold_until_sent(piece, permit.clone()))
         .boxed();
     let first_piece = pieces

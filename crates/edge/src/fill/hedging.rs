@@ -199,8 +199,8 @@ impl Hedging {
     }
 
     /// Records that a peer has joined the fill with a marked request.
-    pub fn mark_target(&mut self) {
-        self.target.is_marked = true;
+    pub fn set_gateway_role(&mut self) {
+        self.target.is_for_gateway = true;
     }
 
     /// Makes the fill ask `node` next and without waiting, unless it has been asked.

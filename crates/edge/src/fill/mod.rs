@@ -264,7 +264,7 @@ impl Upstream {
         Target {
             segment_id: fetch.segment_id(),
             owners: self.0.config.choose_owners(&fetch.segment()),
-            is_marked: fetch.is_marked(),
+            is_for_gateway: fetch.is_for_gateway(),
         }
     }
 }
@@ -286,8 +286,8 @@ impl Fill {
     /// Returns at [`Action::Deliver`], [`Action::Fail`] or [`Action::Finish`].
     async fn run_actions(&mut self) -> Action {
         loop {
-            if self.fetch.is_marked() {
-                self.hedging.lock().mark_target();
+            if self.fetch.is_for_gateway() {
+                self.hedging.lock().set_gateway_role();
             }
             let action = (self.hedging.lock()).poll_action(
                 &mut self.upstream.0.health.lock(),
@@ -308,7 +308,7 @@ impl Fill {
                 Action::Wait(deadline) => tokio::select! {
                     biased;
                     Some((attempt, result)) = self.requests.next() => self.handle_result(&attempt, result),
-                    () = self.fetch.wait_for_mark() => {}
+                    () = self.fetch.wait_for_gateway_request() => {}
                     () = tokio::time::sleep_until(deadline.into()) => {}
                 },
                 Action::Deliver | Action::Fail { .. } | Action::Finish => return action,

@@ -70,7 +70,7 @@ pub(super) struct Target {
     pub segment_id: u64,
     pub owners: OwnerSet,
     /// A peer has asked this edge for the segment with a marked request.
-    pub is_marked: bool,
+    pub is_for_gateway: bool,
 }
 
 /// The capacity in which a node is asked.
@@ -260,8 +260,8 @@ impl View {
     /// Whether a fill for `target` may wait for `node`, which was asked as `step`.
     pub fn may_wait_for(&self, target: Target, node: &Node, step: Step) -> bool {
         match step {
-            Step::RegionalOwner => !target.is_marked,
-            Step::Gateway => !target.is_marked || self.outranks_self(node, target.segment_id),
+            Step::RegionalOwner => !target.is_for_gateway,
+            Step::Gateway => !target.is_for_gateway || self.outranks_self(node, target.segment_id),
             Step::Holder | Step::Origin => true,
         }
     }
@@ -276,7 +276,7 @@ impl View {
         let mut sets = self.gateway_sets[target.owners as usize..].iter();
         let set =
             sets.find(|set| set.includes_self || !set.peers.iter().all(|peer| is_avoided(peer)))?;
-        let is_gateway = set.includes_self || target.is_marked;
+        let is_gateway = set.includes_self || target.is_for_gateway;
         let own_score = self.score_peer(self.own_seed, segment_id);
         let rank_peers =
             |peers, min_score| self.find_best_peers(peers, segment_id, min_score, &is_avoided);
@@ -284,7 +284,7 @@ impl View {
         // The owner among the gateways must not ask a regional owner that would ask it in turn.
         gateways[0]?;
         let [regional_owner, _] = rank_peers(&self.regional_peers, own_score);
-        match regional_owner.filter(|node| !target.is_marked && is_new(node)) {
+        match regional_owner.filter(|node| !target.is_for_gateway && is_new(node)) {
             Some(node) => Some((node, Step::RegionalOwner)),
             None => Some((
                 gateways.into_iter().flatten().find(|node| is_new(node))?,
@@ -387,7 +387,7 @@ mod tests {
         Target {
             segment_id,
             owners: AllGateways,
-            is_marked: false,
+            is_for_gateway: false,
         }
     }
 
@@ -401,7 +401,7 @@ mod tests {
         while let Some(view) = views.get(name) {
             let (node, step) = view.choose_node(target, &[], |_| false).unwrap();
             hops.push((name, &**node));
-            (name, target.is_marked) = (&node.endpoint.name, step == Step::Gateway);
+            (name, target.is_for_gateway) = (&node.endpoint.name, step == Step::Gateway);
         }
         hops
     }
@@ -504,9 +504,9 @@ mod tests {
                 };
                 // A fill asks some nodes, and goes on after a marked request has joined it.
                 let (mut asked, mut requests) = (Vec::new(), Vec::new());
-                for is_marked in [false, true] {
+                for is_for_gateway in [false, true] {
                     let target = Target {
-                        is_marked,
+                        is_for_gateway,
                         ..target
                     };
                     while let Some((node, step)) = view.choose_node(target, &asked, is_avoided) {
@@ -518,7 +518,7 @@ mod tests {
                         .filter(|(node, step)| view.may_wait_for(target, node, *step));
                     let awaited =
                         awaited.map(|(node, step)| (&node.endpoint.name, *step == Step::Gateway));
-                    waits_for.insert((name, is_marked), awaited.collect::<Vec<_>>());
+                    waits_for.insert((name, is_for_gateway), awaited.collect::<Vec<_>>());
                 }
                 assert!(asked.iter().any(|node| node.distance == Distance::Origin));
             }

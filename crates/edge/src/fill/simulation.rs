@@ -41,7 +41,7 @@ struct Requester {
     edge_index: usize,
     attempt_index: usize,
     distance: Distance,
-    is_marked: bool,
+    is_for_gateway: bool,
 }
 
 enum Event {
@@ -191,7 +191,7 @@ impl Simulation {
         let target = Target {
             segment_id,
             owners: OwnerSet::AllGateways,
-            is_marked: false,
+            is_for_gateway: false,
         };
         let min_timeout = FillConfig::default().hedge_delay;
         let fill = edge.fills.entry(segment_id).or_insert_with(|| Fill {
@@ -206,8 +206,8 @@ impl Simulation {
                 return self.send_response(requester, segment_id, Ok(()));
             }
             Event::Request(requester) => {
-                if requester.is_some_and(|requester| requester.is_marked) {
-                    fill.hedging.mark_target();
+                if requester.is_some_and(|requester| requester.is_for_gateway) {
+                    fill.hedging.set_gateway_role();
                 }
                 fill.waiters.extend(requester);
             }
@@ -237,7 +237,7 @@ impl Simulation {
                     edge_index,
                     attempt_index: attempt.index,
                     distance: attempt.node.distance,
-                    is_marked: attempt.step == Step::Gateway,
+                    is_for_gateway: attempt.step == Step::Gateway,
                 };
                 if let Ok(peer_index) = attempt.node.endpoint.name.parse() {
                     let event = Event::Request(Some(requester));
@@ -325,7 +325,7 @@ fn measure_hedge_delay(has_waiter: bool, chunk_seconds: &[u64]) -> Duration {
     let target = Target {
         segment_id: (0..).find(|&id| !view.is_regional_owner(id)).unwrap(),
         owners: OwnerSet::AllGateways,
-        is_marked: false,
+        is_for_gateway: false,
     };
     let (start, mut health) = (Instant::now(), Health::default());
     let mut hedging = Hedging::new(view.into(), target, true, Duration::from_secs(1), start);
