@@ -38,6 +38,19 @@ Two of these gain nothing measurable here: the 4 s and the early tags. Both were
 
 The last of these changes broke the outage test. A download that began with 3 MiB of tags held over half of its two-minute reserve, so the sweep that completed the reserve counted as a top-up, and its tags stayed at the origin until the next credit. Now a sweep is urgent if over an eighth of the reserve is missing.
 
+## Removing the 4 s and the early tags
+
+Measured again, each alone: `scripts/benchmark-wide-area emulate --layout eu --jobs apt --rounds 4`, load average over 100.
+
+| | apt, cold | apt, warm |
+|---|---|---|
+| The window has its own estimator, of 4 s | 9.13 (8.48-10.3) | 3.91 (3.89-3.99) |
+| It uses the tagging estimator, of 1.5 s | 10.5 (8.96-11.6) | 4.02 (3.93-4.04) |
+| + no early tags | 8.78 (7.25-12.5) | 3.98 (3.90-4.00) |
+
+The early tags and the second estimator are in experiments/pipelines. The warm figure suggests a loss of 3% from the shorter window,
+so the window is twice the remaining estimator's 1.5 s.
+
 ## Congestion control
 
 All first figures were from hosts with BBR, but most distributions default to CUBIC. The emulator's namespaces may only choose Reno, which shares the two behaviours that matter. Seconds, 3 origins in eu, one run each on a busy machine:

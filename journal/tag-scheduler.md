@@ -163,3 +163,51 @@ This CPU has no AVX-512. Eight origin cores, 10,000 `tag-load` clients of 1.5 MB
 | Package p99, to its unloaded value | 1.80x (1.72-1.97) | 1.78x (1.48-1.79) |
 
 So the lower priority showed no gain here, and the new code was not measured at 80% on this machine.
+
+## Release day at its real rate
+
+### Starvation by fairness
+
+On a cluster with more demand than capacity, some admitted downloads got no tag for 30 s. Every overload simulation had used one or
+two edges. With 36 edges of uneven sizes it reproduced at once: late sweeps ran in the order of the work that each edge had received,
+most of which is received as a follower. A large edge was thus always ahead, never ran a sweep, and those of its downloads that no
+other sweep passed waited indefinitely.
+
+Simulation, 8,000 clients of 1.25 MB/s at random offsets of 4 GiB, arriving over 40 s; capacity 8 GB/s, with a scan costing three
+members. Cells give the share of demand served, members per scan and the longest stall.
+
+| | Seconds 40 to 70 | Seconds 70 to 130 |
+|---|---|---|
+| By edge only | 59%; 8.5; 61 s | 67%; 18.9; 121 s |
+| Every second task goes to the most overdue sweep | 57%; 7.0; 3.6 s | 64%; 11.3; 3.5 s |
+| + late leaders still go up to 8 MiB to reach others | 55%; 6.8; 6.7 s | 61%; 8.9; 6.9 s |
+| + nobody's lookahead shrinks | 61%; 11.5; 10.4 s | 66%; 23.8; 11.2 s |
+| **A quarter of the bytes go to that sweep; only the leader's lookahead shrinks** | **62%; 12.0; 3.6 s** | **66%; 19.2; 3.5 s** |
+
+Wrong guess: that late leaders should keep seeking members. That doubles the stalls and shares less. Young downloads still share
+little, because their lookahead is bounded by what they have read.
+
+### Even reserves
+
+A sweep used to build a whole reserve, so on a busy origin some downloads had two minutes and the rest 3 s. A takeover needs a few
+seconds for all of them. Each optional sweep now at most doubles its leader's tags. Ten seconds after the last of 25,000 simulated
+arrivals, 95% had 8 s of tags, against 80%.
+
+The reserve stays at two minutes. It costs nothing once it is full, except for aborted downloads, and the margin over a 60 s outage
+covers changes of rate and TCP's backoff on kernels before 6.15. The 1.14 to 1.41 tagged bytes per delivered byte of the first
+full-size runs are what filling it takes in a run of a few minutes.
+
+### Larger groups
+
+Only members with the same MAC share a message schedule, so a group of 16 was two of 8. Members per scan in the simulation's steady state:
+
+| Most members; sought; reach | 25,000 clients | 2,000 | 10,000 on 8 images |
+|---|---|---|---|
+| 48; 16; 32 | 20.6 | 14.9 | 15.7 |
+| **64; 24; 64** | **34.1** | **30.8** | **27.7** |
+| 64; 32; 256 | 44.3 | 40.7 | 23.8 |
+| 64; goals rounded to a grid of 32 distances; 64 | 33.5 | 33.2 | 29.6 |
+
+The grid gains nothing over seeking. The longest reach tripled the stalls near saturation. With real processes at a quarter of the size,
+run side by side, the chosen row tagged 8.6 to 9.2 GB per CPU-second against 8.4 to 8.8. Its profile: 75% hash rounds, 9% message schedule
+and unshared hashing, 11% the workers, 5% the rest of the tagging threads.

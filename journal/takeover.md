@@ -1,0 +1,50 @@
+# Any origin can tag a long response
+
+## Problem
+
+An image takes 53 minutes at 10 Mbit/s and was tied to one origin. Killing one of eight cut 35,800 of 200,000 downloads, and a
+replaced process ran for hours. outages.md had ruled out moving a connection because that needs the MAC key. But origins already
+share the site's private key, and a response's remaining records are fixed once it has started.
+
+## The invariant
+
+"One tag per sequence number" became "one plaintext per sequence number", which needs no fencing between origins.
+
+| Option | Result |
+|---|---|
+| Keep the connection open, and return it to its home after the response | Not built. The home would need the client's input throughout, and could be dead |
+| Consume the tagger into a descriptor that ends with close_notify | Chosen |
+| Seal when the response starts | Not chosen. Every short-lived request would be copied to all origins, and a draining origin could not seal what is running |
+| Seal at the next tick, from the next record that the stream emits | Chosen. Sequence numbers that tasks already hold are part of the descriptor; the lying-edge simulation leaves random tasks unfinished to check that |
+
+## Which responses
+
+The threshold is on the file's size, because a resumed image can have a short remainder. At 128 MiB, a reserve of two minutes at
+10 Mbit/s covers any smaller file.
+
+The first version kept the connection of a short range open, and closed it without notice if it still needed tags after 5 s. That saved
+handshakes for clients that fetch an image in pieces, but Python's `http.client` then failed on its next request. Now every range
+of over 2 MiB announces the close. apt is exempt by `User-Agent`, so that a large first package cannot end its pipelining.
+
+## Sharing
+
+| Option | Result |
+|---|---|
+| Through the Raft log | Ruled out: keys would reach disks |
+| Holders poll | Not built. A replaced process has no listener, so the successor of a sole origin could not ask it |
+| Push whole descriptors, and everything to a restarted origin | Not built. By calculation seven senders would each send 60 MB |
+| Offer IDs, and send what the receiver lacks | Chosen. One message serves creation, renewal and restarts, for one more round trip |
+
+Only the edge's `Close` or the end of the download drops a descriptor everywhere. A timeout must not: a home that resumes after a
+pause would end a download that has moved.
+
+## Credits after a move
+
+If credits for the previous origin's tags earned nothing, a moved download would run its reserve down to zero before it got a new
+one. If they counted in full, one false claim would earn 1 GiB of tags. They count at up to 100 Mbit/s.
+
+## The bound for invoices
+
+It rose by 6 MB for a 944 MB download across restarts in place, because a replaced process serves no metrics. Sending its counts to
+the successor would have left the same loss at every plain restart, between the last scrape and the exit. Both processes now add
+to one locked file each second, and only saved totals are exported, since Prometheus would take a decrease after a crash for a reset.
