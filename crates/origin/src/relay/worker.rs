@@ -91,8 +91,6 @@ pub(super) struct Worker {
     barriers: VecDeque<PendingBarrier>,
     input_clock: InputClock,
     last_batch_size: usize,
-    /// When the oldest of `barriers` began.
-    barrier_start_time: Instant,
     moderation: Moderation,
     /// Runs `lookups` on its blocking threads.
     runtime: Handle,
@@ -130,7 +128,6 @@ impl Worker {
             barriers: VecDeque::new(),
             input_clock: InputClock::default(),
             last_batch_size: 0,
-            barrier_start_time: now,
             moderation: Moderation::new(input_interval, now),
             runtime: Handle::current(),
             lookups: FuturesUnordered::new(),
@@ -169,9 +166,7 @@ impl Worker {
                 self.remove_link(index, &error);
             }
             let has_tag_work = self.engine.run(now);
-            let write_time = (self.moderation.get_write_time(self.barrier_start_time, now))
-                .filter(|_| !self.barriers.is_empty());
-            let write_delay = write_time.map_or_else(|| self.write_links(now), |time| time - now);
+            let write_delay = self.write_links(now);
             let mut timeout = write_delay.min(self.engine.get_deadline() - now);
             if has_tag_work || self.engine.has_ready_work() {
                 timeout = Duration::ZERO;
@@ -411,9 +406,6 @@ impl Worker {
             while let Some(Err(refused)) = batch.take().map(|batch| barrier.add_batch(batch)) {
                 (barrier, batch) = (self.start_barrier(), Some(refused));
             }
-            if self.barriers.is_empty() {
-                self.barrier_start_time = now;
-            }
             self.barriers.push_back(barrier);
         }
         let schedule = self.barrier_handle.run();
@@ -422,7 +414,6 @@ impl Worker {
         {
             self.engine.set_has_quorum(barrier.get_state().is_some());
             self.barriers.pop_front();
-            (self.moderation).record_barrier_latency(now - self.barrier_start_time);
             self.disconnect_revoked_edges();
             self.engine.complete_barrier(barrier, now);
         }
