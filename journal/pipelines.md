@@ -49,7 +49,8 @@ Measured again, each alone: `scripts/benchmark-wide-area emulate --layout eu --j
 | + no early tags | 8.78 (7.25-12.5) | 3.98 (3.90-4.00) |
 
 The early tags and the second estimator are in experiments/pipelines. The warm figure suggests a loss of 3% from the shorter window,
-so the window is twice the remaining estimator's 1.5 s.
+so the window is twice the remaining estimator's 1.5 s. In three more rounds that gave 3.89 s (3.86-3.96) warm against
+3.95 (3.90-4.00), and 7.63 (7.50-12.0) cold against 7.22 (7.14-10.5); the cold path differed between those builds too.
 
 ## Congestion control
 

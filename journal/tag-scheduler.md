@@ -211,3 +211,14 @@ Only members with the same MAC share a message schedule, so a group of 16 was tw
 The grid gains nothing over seeking. The longest reach tripled the stalls near saturation. With real processes at a quarter of the size,
 run side by side, the chosen row tagged 8.6 to 9.2 GB per CPU-second against 8.4 to 8.8. Its profile: 75% hash rounds, 9% message schedule
 and unshared hashing, 11% the workers, 5% the rest of the tagging threads.
+
+### Shared writes and mass attaches
+
+A task serves downloads of many links, and caused a write to each. Tags that the edge does not need before its next credit now wait
+for the link's next write. Three runs side by side at a quarter of the size: 9.13, 9.34 and 9.44 GB per CPU-second, against 8.69, 9.24
+and 9.25. When all 6,250 downloads of those two workers then attached at once with a second of tags, the longest stall was 0.16 to 0.51 s.
+
+```sh
+ORIGIN_SETTINGS="workers=2 tagging.outage_reserve=30s" scripts/benchmark-tags 1 1GB --clients 6250 --client-rate 1.25MB \
+    --links 150 --sample-interval 2000 --ramp 10s --warmup 48s --duration 12s --intervals 2 --attach-after 61s
+```
