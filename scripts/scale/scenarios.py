@@ -26,7 +26,7 @@ SCENARIOS = {
     "packages": {"packages": f"{PACKAGES} --duration 30s"},
     # List each edge machine as a client too, so that content stays on loopback.
     "release-day": {
-        "images": f"{IMAGES} --clients {{200000}} --ramp 60s --duration 360s",
+        "images": f"{IMAGES} --clients {{200000}} --ramp 60s --duration 360s --threads 8",
         "packages": f"{PACKAGES} --duration 360s --drain 5s",
     },
     "publish": {
