@@ -1,0 +1,172 @@
+//! Dispatches an edge's frames, and admits the connections that they open or attach.
+
+use std::{
+    mem,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use slotmap::Key;
+use splitkey_link::frame::{
+    Attach, ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame,
+    PADDING_PING_FLAG, VERSION_PING_FLAG,
+};
+
+use super::{Engine, LinkIndex};
+use crate::{
+    admission::Work,
+    connection::{Connection, Ending},
+    metrics::{METRICS, SentKind},
+    relay::{epoch::InputEpoch, link::LinkError},
+};
+
+/// A drain admits connections for this long, until the edges know of it. An edge that has no other
+/// origin would go on sending them, and the drain would never end.
+const DRAIN_ADMISSION_PERIOD: Duration = Duration::from_secs(2);
+
+impl Engine {
+    /// Whether the link may be read. It may not while its edge leaves a large backlog unread.
+    pub fn accepts_input(&self, index: LinkIndex) -> bool {
+        self.links[index].has_room_for_input()
+    }
+
+    /// Handles the complete frames at the start of `input` and returns their length.
+    pub fn receive(
+        &mut self,
+        index: LinkIndex,
+        input: &[u8],
+        epoch: InputEpoch,
+        now: Instant,
+    ) -> Result<usize, LinkError> {
+        self.input_epoch = self.input_epoch.max(epoch);
+        let link = &mut self.links[index];
+        link.received_at = now;
+
+        self.mark_dirty(index);
+        let mut rest = input;
+        while let Some((id, frame)) = EdgeFrame::decode(&mut rest)? {
+            if id != LINK_ID && mem::replace(&mut self.last_input, (index, id)) != (index, id) {
+                self.input_count = self.input_count.saturating_add(1);
+            }
+            let link = &mut self.links[index];
+            match (frame, link.connections.get(&id).copied()) {
+                (EdgeFrame::Ping(value), _) => {
+                    if value & VERSION_PING_FLAG != 0 {
+                        link.peer.link_version = LINK_VERSION;
+                    }
+                    if value & LOAD_PING_FLAG != 0 {
+                        link.announced_load.get_or_insert_default();
+                    }
+                    link.announce_load(self.load, &self.environment.handle);
+                    link.peer
+                        .output
+                        .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value));
+                    if value & PADDING_PING_FLAG != 0 {
+                        link.send_padding(now);
+                    }
+                }
+                (EdgeFrame::Drain, _) => link.peer.is_draining = true,
+                (EdgeFrame::Open { client_address }, _) => {
+                    link.announce_load(self.load, &self.environment.handle);
+                    self.open_connection(index, id, client_address, now)?
+                }
+                (EdgeFrame::Attach(request), _) => {
+                    self.attach_connection(index, id, request, now)?
+                }
+                // The frame crossed this origin's Close.
+                (_, None) => {}
+                (EdgeFrame::Detach, Some(key)) => {
+                    self.remove_connection(key, Ending::Detached, now)
+                }
+                (EdgeFrame::Close, Some(key)) => {
+                    self.remove_connection(key, Ending::ClosedByEdge, now)
+                }
+                (EdgeFrame::ClientEof, Some(key)) => {
+                    self.update(key, now, |connection, _| connection.handle_client_eof())
+                }
+                (EdgeFrame::ClientData(bytes), Some(key)) => {
+                    self.update(key, now, |connection, context| {
+                        connection.handle_client_data(bytes, context)
+                    });
+                }
+                (EdgeFrame::Credit { drained }, Some(key)) => {
+                    self.update(key, now, |connection, context| {
+                        connection.handle_credit(drained, context)
+                    });
+                }
+            }
+        }
+        self.links[index].peer.output.insert_refusals();
+        Ok(input.len() - rest.len())
+    }
+
+    /// Returns how often, since the last call, a frame belonged to another connection than the one before.
+    pub(in crate::relay) fn take_input_count(&mut self) -> u32 {
+        mem::take(&mut self.input_count)
+    }
+
+    fn open_connection(
+        &mut self,
+        index: LinkIndex,
+        id: ConnectionId,
+        client_address: SocketAddr,
+        now: Instant,
+    ) -> Result<(), LinkError> {
+        let link = &mut self.links[index];
+        link.register_id(id)?;
+        if self.environment.is_draining
+            && now >= *(self.last_admission_time).get_or_insert(now + DRAIN_ADMISSION_PERIOD)
+        {
+            link.peer.output.push_refusal(id);
+            return Ok(());
+        }
+        let client = link.peer.share.get_client_share(client_address.ip());
+        let (prefix, edge) = (client.prefix, link.get_edge_index());
+        let controller = &mut link.peer.controller;
+        controller.report_handshake_delay(self.scheduler.predict_handshake_delay(edge), now);
+        let admission = controller.check_work(prefix, &Work::CONNECTION, now);
+        match admission.and_then(|()| client.admit_connection(now)) {
+            Ok(permit) => {
+                controller.record_work(prefix, &Work::CONNECTION);
+                let connection = Connection::new(id, client_address.ip(), permit, now);
+                link.connections
+                    .insert(id, self.connections.insert((index, connection)));
+                METRICS.open_connections.inc();
+            }
+            Err(refusal) => {
+                link.peer.count_refusal(refusal);
+                link.peer.output.push_refusal(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn attach_connection(
+        &mut self,
+        index: LinkIndex,
+        id: ConnectionId,
+        request: Attach,
+        now: Instant,
+    ) -> Result<(), LinkError> {
+        let link = &mut self.links[index];
+        link.register_id(id)?;
+        let Some((descriptor, permit)) =
+            link.peer
+                .admit_attach(&request, &self.environment.handle, now)
+        else {
+            link.peer.output.push_refusal(id);
+            return Ok(());
+        };
+        let key = self.connections.insert_with_key(|key| {
+            let token = key.data().as_ffi();
+            (
+                index,
+                Connection::attach(id, request, descriptor, permit, token, now),
+            )
+        });
+        link.connections.insert(id, key);
+        METRICS.open_connections.inc();
+        self.update(key, now, |_, _| Ok(()));
+        Ok(())
+    }
+}
