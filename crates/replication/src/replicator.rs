@@ -392,10 +392,8 @@ impl Replicator {
                 .await
             {
                 tracing::warn!("cannot store blobs: {error}");
-                return sleep(WRITE_RETRY_DELAY).await;
+                sleep(WRITE_RETRY_DELAY).await;
             }
-            // Origins of release 0.1.0 serve only packs.
-            self.pull_packs(self.find_missing(segmented).await).await;
         };
         tokio::join!(pull_segments, self.pull_packs(packed));
     }
