@@ -204,7 +204,7 @@ impl AddAssign<&Self> for Counts {
 }
 
 /// Adds each element of `addends` to the element of `sums` with the same index.
-pub fn add_elements<T: AddAssign + Copy, const LENGTH: usize>(
+pub(crate) fn add_elements<T: AddAssign + Copy, const LENGTH: usize>(
     sums: &mut [T; LENGTH],
     addends: &[T; LENGTH],
 ) {

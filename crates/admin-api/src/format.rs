@@ -63,7 +63,7 @@ pub fn format_names<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> String
     }
 }
 
-pub fn format_rate(bytes_per_second: f64) -> String {
+pub(crate) fn format_rate(bytes_per_second: f64) -> String {
     let bits_per_second = bytes_per_second * 8.0;
     let units = [(1e12, "Tbps"), (1e9, "Gbps"), (1e6, "Mbps")];
     let (scale, unit) = units
@@ -73,6 +73,6 @@ pub fn format_rate(bytes_per_second: f64) -> String {
     format!("{:.1} {unit}", bits_per_second / scale)
 }
 
-pub fn format_ratio(ratio: Option<f64>) -> String {
+pub(crate) fn format_ratio(ratio: Option<f64>) -> String {
     ratio.map_or(ABSENT.into(), |ratio| format!("{:.2}%", ratio * 100.0))
 }

@@ -11,7 +11,7 @@ use splitkey_link::{
 use crate::evidence::HistoryPoint;
 
 pub const MINUTE_SECONDS: u64 = 60;
-pub const HOUR_SECONDS: u64 = 3600;
+pub(crate) const HOUR_SECONDS: u64 = 3600;
 
 pub struct GetRateHistory;
 

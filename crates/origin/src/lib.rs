@@ -7,7 +7,7 @@ pub mod admission;
 pub mod config;
 mod connection;
 mod descriptor_exchange;
-pub mod evidence;
+mod evidence;
 mod fill;
 mod fleet;
 mod lease;

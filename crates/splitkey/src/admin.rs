@@ -16,7 +16,8 @@ use crate::{
     renewal::{load_credentials, renew_if_due},
 };
 
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a command retries failed requests to the origins.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,25 +40,25 @@ impl ConfigFile for AdminConfig {
 
 /// The `--config` option, to be flattened into a subcommand's arguments.
 #[derive(clap::Args)]
-pub struct AdminArguments {
+pub(crate) struct AdminArguments {
     /// An admin.toml: the origins, and an administrator's or a publisher's credential
     #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
     pub config: PathBuf,
 }
 
 #[derive(clap::Args)]
-pub struct ConnectionOptions {
+pub(crate) struct ConnectionOptions {
     #[command(flatten)]
     admin: AdminArguments,
     /// Give up after requests to the origins have failed for this long
-    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_TIMEOUT.into())]
+    timeout: humantime::Duration,
 }
 
 impl ConnectionOptions {
     pub async fn connect(&self) -> anyhow::Result<Session> {
         let admin = Admin::load(&self.admin.config).await?;
-        Ok(Session::connect(admin.origins, admin.credentials, self.timeout).await)
+        Ok(Session::connect(admin.origins, admin.credentials, self.timeout.into()).await)
     }
 }
 
@@ -82,19 +83,27 @@ impl Admin {
         })
     }
 
+    pub async fn open_session(&self) -> Session {
+        Session::connect(
+            self.origins.clone(),
+            self.credentials.clone(),
+            DEFAULT_TIMEOUT,
+        )
+        .await
+    }
+
     /// Sends `request` to one origin after another, under one ID. An attempt that arrives late thus
     /// neither takes effect again nor undoes a later command.
     pub async fn submit_change<R: rpc::Rpc>(
         &self,
         request: &R::Request,
     ) -> anyhow::Result<R::Reply> {
-        let (origins, credentials) = (self.origins.clone(), self.credentials.clone());
         let (id, session) = tokio::join!(
-            create_request_id(&self.rpc, &self.origins, CHANGE_TIMEOUT),
-            Session::connect(origins, credentials, CHANGE_TIMEOUT)
+            create_request_id(&self.rpc, &self.origins, DEFAULT_TIMEOUT),
+            self.open_session()
         );
         let id = id.map_err(|error| PublishError::Unavailable {
-            timeout: CHANGE_TIMEOUT,
+            timeout: DEFAULT_TIMEOUT,
             failures: format!("\n  {error:#}"),
         })?;
         let attempt =

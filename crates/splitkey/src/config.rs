@@ -35,7 +35,7 @@ pub fn load_config<T: ConfigFile>(file: &Path) -> anyhow::Result<T> {
 }
 
 /// Parses and validates the text of a configuration file.
-pub fn parse_config<T: ConfigFile>(text: &str) -> anyhow::Result<T> {
+pub(crate) fn parse_config<T: ConfigFile>(text: &str) -> anyhow::Result<T> {
     let deserializer = toml::Deserializer::parse(text)?;
     let config: T = serde_path_to_error::deserialize(deserializer).map_err(|error| {
         let cause = error.inner().message();
@@ -50,7 +50,7 @@ pub fn parse_config<T: ConfigFile>(text: &str) -> anyhow::Result<T> {
     Ok(config)
 }
 
-pub fn get_credential_paths_mut(files: &mut CredentialFiles) -> Vec<&mut PathBuf> {
+pub(crate) fn get_credential_paths_mut(files: &mut CredentialFiles) -> Vec<&mut PathBuf> {
     vec![
         &mut files.ca_certificate,
         &mut files.certificate,
@@ -59,7 +59,7 @@ pub fn get_credential_paths_mut(files: &mut CredentialFiles) -> Vec<&mut PathBuf
 }
 
 /// Checks that `address` has the form `host:port`.
-pub fn validate_address(address: &str) -> anyhow::Result<()> {
+pub(crate) fn validate_address(address: &str) -> anyhow::Result<()> {
     let authority = address.parse::<http::uri::Authority>();
     ensure!(
         authority.is_ok_and(|authority| !authority.host().is_empty()
@@ -71,7 +71,7 @@ pub fn validate_address(address: &str) -> anyhow::Result<()> {
 }
 
 /// Checks the `origins` key.
-pub fn validate_origins(origins: &[Endpoint]) -> anyhow::Result<()> {
+pub(crate) fn validate_origins(origins: &[Endpoint]) -> anyhow::Result<()> {
     ensure!(
         !origins.is_empty(),
         "key `origins`: expected at least one origin"
@@ -88,7 +88,7 @@ pub fn validate_origins(origins: &[Endpoint]) -> anyhow::Result<()> {
 }
 
 /// Parses `IP[:PORT]`.
-pub fn parse_socket_address(text: &str, default_port: u16) -> anyhow::Result<SocketAddr> {
+pub(crate) fn parse_socket_address(text: &str, default_port: u16) -> anyhow::Result<SocketAddr> {
     (text.parse().or_else(|_| {
         text.parse()
             .map(|ip_address| SocketAddr::new(ip_address, default_port))

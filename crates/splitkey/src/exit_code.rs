@@ -15,7 +15,7 @@ struct CodedError {
 }
 
 /// Wraps `error` so that the process exits with `exit_code` when a subcommand returns it.
-pub fn attach_exit_code(exit_code: u8, error: impl Into<anyhow::Error>) -> anyhow::Error {
+pub(crate) fn attach_exit_code(exit_code: u8, error: impl Into<anyhow::Error>) -> anyhow::Error {
     CodedError {
         exit_code,
         error: error.into(),

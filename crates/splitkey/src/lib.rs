@@ -12,7 +12,7 @@ macro_rules! print_outcome {
 
 pub mod admin;
 mod backup;
-pub mod commands;
+mod commands;
 pub mod config;
 mod daemon;
 mod enrollment;

@@ -6,12 +6,11 @@
 use std::ops::Range;
 
 use bytes::{Buf, Bytes, BytesMut};
-use futures::{Stream, StreamExt};
 
 use crate::{BlobRef, GROUP_SIZE, Proof, Segment, VerifyError, align_to_groups};
 
 /// Lists the parts of the stream of `range`. Offsets past the end of `blob` are ignored.
-pub fn list_parts(blob: BlobRef, mut range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+pub(crate) fn list_parts(blob: BlobRef, mut range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     std::iter::from_fn(move || {
         let part = get_first_part(blob, &range)?;
         range.start = part.end;
@@ -116,36 +115,4 @@ impl Decoder {
         }
         (copied_length == missing_length).then(|| self.partial.split().freeze())
     }
-}
-
-/// Failure of [`decode_stream`].
-#[derive(Debug, thiserror::Error)]
-pub enum DecodeError<E> {
-    #[error(transparent)]
-    Corrupt(#[from] VerifyError),
-    #[error("verified stream ended early, at blob offset {offset}")]
-    Truncated { offset: u64 },
-    #[error(transparent)]
-    Transport(E),
-}
-
-/// Runs a [`Decoder`] over `input`. The result yields all of `range` or ends with an error.
-pub fn decode_stream<E>(
-    blob: BlobRef,
-    range: Range<u64>,
-    input: impl Stream<Item = Result<Bytes, E>> + Unpin,
-) -> impl Stream<Item = Result<Bytes, DecodeError<E>>> {
-    let state = (Decoder::new(blob, range), input, Bytes::new());
-    futures::stream::try_unfold(state, |(mut decoder, mut input, mut chunk)| async move {
-        while !decoder.is_finished() {
-            if let Some(data) = decoder.decode(&mut chunk)? {
-                return Ok(Some((data, (decoder, input, chunk))));
-            }
-            let next = input.next().await.ok_or(DecodeError::Truncated {
-                offset: decoder.offset(),
-            })?;
-            chunk = next.map_err(DecodeError::Transport)?;
-        }
-        Ok(None)
-    })
 }

@@ -1,8 +1,8 @@
 //! An edge that sends any frames it likes to three origins, which share descriptors.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    io::{self, Read, Write},
+    collections::BTreeMap,
+    io::{Read, Write},
     net::Ipv4Addr,
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -17,7 +17,7 @@ use splitkey_catalog::FreshState;
 use splitkey_harness::{
     Mode,
     http::{ResponseHead, format_request},
-    tls::create_session,
+    tls::{MemoryTransport, create_session},
 };
 use splitkey_link::{
     PeerIdentity,
@@ -46,31 +46,6 @@ const OWN_LINK: usize = 0;
 const OTHER_EDGES_LINK: usize = 1;
 /// The index of the connection that ran the handshake, at origin 0.
 const HOME: usize = 0;
-
-#[derive(Default)]
-struct Buffers {
-    input: VecDeque<u8>,
-    output: Vec<u8>,
-}
-
-impl Read for Buffers {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.input.read(buffer)? {
-            0 => Err(io::ErrorKind::WouldBlock.into()),
-            length => Ok(length),
-        }
-    }
-}
-
-impl Write for Buffers {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.output.write(buffer)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
 
 #[derive(Clone, PartialEq)]
 struct Record {
@@ -109,7 +84,7 @@ struct LyingEdge<'a> {
     clock: InputClock,
     origins: Vec<Origin>,
     connections: Vec<Connection>,
-    client: SslStream<Buffers>,
+    client: SslStream<MemoryTransport>,
     key: Option<(RecordEncryptor, usize)>,
     /// The ID, the key in `records` of record 0, and the record count.
     descriptor: Option<(DescriptorId, u64, u64)>,
@@ -130,7 +105,7 @@ impl<'a> LyingEdge<'a> {
             clock: InputClock::default(),
             origins: Vec::new(),
             connections: vec![Connection::default()],
-            client: SslStream::new(session, Buffers::default())?,
+            client: SslStream::new(session, MemoryTransport::default())?,
             key: None,
             descriptor: None,
             records: BTreeMap::new(),

@@ -1,6 +1,10 @@
 //! Client TLS settings that make an origin choose each of its modes.
 
-use std::path::Path;
+use std::{
+    collections::VecDeque,
+    io::{self, Read, Write},
+    path::Path,
+};
 
 use anyhow::{Context, Result};
 use openssl::ssl::{
@@ -51,4 +55,30 @@ pub fn create_session(context: &SslContext, hostname: &str) -> Result<Ssl> {
     session.set_hostname(hostname)?;
     session.param_mut().set_host(hostname)?;
     Ok(session)
+}
+
+/// The transport of a TLS client without a socket. A read of empty `input` returns `WouldBlock`.
+#[derive(Default)]
+pub struct MemoryTransport {
+    pub input: VecDeque<u8>,
+    pub output: Vec<u8>,
+}
+
+impl Read for MemoryTransport {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.input.read(buffer)? {
+            0 => Err(io::ErrorKind::WouldBlock.into()),
+            length => Ok(length),
+        }
+    }
+}
+
+impl Write for MemoryTransport {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.output.write(buffer)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -1,7 +1,7 @@
 //! Decides which workers link to which origins. Does no I/O.
 //!
 //! Each worker links to every origin, unless that would cost an origin too many descriptors. The
-//! workers of a larger edge have overlapping windows of the origins, and link to the nearest.
+//! workers of a larger edge have overlapping subsets of the origins, and link to the nearest.
 
 use std::time::Duration;
 
@@ -26,11 +26,11 @@ pub(super) fn assign_origins(
         (latencies[*index].zip(least_latency))
             .is_some_and(|(latency, least)| is_equally_near(latency, least))
     };
-    let window_length = (LINKS_PER_ORIGIN * origin_count / worker_count).max(NEAR_LINK_COUNT);
+    let subset_size = (LINKS_PER_ORIGIN * origin_count / worker_count).max(NEAR_LINK_COUNT);
     let assign_worker = |worker_index: usize| {
         let start = worker_index * origin_count / worker_count + rotation;
         let mut remaining = (start..start + origin_count).map(|index| index % origin_count);
-        let mut indexes = Vec::from_iter(remaining.by_ref().take(window_length));
+        let mut indexes = Vec::from_iter(remaining.by_ref().take(subset_size));
         let near_count = indexes.iter().copied().filter(is_nearest).count();
         indexes.extend(
             remaining

@@ -204,11 +204,14 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         Ok(is_closed.then_some(InputEvent::Closed))
     }
 
-    /// Sends all input so far on `route`, and abandons any earlier route.
-    pub fn open_route(&mut self, route: Route, links: &mut Slab<Link>, now: Instant) {
-        self.leave_route(EdgeFrame::Close, links);
+    /// Sends all input so far on `route`, and abandons any earlier route. Returns false and does
+    /// nothing unless the phase is `Opening`: a handshake that an origin has answered cannot be replayed.
+    pub fn try_open_route(&mut self, route: Route, links: &mut Slab<Link>, now: Instant) -> bool {
+        if matches!(self.phase, Phase::Opening { .. }) {
+            self.leave_route(EdgeFrame::Close, links);
+        }
         let Phase::Opening { input, .. } = &self.phase else {
-            unreachable!("a handshake that an origin has answered is never replayed");
+            return false;
         };
         let link = &mut links[route.link_index];
         let client_address = self.address;
@@ -218,6 +221,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             link.send(route.id, EdgeFrame::ClientEof);
         }
         self.route = Some(route);
+        true
     }
 
     /// Ends the route with `frame`, which is `Close` or `Detach`.

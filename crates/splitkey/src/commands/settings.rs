@@ -1,15 +1,12 @@
 //! `splitkey settings`.
 
-use std::{io::Write, path::PathBuf, time::Duration};
+use std::{io::Write, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use splitkey_admin_api::settings::{GetSettings, SetSettings};
 use splitkey_http::Settings;
-use splitkey_publisher::Session;
 
 use crate::admin::{Admin, AdminArguments};
-
-const TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,7 +35,7 @@ pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
         admin.submit_change::<SetSettings>(text).await?;
         print_outcome!("Replaced the settings. Every later response uses them.");
     } else {
-        let session = Session::connect(admin.origins, admin.credentials, TIMEOUT).await;
+        let session = admin.open_session().await;
         let client = &session.client;
         let text = session
             .run_with_failover(|origin| async move {

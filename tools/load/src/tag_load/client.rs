@@ -1,8 +1,7 @@
 //! One simulated download: a TLS client together with the edge's state for it.
 
 use std::{
-    collections::VecDeque,
-    io::{self, Read, Write},
+    io::Write,
     net::Ipv4Addr,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
@@ -16,7 +15,7 @@ use splitkey_harness::{
     content::Content,
     corpus::{CorpusFile, FileKind},
     http::{ResponseHead, format_request},
-    tls::create_session,
+    tls::{MemoryTransport, create_session},
 };
 use splitkey_link::frame::{Attach, DescriptorId, EdgeFrame, OriginFrame, Splice};
 use splitkey_record::{CHUNK_LENGTH, ContentType, count_records, split_into_records};
@@ -27,37 +26,12 @@ use super::{RESERVE_SECONDS, Run};
 const MIN_URGENT_CREDIT: u64 = 128 << 10;
 const REFILL_TIME: Duration = Duration::from_millis(400);
 
-#[derive(Default)]
-struct Buffers {
-    input: VecDeque<u8>,
-    output: Vec<u8>,
-}
-
-impl Read for Buffers {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.input.read(buffer)? {
-            0 => Err(io::ErrorKind::WouldBlock.into()),
-            length => Ok(length),
-        }
-    }
-}
-
-impl Write for Buffers {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.output.write(buffer)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 pub struct Client {
     pub index: u64,
     pub has_failed: bool,
     id: u64,
     file: CorpusFile,
-    session: SslStream<Buffers>,
+    session: SslStream<MemoryTransport>,
     mac_key: Option<hmac::Key>,
     next_sequence: u64,
     /// With the sequence number and the file offset of its first record.
@@ -99,7 +73,7 @@ impl Client {
             file,
             session: SslStream::new(
                 create_session(context, &arguments.hostname)?,
-                Buffers::default(),
+                MemoryTransport::default(),
             )?,
             mac_key: None,
             next_sequence: 1,

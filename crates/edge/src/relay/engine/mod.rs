@@ -334,8 +334,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             return false;
         };
         let route = self.create_route(index, link_index);
-        self.connections[index].open_route(route, &mut self.links, now);
-        true
+        self.connections[index].try_open_route(route, &mut self.links, now)
     }
 
     fn create_route(&mut self, index: usize, link_index: usize) -> Route {
