@@ -137,3 +137,41 @@ Three more at load average 8 to 11:
 The guess that the count caused the low goodput was wrong, and the 90% target is still missed. Two unpaired runs of the
 delay limit gave 97% and 121%, so the capacity estimate is unstable. In the second the worker was about 90% busy during the
 overload, and `Engine::receive`, which refuses, had 1% of its samples. The load generator is at least part of the cause: see [overload](overload.md).
+
+## Queue thresholds, as released in 0.3.0
+
+Work is refused when a queue would delay it for too long:
+
+| Queue | Reason | Connection | Request | A connection's first request |
+|---|---|---|---|---|
+| Handshakes | `handshakes` | 3 s; 50 ms once the queue has lasted 3 s | | |
+| A link's output, while handshakes, headers, tags and passthrough exceed 94% of the uplink cap | `uplink` | 5 ms | 25 ms; the connection closes | |
+| The edge's cache fill under the cap, for a file that was not served recently | `uplink` | | 1 s | 1 s |
+| Responses that wait for a worker to read or tag them, counted as 1 ms each | `tag_work` | 1,024 ms | 1,536 ms | 3,072 ms |
+| Tagging of bodies over 2 MiB | `tag_work` | | 2 s late | 2 s late |
+
+## Fairness and unread responses, as released in 0.3.0
+
+An edge resets new connections above `relay.max_connections`, above `relay.max_connections_per_client` once it is half full, and when it lacks
+CPU time: each of its workers has 1,024 connections waiting to be written, and has had at least 512 for 500 ms.
+
+**Fairness.** Shares are kept for each edge, and within it for each client prefix: an IPv4 /24 or an IPv6 /48. A prefix
+may hold at most 8 times the unused part of a budget, and an edge 16 times. One prefix alone can therefore use 8/9 of a
+budget, flooding parties converge on equal shares, and one that uses less than they do is not refused. A queue's delay
+is counted as if it served edges in turn. When a few prefixes cause an edge's delay, they are refused first, and its
+other clients at up to four times the limit. A worker divides its handshake turns, body turns and reads equally between
+edges. An edge may hold 256 links to an origin.
+
+**Unread responses.** Until the client has read a response, its head, its multipart text, a listing up to 16 KiB and
+192 bytes for each part count as memory. What exceeds an eighth of the bytes that the connection has read must also
+fit in 1/32 of `connection_memory` (at least 4 MiB). A connection's only response is exempt until a quarter of `connection_memory` is in use.
+
+## The passthrough budget, as released in 0.3.0
+
+- A passthrough body, or a listing over 16 KiB, starts only if all of it would fit. It is charged as it is sent, and
+  reserves 8 times what it has sent, at least 1 MiB or 1/256 of its length.
+- If the budget runs out meanwhile, the bodies in progress slow down to its refill rate.
+- One body at a time may exceed 3/4 of `passthrough_burst`, when the budget is nearly unused. Until unused refill has
+  covered the excess, other bodies of that size get 503; smaller ones are still served.
+- Measuring a listing over 60 KiB is charged like sending it, for `HEAD` too.
+- These bodies use at most half of the uplink cap.

@@ -55,3 +55,14 @@ A symlink's history needs its path and targets, and cannot be hashed.
 
 Each takedown sent the whole list to every edge, and made each origin list its store. Edges now ask for the changes, and origins delete
 just the new blobs. The first version left a blob for the next audit if a response that had only just ended still pinned it; it now retries.
+
+## Commit times, as released in 0.3.0
+
+Responses wait while an origin applies a commit. `cargo bench --profile dev --workspace --bench commit` times the longest ones (four runs on a busy AMD EPYC):
+
+| Commit | Time |
+|---|---|
+| 2 million new or replaced files, after another archive's commit | 71-330 ms |
+| A symlink moves to a snapshot of 2 million files, of which 1% differ | 99-154 ms |
+| 400 symlinks move to 50,000 other files | 128-216 ms |
+| Any commit, in a site with 10,000 moved symlinks | 20-24 ms |

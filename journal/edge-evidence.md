@@ -67,3 +67,9 @@ A response costs a queue entry and a few counters of its link, which the existin
 With eight origins' synthetic reports, the overview is 30 kB at 300 edges and 38 kB at 3,000; one test builds, merges and renders both in 0.13 s. Collapsible regions were rejected because
 the refresh closes them and the page has no script; each region has a URL instead. Chromium's screenshots showed the edge table overflowing 1,440 pixels. A single limit on the list of problems would have let
 30 cutting edges hide 60 that were down, so the limit is per kind.
+
+## The vote, as released in 0.3.0
+
+For each power of two from 64 KiB to 16 MiB, each client network (/16 or /32) has one vote on an edge. It votes against the edge if two thirds of
+its responses of at least that length ended before it in the last minute. Three quarters of the votes and three such responses make a `cut_finding`.
+Lengths are those that the edge claims, which include what socket buffers held.

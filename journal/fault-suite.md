@@ -170,3 +170,13 @@ its `ETag` and `Last-Modified`, which still gave 304 and 206, also after the tre
 
 Two changes to the edge's cache followed that commit. With both, at `08acd62`, three development-build runs on one machine (5 origins, 8 in regions,
 and 3 mixed with release 0.1.0) had 105 faults, 180,693 responses and no violation.
+
+## Random trees, as released in 0.3.0
+
+`splitkey-faults trees` changes two archives of files, directories and symlinks, which may lead into the other archive. It publishes
+them by prefix, often both at once, with modification times in the past and the future. It also rolls one back, takes content down, lifts
+that and restarts the origin. After each step it requests 60 paths:
+
+- Each returns what the kernel resolves it to in the source directory, unless that content is taken down.
+- `Last-Modified` never decreases, and increases whenever the body changes, for listings too.
+- A file that has ever had another body refuses a resumption without a validator.

@@ -135,3 +135,8 @@ The random timeout must exceed the interval, and is 1.5 to 3 R; the first of fou
 
 A publisher whose own origin is paused needs 1.0 s to notice (up to 2.9 s if its probes wait for the election), and then repeats its step. The upload takes 1.5 to 3 s here, and
 longer for more content, so no timeout bounds that case. **The target of 2 s is met in the median and missed in the tail.**
+
+## Timeouts, as released in 0.3.0
+
+The election timeout is `consensus.election_timeout` or six round trips to the farthest voter, whichever is longer, and
+`consensus.barrier_timeout` grows in proportion. It rises at once and falls after a minute or more. A change on the leader costs an election.

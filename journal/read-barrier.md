@@ -125,3 +125,14 @@ that one and then for its own. It now starts its barrier on arrival, up to 32 pe
 Freshness also depended on the order of calls in the worker: an early barrier was valid only because it began after the last read,
 and the engine's comment asked for something else. Reads and barriers now go through one counter (`relay/epoch.rs`), and a
 barrier refuses a batch from a later read.
+
+## The barrier, as released in 0.3.0
+
+Requests share rounds of one round trip, which start `consensus.barrier_interval` apart and overlap. A round asks the nearest voters that
+make a majority, and all voters if it is slow or proves nothing. The local state is fresh if either holds:
+
+- a majority has no entry after the applied one, which needs no leader;
+- the leader has committed nothing after the applied entry, and a majority has accepted no later leader,
+  which does not wait for writes in progress.
+
+A busy worker reads its links once per round, which delays each handshake flight by up to that interval (at most 4 ms).

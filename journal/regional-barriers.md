@@ -78,3 +78,15 @@ With only the leader's links to one region blocked, the leader kept its quorum, 
 Relaying the acknowledgement through another origin would let publishes through, but the region would get no entries and refuse every client after
 the first one. Stepping down at random would loop for as long as a region is really dead. So the leader asks the voters whether they reach every
 group, and hands over to one that does. That restores replication too. If no voter reaches all groups, publishing still stops.
+
+## The protocol, as released in 0.3.0
+
+While any read group exists, the leader makes each change of responses (a generation, the settings, the groups) in three steps:
+
+1. It commits a numbered `Prepare`.
+2. It waits until one member of each group acknowledges that entry as committed. A restarted origin acknowledges for its predecessor.
+3. It commits the change with that number, or `Abort` if a group is silent. The log skips a change whose `Prepare` is not open.
+
+A request's barrier passes if no `Prepare` is open and every member of the group reports nothing committed beyond the applied state.
+Otherwise it needs the majority, as garbage collection, administrative commands and start-up always do. An incarnation joins its group once
+it has caught up, and leaves after ten election timeouts of silence. Groups survive a recovery.

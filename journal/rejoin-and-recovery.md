@@ -133,3 +133,21 @@ Four fixes came after this release. The unsynced vote (891475533) does not apply
 (65a496296) is synced at load. Log gaps (896affedf) need a faulty sender or transport. The snapshot over a
 shorter log with a higher term (da57e448e) does apply: our test panics inside openraft without the
 workaround in `server.rs`.
+
+## Rejoin, as released in 0.3.0
+
+An origin cannot tell whether its disk is old, and the leader may still count an acknowledgement from before
+its restart. So each start is a new *incarnation* with a random Raft node ID, which the leader adds as a learner. It promotes that
+learner through a joint membership, and checks before both steps that every retained blob is on a majority of the new voters.
+
+## Recovery, as released in 0.3.0
+
+If no running incarnation could win an election, the origin with the most up-to-date log coordinates a recovery. It requires that:
+
+- every member of that log answers, and every origin in any answering origin's configuration file, because a silent one may have become a voter;
+- the voters with empty, damaged or diverged disks are not a majority;
+- no log has diverged from its own, unless an earlier `recover` left that log out.
+
+It then *fences* each origin, which stops its incarnation, stores a higher *epoch* and reports its final log. If the coordinator's log is
+still the best, it appends a membership of the new incarnations, and an election follows. Terms of epoch N start at N × 10⁹. Origins
+serve at once, and are ready after the same check of the blobs. Bootstrap and `recover` use the same steps.

@@ -248,7 +248,7 @@ With 5 million paths, a restarted origin votes again after 6.0-6.4 s, or 8.8-9.3
 
 ## Wide area
 
-Seconds, as the median (range) of three alternating rounds of the [benchmark](#benchmark), with default settings. Each group of jobs ran on seven virtual machines (AMD EPYC, 1 to 4 cores, Linux 7.3, BBR, MTU 1500), with the client limited to 400 Mbit/s. The machines' speeds differ, so compare within a row. "Cold" means that every edge cache is empty.
+Seconds, as the median (range) of three alternating rounds of the [benchmark](../docs/wide-area.md), with default settings. Each group of jobs ran on seven virtual machines (AMD EPYC, 1 to 4 cores, Linux 7.3, BBR, MTU 1500), with the client limited to 400 Mbit/s. The machines' speeds differ, so compare within a row. "Cold" means that every edge cache is empty.
 
 ### Three origins, 100 ms from the edge
 

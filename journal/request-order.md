@@ -38,3 +38,9 @@ The ID is an HTTP header. postcard has no optional fields, so a field would have
 
 While the catalog has format 2, commands are applied as before. Refusing them would also refuse `origins remove`, the remedy for an origin
 that dies during the upgrade.
+
+## The mechanism, as released in 0.3.0
+
+All attempts of a command carry one ID: the log position that a read barrier saw before the first, and a nonce. The catalog keeps the last ID
+for each subject. It ignores a repeated ID and rejects one that is not later, so of two concurrent commands one may fail.
+`declare-stopped` is also refused if a member of the group has started since, and `recover` if a recovery has happened since.

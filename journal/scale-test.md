@@ -78,3 +78,12 @@ the old load generator recorded no `Content-Length`.
 Not examined: the 9.7 s stall in `peak`, and the reconnection of all of a dead leader's 25,000 downloads, whose tags outlasted the run.
 
 In that `peak` run package p99 was 1.61 s before the faults, 1.41 s after the region's loss and 1.52 s after the leader's. journal/outages.md has the later runs.
+
+## The rules for the load generator's histories, as released in 0.3.0
+
+| Guarantee | Rule |
+|---|---|
+| Integrity | Status and range fit the request. An `ETag` has one size and one version, whose publish had started. A resumed download continues the same `ETag` at the next offset |
+| Freshness, atomicity | No 200, 206 or 304 has an older version than one confirmed, or received by any client, before its request. Clocks of different machines may differ by 100 ms |
+| Completion | A response is complete at exactly its `Content-Length` |
+| Fresh sessions, sequence numbers | Each retry has a new connection, no server random repeats on any machine, and no record fails verification |

@@ -44,3 +44,11 @@ An edge needs two passes in a row, so about 4% of the edges would be healthy, an
 
 Counting a reset as healthy would keep a single overloaded or broken edge in DNS. So edges whose probes are only reset stay
 in DNS while they outnumber the healthy ones. A closed port, a timeout and corruption always remove an edge.
+
+## Test downloads, as released in 0.3.0
+
+| | Edge without a finding | Edge with one, which comes first |
+|---|---|---|
+| Bytes read | At most 2 MiB | Past the cut, at most 16 MiB |
+| Interval per edge | At least 30 s; about 10 minutes with 300 edges | At once, then at least 30 s |
+| All tests of one DNS server | 1 MiB/s | 8 MiB/s |
