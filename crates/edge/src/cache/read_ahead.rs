@@ -1,4 +1,4 @@
-//! Sizes each reader's read-ahead. As in Linux, a window grows when its reader has to wait, so it
+//! Sizes each reader's read-ahead. As in Linux, it grows when its reader has to wait, so it
 //! needs no estimate of the client's speed or of the fill time. Does no I/O.
 
 use std::{
@@ -16,12 +16,12 @@ use super::{CHUNK_SIZE, fetch::CHUNKS_PER_SEGMENT};
 const INITIAL_CHUNK_COUNT: u64 = 64;
 /// The bandwidth-delay product of 1 Gbit/s and half a second.
 const MAX_CHUNK_COUNT: u64 = 256;
-/// A window loses a quarter after each such time without a wait.
+/// A read-ahead loses a quarter after each such time without a wait.
 const DECAY_INTERVAL: Duration = Duration::from_secs(2);
 /// A consumer that takes longer for one chunk gets no read-ahead.
 const MAX_CHUNK_TIME: Duration = Duration::from_secs(1);
 
-/// Bounds the sum of all windows, so that chunks are not evicted before their reader arrives.
+/// Bounds the read-ahead of all readers, so that chunks are not evicted before their reader arrives.
 pub(super) struct Budget {
     chunk_limit: u64,
     used_chunk_count: AtomicU64,
@@ -37,7 +37,7 @@ impl Budget {
     }
 }
 
-pub(super) struct Window {
+pub(super) struct ReadAhead {
     budget: Arc<Budget>,
     chunk_count: u64,
     /// What `chunk_count` approaches.
@@ -51,7 +51,7 @@ pub(super) struct Window {
     pub received_at: Option<Instant>,
 }
 
-impl Window {
+impl ReadAhead {
     pub fn new(budget: Arc<Budget>, end_index: u64, now: Instant) -> Self {
         Self {
             budget,
@@ -85,7 +85,7 @@ impl Window {
             // Fills then run at twice the consumer's rate. A larger burst overflows the paths' queues.
             Some(_) => self.target_count.min(self.chunk_count + 1),
         };
-        // Windows that each take half of what the others leave converge on equal sizes.
+        // Readers that each take half of what the others leave converge on equal sizes.
         let used_count = self.budget.used_chunk_count.load(Relaxed);
         let available_count =
             (self.budget.chunk_limit + self.chunk_count).saturating_sub(used_count);
@@ -93,10 +93,10 @@ impl Window {
         self.set_chunk_count(desired_count.min(available_count / 2).min(remaining_count));
         self.next_index = self.next_index.max(index + 1);
         // Requesting a segment's worth at a time lets one disk operation read several chunks.
-        let (first_index, window_end) = (self.next_index, index + 1 + self.chunk_count);
+        let (first_index, read_ahead_end) = (self.next_index, index + 1 + self.chunk_count);
         let batch_size = CHUNKS_PER_SEGMENT.min(self.chunk_count / 2);
-        if window_end >= (first_index + batch_size).min(self.end_index) {
-            self.next_index = window_end.max(first_index);
+        if read_ahead_end >= (first_index + batch_size).min(self.end_index) {
+            self.next_index = read_ahead_end.max(first_index);
         }
         first_index..self.next_index
     }
@@ -115,7 +115,7 @@ impl Window {
     }
 }
 
-impl Drop for Window {
+impl Drop for ReadAhead {
     fn drop(&mut self) {
         self.set_chunk_count(0);
     }
@@ -129,25 +129,28 @@ mod tests {
     fn waiting_readers_share_the_budget_and_slow_ones_return_it() {
         let (budget, now) = (Budget::new(400 << 20), Instant::now());
         for (reader_count, expected_counts) in [(1, 100..=100), (9, 18..=22)] {
-            let mut windows: Vec<_> = (0..reader_count)
-                .map(|_| Window::new(budget.clone(), 1000, now))
+            let mut read_aheads: Vec<_> = (0..reader_count)
+                .map(|_| ReadAhead::new(budget.clone(), 1000, now))
                 .collect();
             for index in 0..50 {
-                for window in &mut windows {
-                    window.advance_to(index, true, now);
-                    window.received_at = Some(now);
+                for read_ahead in &mut read_aheads {
+                    read_ahead.advance_to(index, true, now);
+                    read_ahead.received_at = Some(now);
                     assert!(budget.used_chunk_count.load(Relaxed) <= 200);
                 }
             }
-            assert!((windows.iter()).all(|window| expected_counts.contains(&window.chunk_count)));
-            windows[0].advance_to(50, false, now + 2 * MAX_CHUNK_TIME);
-            assert_eq!(windows[0].chunk_count, 0);
+            assert!(
+                (read_aheads.iter())
+                    .all(|read_ahead| expected_counts.contains(&read_ahead.chunk_count))
+            );
+            read_aheads[0].advance_to(50, false, now + 2 * MAX_CHUNK_TIME);
+            assert_eq!(read_aheads[0].chunk_count, 0);
         }
         assert_eq!(budget.used_chunk_count.load(Relaxed), 0);
     }
 
     #[test]
-    fn window_hides_the_fill_time_and_stays_near_the_bandwidth_delay_product() {
+    fn read_ahead_hides_the_fill_time_and_stays_near_the_bandwidth_delay_product() {
         // Clients of 420 and 10 Mbit/s.
         for (first_index, chunk_milliseconds, fill_milliseconds, max_final_count) in [
             (0, 5, 400, 200),
@@ -158,24 +161,24 @@ mod tests {
             let [chunk_time, fill_time] =
                 [chunk_milliseconds, fill_milliseconds].map(Duration::from_millis);
             let (mut now, mut total_wait) = (Instant::now(), Duration::ZERO);
-            let mut window = Window::new(Budget::new(8 << 30), 10_000, now);
+            let mut read_ahead = ReadAhead::new(Budget::new(8 << 30), 10_000, now);
             let mut arrival_times = std::collections::HashMap::new();
             for index in first_index..4000 {
                 let mut request_chunk = |index| {
                     *(arrival_times.entry(index / CHUNKS_PER_SEGMENT)).or_insert(now + fill_time)
                 };
                 let wait = request_chunk(index) - now;
-                let requested = window.advance_to(index, !wait.is_zero(), now);
+                let requested = read_ahead.advance_to(index, !wait.is_zero(), now);
                 assert!(index > first_index || requested.is_empty() == (first_index > 0));
                 for index in requested {
                     request_chunk(index);
                 }
                 total_wait += wait;
-                window.received_at = Some(now + wait);
+                read_ahead.received_at = Some(now + wait);
                 now += wait + chunk_time;
             }
             assert!(total_wait <= 4 * fill_time, "{total_wait:?}");
-            assert!(window.chunk_count <= max_final_count);
+            assert!(read_ahead.chunk_count <= max_final_count);
         }
     }
 }

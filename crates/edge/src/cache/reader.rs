@@ -20,7 +20,7 @@ use super::{
     fetch::{CHUNKS_PER_SEGMENT, ChunkRequest, Delivery},
     memory::{Chunk, ChunkKey, ChunkUse, Provenance},
     metrics::{METRICS, Tier},
-    read_ahead::Window,
+    read_ahead::ReadAhead,
     scheduler::Priority,
     takedowns::Takedown,
 };
@@ -56,9 +56,9 @@ pub struct Reader {
 }
 
 struct Misses {
-    window: Window,
-    /// The requests of the window, with their chunks' indexes.
-    read_ahead: VecDeque<(u64, Delivery)>,
+    read_ahead: ReadAhead,
+    /// The requests of the read-ahead, with their chunks' indexes.
+    requests: VecDeque<(u64, Delivery)>,
     /// The chunk that the last call missed.
     pending: Option<PendingChunk>,
     takedown: Option<Takedown>,
@@ -118,9 +118,9 @@ impl Reader {
         }
         if !request.unit.is_excerpt() {
             self.read_chunk_ahead(request.index);
-            self.advance_window(request.index, false);
+            self.advance_read_ahead(request.index, false);
         // An excerpt is not stored, so it is filled again if it is evicted before its read.
-        } else if self.get_misses().window.try_reserve_first_chunk() {
+        } else if self.get_misses().read_ahead.try_reserve_first_chunk() {
             self.read_chunk_ahead(request.index);
         }
     }
@@ -152,7 +152,7 @@ impl Reader {
         // A consumer returns to the previous chunk after a short write.
         if (self.current_index).is_none_or(|current| index != current && index + 1 != current) {
             if self.misses.is_some() && !was_missed {
-                self.advance_window(index, false);
+                self.advance_read_ahead(index, false);
             }
             self.record_chunk(offset, &chunk);
         }
@@ -206,7 +206,7 @@ impl Reader {
             ..earlier.unwrap_or_default()
         });
         if !request.pins_chunk {
-            self.advance_window(index, true);
+            self.advance_read_ahead(index, true);
         }
     }
 
@@ -252,21 +252,28 @@ impl Reader {
         self.misses.get_or_insert_with(|| {
             let budget = self.cache.0.read_ahead_budget.clone();
             Box::new(Misses {
-                window: Window::new(budget, self.range.end.div_ceil(CHUNK_SIZE), Instant::now()),
-                read_ahead: VecDeque::new(),
+                read_ahead: ReadAhead::new(
+                    budget,
+                    self.range.end.div_ceil(CHUNK_SIZE),
+                    Instant::now(),
+                ),
+                requests: VecDeque::new(),
                 pending: None,
                 takedown: None,
             })
         })
     }
 
-    fn advance_window(&mut self, index: u64, is_waiting: bool) {
+    fn advance_read_ahead(&mut self, index: u64, is_waiting: bool) {
         let takedown = self.cache.0.takedowns.find_takedown(self.blob);
         let misses = self.get_misses();
         misses.takedown = takedown;
-        let passed_count = (misses.read_ahead).partition_point(|(ahead, _)| *ahead < index);
-        misses.read_ahead.drain(..passed_count);
-        for index in misses.window.advance_to(index, is_waiting, Instant::now()) {
+        let passed_count = (misses.requests).partition_point(|(ahead, _)| *ahead < index);
+        misses.requests.drain(..passed_count);
+        for index in misses
+            .read_ahead
+            .advance_to(index, is_waiting, Instant::now())
+        {
             self.read_chunk_ahead(index);
         }
     }
@@ -275,7 +282,7 @@ impl Reader {
         let mut request = self.create_request(index, true);
         request.priority = request.priority.max(Priority::ReadAhead);
         if let Some(delivery) = self.cache.request_chunk(request) {
-            self.get_misses().read_ahead.push_back((index, delivery));
+            self.get_misses().requests.push_back((index, delivery));
         }
     }
 
@@ -284,7 +291,7 @@ impl Reader {
         let (cache, index) = (&self.cache.0, offset / CHUNK_SIZE);
         let previous_index = self.current_index.replace(index);
         if let Some(misses) = &mut self.misses {
-            misses.window.received_at = Some(Instant::now());
+            misses.read_ahead.received_at = Some(Instant::now());
         }
         let is_client = self.requester == Requester::Client;
         let earlier_reader_count = cache.memory.record_reader(chunk, is_client);

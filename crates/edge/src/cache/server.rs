@@ -38,7 +38,7 @@ const PEER_BUDGET: usize = 32 << 20;
 const PUSH_TIMEOUT: Duration = Duration::from_millis(50);
 const PUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// By the peer's name, whether the request is marked, and whether the transfer is a bulk one.
+/// By the peer's name, whether it is a gateway request, and whether the transfer is a bulk one.
 type PeerBudgets = Arc<Mutex<HashMap<(Arc<str>, bool, bool), Arc<Semaphore>>>>;
 
 impl Cache {

@@ -198,7 +198,7 @@ impl Hedging {
         }
     }
 
-    /// Records that a peer has joined the fill with a marked request.
+    /// Records that a peer has joined the fill with a gateway request.
     pub fn set_gateway_role(&mut self) {
         self.target.is_for_gateway = true;
     }

@@ -4,8 +4,8 @@
 //! the edges next to origins, and then to the nearest origin.
 //!
 //! Views differ, but requests cannot form a loop. Every request goes to a higher score than the
-//! sender's, except the first one that is marked for a gateway, and a marked request causes only
-//! marked ones.
+//! sender's, except the first *gateway request* (one with `GATEWAY_HEADER`), which causes only
+//! gateway requests.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -69,7 +69,7 @@ pub(super) enum OwnerSet {
 pub(super) struct Target {
     pub segment_id: u64,
     pub owners: OwnerSet,
-    /// A peer has asked this edge for the segment with a marked request.
+    /// A peer has asked this edge for the segment with a gateway request.
     pub is_for_gateway: bool,
 }
 
@@ -79,7 +79,7 @@ pub(super) enum Step {
     /// The node has received the segment with its tags, and answers only from its cache.
     Holder,
     RegionalOwner,
-    /// The request is marked.
+    /// The request has `GATEWAY_HEADER`.
     Gateway,
     Origin,
 }
@@ -502,7 +502,7 @@ mod tests {
                 let is_avoided = |node: &Node| {
                     node.endpoint.name.len() == name.len() && node.endpoint.name < *name
                 };
-                // A fill asks some nodes, and goes on after a marked request has joined it.
+                // A fill asks some nodes, and goes on after a gateway request has joined it.
                 let (mut asked, mut requests) = (Vec::new(), Vec::new());
                 for is_for_gateway in [false, true] {
                     let target = Target {
