@@ -19,7 +19,7 @@ use crate::{
     report::Merge,
 };
 use anyhow::Result;
-use splitkey_harness::{Cluster, Node, Signal};
+use splitkey_harness::{Cluster, Node, Signal, Target};
 
 use super::{Arguments, Scenario, origin_share::print_traffic};
 
@@ -140,14 +140,18 @@ fn warm_caches_and_cap_uplink(cluster: &Cluster, arguments: &Arguments) -> Resul
         "--clients 8 --sequential --downloads {} --duration 10m",
         corpus.count_all_files()
     );
-    Load::start(
-        &cluster.get_target(),
-        &LoadOptions {
-            corpus,
-            ..options.parse()?
-        },
-    )?
-    .wait_for_report()?;
+    let options = LoadOptions {
+        corpus,
+        ..options.parse()?
+    };
+    // The restart below makes the origins forget which edge holds each pushed blob.
+    for address in &cluster.addresses {
+        let target = Target {
+            addresses: vec![*address],
+            ..cluster.get_target()
+        };
+        Load::start(&target, &options)?.wait_for_report()?;
+    }
     for origin in &cluster.origins {
         origin.set_config("admission.uplink_megabits_per_second", arguments.uplink_cap)?;
         origin.kill()?;
