@@ -22,7 +22,9 @@ def compute_floor(result: Result) -> float:
     round_trip = client_round_trip + origin_round_trip
     handshake_time = client_round_trip + (1 if job.is_digest else 2) * round_trip
     transfer_time = result["bytes"] * 8e-6 / result["megabits_per_second"]
-    request_time = round_trip + (origin_round_trip if result["state"] == "cold" else 0)
+    is_pushed = result["bytes"] / result["file_count"] <= 1 << 20
+    needs_fill = result["state"] == "cold" and not is_pushed
+    request_time = round_trip + (origin_round_trip if needs_fill else 0)
     request_time += client_round_trip if job.is_digest else 0
     batch_count = math.ceil(result["file_count"] * job.requests_per_file / job.depth)
     if job.depth == 1:

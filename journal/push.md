@@ -1,0 +1,59 @@
+# Sending a small blob with its tags
+
+## Problem
+
+At commit 8e5b3ee a fill began only when the tags arrived. A cold 60 kB request crossed 2.1 hops and cost the client a second round trip: 50 small packages took
+11.5 s cold and 6.0 s warm at 100 ms. Tags and fill usually came from different origins, so a cold file was read from disk 1.6 times. A prototype that sent every
+origin's first response with its content raised origin bytes per distinct byte to between 1.13 and 1.8.
+
+## Keeping one copy
+
+| Option | Result |
+|---|---|
+| Each origin decides alone | The prototype: up to one copy per origin, and one more for the owner |
+| Only the blob's origin by hash pushes | Not built: it helps one request in three, or in eight |
+| A claim at that origin before each push | Not built: a round trip and an RPC per cold request |
+| A Bloom filter or a fixed table of sent blobs | Not built: a filter cannot forget expired blobs, and a table that forgets pushes the same blobs for ever |
+| **An exact set, reported to the site's origins every 25 ms** | Chosen. A restarted origin is sent the whole set |
+
+| How the owner gets the blob | Result |
+|---|---|
+| From an origin | 1.34 copies on the cold long tail |
+| The edge announces it, and origins delay fills of it for 1 s | The origin's half was built. Announcements were estimated at 40% of a pushed request's edge CPU time, and are untrusted claims |
+| **The origin names the holder** | 1.01 copies |
+
+The `Blob` frame has no hash: the edge names the content by hashing it, so there is nothing to mismatch.
+
+A push is admitted only while the uplink's bucket stays two thirds full, which it never is while fills wait. It is then charged when it is sent, so the cap stays exact.
+
+## Loading
+
+The content is read in the lookup that already asked whether the store has the blob, and goes into the taggers' cache. With one lookup per request, the origin
+was no cheaper than before on evicted files (0.42x nginx against 0.47x, shared machine): wake-ups were a quarter of its time. One lookup now covers a whole pipeline. The next
+measurement, 0.91x, was on another machine, so that change's own gain is unknown.
+
+The first version asked each pipelined response for its length, which panicked for a listing. The fault suite found it; the length of a listing is now defined at all times.
+
+## Slow start
+
+A link that has carried only tags has no bandwidth estimate, and BBR paces by it. So the origin pads a new wide-area link, doubling with each ping. Cold time over warm time for 50 small
+packages on a new link, emulated on a busy machine:
+
+| Largest padding frame | 100 ms | 20 ms |
+|---|---|---|
+| None | 1.40 | 1.30 |
+| 64 KiB | 1.20 | 1.27 |
+| 128 KiB | 1.16 | 1.24 |
+| **256 KiB** | 1.05 | 1.20 |
+| 512 KiB | | 1.15 |
+| 1 MiB | | 1.29 |
+| 256 KiB, after an apt job | | 1.04 |
+| 256 KiB, with Reno, which does not pace | | 1.01 |
+
+At 20 ms the link left BBR's start-up with an estimate of 54 Mbit/s, probably because all connections pad at once. Separate machines gave 1.07 and 1.13.
+
+## Costs
+
+- Cold apt at 100 ms took 8.07 s (7.61-10.4) against 7.05 s (6.94-7.59). The cause was not isolated: the edge's fill was rewritten too, and pushes delay the tags behind them on their link.
+- The set is only in memory. When `bench-fleet overload` restarted all origins after a warm-up through random edges, 7.9 of 10 MB left again, through an uplink that the scenario saturates,
+  and goodput fell from 348 to 155 MB/s until they had. The scenario now warms every edge. Saving the set would remove this cost of a full restart.
