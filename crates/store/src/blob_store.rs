@@ -163,7 +163,12 @@ impl BlobStore {
                 .map(|prefix| self.get_shard_directory(prefix))
                 .collect::<Vec<_>>(),
         )?;
-        self.0.packs.remove_replaced_blobs(&blobs)?;
+        if (blobs.iter()).any(|blob| self.0.packs.find_blob(*blob).is_some())
+            && let is_handed_over = self.0.is_handed_over.lock()
+            && !*is_handed_over
+        {
+            self.0.packs.remove_replaced_blobs(&blobs)?;
+        }
         self.mark_reliable(&blobs);
         Ok(())
     }

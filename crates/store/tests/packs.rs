@@ -265,3 +265,28 @@ fn reads_succeed_while_their_copies_are_replaced_and_erased() {
     assert!(damage.try_recv().is_err());
     assert_blobs(&reopen_store(store), &blobs);
 }
+
+#[test]
+fn pack_that_was_unreadable_for_a_time_is_not_erased() {
+    let (directory, store, _, blobs) = create_store();
+    let (pack_path, moved_path) = (list_packs(&store).remove(0), directory.path().join("moved"));
+    // The store treats ENOENT like the EIO of a storage outage.
+    fs::rename(&pack_path, &moved_path).unwrap();
+    assert_blobs(&store, &[]);
+    assert!(!store.contains(blobs[0]));
+    fs::rename(&moved_path, &pack_path).unwrap();
+    store.erase_removed_blobs().unwrap();
+    assert_blobs(&reopen_store(store), &blobs);
+}
+
+#[test]
+fn replaced_process_clears_no_entry_that_its_successor_has_read() {
+    let (directory, old_store, contents, blobs) = create_store();
+    assert!(old_store.remove(blobs[1]).unwrap());
+    let reader_lock = old_store.hand_over().unwrap();
+    let store = BlobStore::open(&directory).unwrap();
+    assert!(store.contains(blobs[1]));
+    old_store.insert(&contents[0]).unwrap();
+    drop((reader_lock, old_store));
+    assert_blobs(&reopen_store(store), &blobs);
+}

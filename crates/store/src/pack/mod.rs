@@ -96,8 +96,11 @@ impl Packs {
             open_files: quick_cache::sync::Cache::new(MAX_OPEN_PACKS),
         };
         for id in ids {
-            let entries = packs.read_entries(id)?;
-            packs.insert_entries(&mut packs.state.lock(), id, &entries);
+            let mut state = packs.state.lock();
+            state.last_sequence = id.sequence;
+            if let Some(entries) = packs.read_entries(id)? {
+                packs.insert_entries(&mut state, id, &entries);
+            }
         }
         Ok(packs)
     }
@@ -142,9 +145,6 @@ impl Packs {
 
     /// Durably removes the packed copies of `blobs`, which files have replaced.
     pub fn remove_replaced_blobs(&self, blobs: &[BlobRef]) -> io::Result<()> {
-        if !blobs.iter().any(|blob| self.find_blob(*blob).is_some()) {
-            return Ok(());
-        }
         let mut state = self.state.lock();
         let packs = (blobs.iter()).filter_map(|blob| self.remove_entry(&mut state, *blob));
         self.clear_replaced_entries(packs.collect())
@@ -161,10 +161,17 @@ impl Packs {
         ids.into_iter().flat_map(|id| {
             let mut state = self.state.lock();
             match self.read_entries(id) {
-                Ok(mut entries) => {
+                Ok(Some(mut entries)) => {
                     entries.retain(|entry| self.is_live(id, *entry));
                     self.remove_lost_entries(&mut state, id, &entries);
                     entries.iter().map(|entry| Ok(entry.blob)).collect()
+                }
+                // The failure may be transient, so the file stays for the next start to read.
+                Ok(None) => {
+                    self.remove_lost_entries(&mut state, id, &[]);
+                    state.live_counts.remove(&id);
+                    state.dirty_packs.remove(&id);
+                    Vec::new()
                 }
                 Err(error) => vec![Err(error)],
             }
@@ -179,6 +186,9 @@ impl Packs {
 
     fn erase_pack(&self, id: PackId) -> io::Result<()> {
         let mut state = self.state.lock();
+        if !state.dirty_packs.contains(&id) {
+            return Ok(());
+        }
         let live_entries = match state.live_counts.get(&id) {
             Some(1..) => self.clear_dead_entries(id)?,
             _ => Vec::new(),
@@ -229,9 +239,9 @@ impl Packs {
         Ok(live_entries)
     }
 
-    /// Returns the valid entries whose content is within the file. A pack that is missing, or whose
-    /// table has a bad sector, has none.
-    fn read_entries(&self, id: PackId) -> io::Result<Vec<Entry>> {
+    /// Returns the valid entries whose content is within the file, or `None` if the pack is missing
+    /// or the device cannot read its table.
+    fn read_entries(&self, id: PackId) -> io::Result<Option<Vec<Entry>>> {
         let result = File::open(self.get_path(id)).and_then(|file| {
             let (table, file_size) = (read_table(&file, id)?, file.metadata()?.len());
             let entries = table.as_chunks().0.iter().filter_map(Entry::decode);
@@ -239,15 +249,16 @@ impl Packs {
                 entries.filter(|entry| entry.get_range().end <= file_size),
             ))
         });
-        result.or_else(|error| match Errno::from_io_error(&error) {
-            Some(Errno::NOENT | Errno::IO) => Ok(Vec::new()),
-            _ => Err(error),
-        })
+        result
+            .map(Some)
+            .or_else(|error| match Errno::from_io_error(&error) {
+                Some(Errno::NOENT | Errno::IO) => Ok(None),
+                _ => Err(error),
+            })
     }
 
     /// Returns the packs that had a live copy of one of `entries`.
     fn insert_entries(&self, state: &mut State, id: PackId, entries: &[Entry]) -> BTreeSet<PackId> {
-        state.last_sequence = id.sequence;
         state.live_counts.insert(id, entries.len());
         // A process may have died between the two steps of an erasure.
         (state.dirty_packs).extend((entries.len() < id.entry_count as usize).then_some(id));
