@@ -216,3 +216,52 @@ fn damage_is_found_named_and_repaired() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn snapshot_of_hard_links_survives_later_backups() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let directory = cluster.create_directory()?;
+    let snapshot = cluster.create_directory()?.join("snapshot");
+    let source = Source::create(&cluster, &[])?;
+    for index in 0..500 {
+        source.write_file(index.to_string(), format!("content {index}"))?;
+    }
+    source.publish("")?;
+    run_backup(&cluster, &directory, "")?;
+    (Command::new("cp").arg("-al").args([&directory, &snapshot])).run_checked()?;
+    run_admin(&cluster, "takedown 7")?;
+    run_backup(&cluster, &directory, "")?;
+
+    destroy_origins(&cluster)?;
+    run_restore(&cluster, &snapshot, "")?;
+    start_restored_site(&cluster)?;
+    assert_eq!(fetch_text(&cluster, "/7")?, "content 7");
+    Ok(())
+}
+
+#[test]
+fn running_edge_applies_a_takedown_after_a_restore() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let directory = cluster.create_directory()?;
+    cluster.publish_files(&[("early", "leaked early"), ("late", "leaked late")])?;
+    run_backup(&cluster, &directory, "")?;
+    let wait_for_cache = |text: &str, is_cached: bool| {
+        wait_until(&format!("{text:?} is cached: {is_cached}"), || {
+            find_files_with_text(&cluster.edges[0].data_directory, text)
+                .is_ok_and(|paths| paths.is_empty() != is_cached)
+        })
+    };
+    for path in ["/early", "/late"] {
+        wait_for_cache(&fetch_text(&cluster, path)?, true)?;
+    }
+    // The edge then knows a takedown of a generation that the restored site does not reach.
+    (0..3).try_for_each(|version| cluster.publish_files(&[("other", version.to_string())]))?;
+    run_admin(&cluster, "takedown early")?;
+    wait_for_cache("leaked early", false)?;
+
+    destroy_origins(&cluster)?;
+    run_restore(&cluster, &directory, "")?;
+    cluster.origins[0].restart()?;
+    run_admin(&cluster, "takedown late")?;
+    wait_for_cache("leaked late", false)
+}

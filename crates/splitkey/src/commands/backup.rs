@@ -51,7 +51,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     loop {
         let missing = (retained.difference(&lost)).filter(|blob| !store.contains(**blob));
         let (missing, output) = (Vec::from_iter(missing.copied()), store.clone());
-        let store_pack = move |body| pack::store_pack(body, &output, true, |_| Ok(())).map(drop);
+        // A pack file is changed in place, which would damage a snapshot made of hard links.
+        let store_pack = move |body| pack::store_pack(body, &output, false, |_| Ok(())).map(drop);
         let result = session.download_blobs(&missing, store_pack).await;
         let (copied, absent): (Vec<_>, Vec<_>) =
             missing.into_iter().partition(|blob| store.contains(*blob));
@@ -74,7 +75,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             store.remove(blob)?;
         }
     }
-    store.erase_removed_blobs()?;
     print_outcome!(
         "Backed up generation {} to {directory:?}; copied {} of {}.",
         catalog.state.generation(),
@@ -105,6 +105,5 @@ fn remove_damaged_blobs(store: &BlobStore) -> io::Result<()> {
         .try_for_each(|blob| {
             eprintln!("warning: replacing damaged content {}", blob.hash);
             store.remove(blob).map(drop)
-        })?;
-    store.erase_removed_blobs()
+        })
 }
