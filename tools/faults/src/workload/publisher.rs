@@ -15,6 +15,8 @@ use super::tree::*;
 
 /// With paths of 1 kB, these fill more than the 1 MiB of log after which origins write a snapshot.
 const PADDING_FILE_COUNT: usize = 1500;
+/// Origins store a publish with this many more small files in a pack.
+const BATCH_FILE_COUNT: usize = 40;
 
 pub struct Publisher<'a> {
     pub committer: Committer<'a>,
@@ -133,6 +135,7 @@ impl<'a> Publisher<'a> {
             options.push(format!("--immutable={prefix}"));
             changed_paths.extend(RELEASE_PATHS.into_iter().chain([CONSTANT_PATH]));
         }
+        let has_batch = tree.is_empty() || self.random.random_bool(0.3);
         if tree.is_empty() || self.random.random_bool(0.7) {
             tree.insert(IMMUTABLE_PATH.into(), self.immutable_file.clone());
         } else {
@@ -145,6 +148,9 @@ impl<'a> Publisher<'a> {
                 _ => {}
             }
         }
+        let batch_paths =
+            Vec::from_iter((0..BATCH_FILE_COUNT).map(|index| format!("batch/{index}")));
+        changed_paths.extend(batch_paths.iter().map(String::as_str).filter(|_| has_batch));
         for path in changed_paths {
             tree.insert(path.into(), create_version(&mut self.random, path));
         }
