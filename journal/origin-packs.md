@@ -26,7 +26,8 @@ Blobs never move, so there is no compaction, no migration of existing files, and
   in a later publish. So the table is synced before the hole is made, once per pack and audit. A pack with unused entries is swept again after each start.
 - **A damaged entry harms no neighbour.** Each has a checksum, since a wrong offset would otherwise make collection erase another blob.
 - **A repair outlives a restart.** The replaced entry is cleared before the commit returns.
-- **A replaced process adds no pack.** Its successor would not index it, and a takedown would miss it.
+- **A replaced process adds or changes no pack.** Its successor reads the tables only once, so a takedown would miss a new one.
+- **A failed read deletes nothing.** A pack whose table is unreadable leaves the index, and its file stays for the next start.
 - **A first upgraded origin can go back.** The first version wrote packs at once, which a review found. They now wait for the third catalog format.
 
 ## Results
