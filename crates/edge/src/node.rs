@@ -22,6 +22,7 @@ use crate::{
 const DIGEST_QUEUE_LENGTH: usize = 4096;
 pub const FILL_THREAD_NAME: &str = "fill";
 const MAX_FILL_THREAD_COUNT: usize = 8;
+const MAX_DISK_THREAD_COUNT: usize = 40;
 
 /// A running edge. It serves until the process exits.
 pub struct EdgeNode {
@@ -188,6 +189,7 @@ fn start_fill_runtime(config: &EdgeConfig) -> std::io::Result<&'static runtime::
                 .div_ceil(2)
                 .min(MAX_FILL_THREAD_COUNT),
         )
+        .max_blocking_threads(MAX_DISK_THREAD_COUNT)
         .thread_name(FILL_THREAD_NAME)
         .enable_all()
         .build()?;

@@ -209,7 +209,7 @@ impl MemoryTier {
     }
 
     /// Records one more reader of `chunk` and returns the number of earlier ones. The first reader
-    /// is the one that the chunk was loaded for: counting it as a hit would promote every scan.
+    /// is the one that the chunk was fetched for: counting it as a hit would promote every scan.
     pub fn record_reader(&self, chunk: &Chunk, is_client: bool) -> u64 {
         // Most chunks of larger files that one client reads are read by more.
         if is_client && !chunk.key.is_whole_segment() {

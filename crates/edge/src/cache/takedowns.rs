@@ -74,7 +74,7 @@ impl Cache {
             }
             if !blobs.is_empty() {
                 for segment in blobs.iter().copied().flat_map(Segment::list) {
-                    cache.disk.remove_segment(segment.compute_id());
+                    cache.disk.remove_segment(&segment);
                 }
                 cache.memory.remove_blobs(&blobs);
             }

@@ -37,6 +37,8 @@ pub(super) struct Health {
     /// By [`Distance`], for small and for bulk units. Nodes share them, so that a slow node cannot
     /// set its own deadline, and a node that is seldom asked has one.
     round_trips: [[RoundTripEstimator; 2]; 3],
+    /// When a timer was last so late that no peer could meet the longest timeout.
+    pub starved_at: Option<Instant>,
 }
 
 impl Health {

@@ -21,6 +21,8 @@ use super::{
 
 /// Limit of one wait, unless `fill.hedge_delay` is longer. pacman gives up after 10 s.
 const MAX_WAIT: Duration = MAX_TIMEOUT.saturating_mul(2);
+/// The wait of an edge that is itself the bottleneck, where a hedge would only add work.
+const STARVED_WAIT: Duration = Duration::from_secs(20);
 /// A deadline depends on other fills and on waiters, so it is computed again at this interval.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
@@ -317,10 +319,19 @@ impl Hedging {
             (self.attempts.last()).filter(|last| last.state == AttemptState::Deferred);
         let is_repetition = was_deferred.is_some() && self.list_open_attempts().next().is_some();
         if let Some(distance) = awaited_distance.or(is_repetition.then_some(Distance::Origin)) {
-            let round_trip = health.get_round_trip(distance, self.is_bulk);
             let timer_lag = timer_at.map_or(Duration::ZERO, |time| now - (time + TIMER_RESOLUTION));
+            if timer_lag * WAKE_UPS_PER_ROUND_TRIP > MAX_TIMEOUT {
+                health.starved_at = Some(now);
+            }
+            let is_starved = health
+                .starved_at
+                .is_some_and(|time| now < time + MAX_TIMEOUT);
+            let round_trip = health.get_round_trip(distance, self.is_bulk);
             round_trip.record_lower_bound(timer_lag * WAKE_UPS_PER_ROUND_TRIP);
-            let deadline = self.compute_deadline(round_trip, &node, wait_start);
+            let mut deadline = self.compute_deadline(round_trip, &node, wait_start);
+            if is_starved {
+                deadline = deadline.max(self.progress_at + STARVED_WAIT);
+            }
             if now < deadline {
                 return Action::Wait(*self.timer_at.insert(deadline.min(now + POLL_INTERVAL)));
             }
@@ -349,6 +360,8 @@ impl Hedging {
         let wait = (round_trip.get_timeout() * (1 << level)).min(MAX_WAIT);
         // A peer chooses the order of its chunks, so only the awaited one is progress.
         let progress_at = match (self.attempts.last(), wait_start) {
+            // Any peer can claim to be a holder, so it gets one timeout for the whole blob.
+            (Some(last), Some(_)) if last.step == Step::Holder => last.asked_at,
             (Some(last), Some(time)) if last.step != Step::Origin => {
                 time.clamp(last.asked_at, self.progress_at)
             }

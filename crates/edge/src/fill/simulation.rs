@@ -271,7 +271,7 @@ impl Simulation {
 
 #[test]
 fn edges_that_lack_cpu_take_one_copy_and_avoid_nobody() {
-    for (seed, milliseconds) in (0..20).zip([0, 10, 50, 100, 200].into_iter().cycle()) {
+    for (seed, milliseconds) in (0..24).zip([0, 10, 50, 100, 200, 700].into_iter().cycle()) {
         let outcome = Simulation::run(seed, Behavior::Correct, Duration::from_millis(milliseconds));
         assert!(
             outcome.origin_copy_count <= SEGMENT_COUNT * 101 / 100,

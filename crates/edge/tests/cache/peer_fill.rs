@@ -35,7 +35,7 @@ use splitkey_link::{
 use splitkey_store::{BlobRef, BlobStore, RendezvousSeed, SEGMENT_SIZE, Segment};
 use tokio::sync::watch;
 
-use crate::{assert_serves, create_directory, generate_content, read_range};
+use crate::{assert_serves, create_directory, generate_content, read_range, wait_until};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Behavior {
@@ -190,7 +190,7 @@ async fn create_response(store: BlobStore, layout: Layout, behavior: Behavior) -
             let (mut layout, mut delay) = (layout, Duration::from_hours(1));
             if behavior == Behavior::SendingAwaitedChunkLast {
                 layout.first_chunk_index += 1;
-                delay = Duration::from_secs(1);
+                delay = Duration::from_secs(5);
             }
             let (proof, data) = encoded.split_at(encoded.len() - segment.size() as usize);
             let chunks = (layout.list_chunks())
@@ -207,6 +207,15 @@ async fn create_response(store: BlobStore, layout: Layout, behavior: Behavior) -
         _ => {}
     }
     (Layout::in_order(layout.unit).to_headers(), encoded).into_response()
+}
+
+/// The metric is the process's, and nextest gives each test its own.
+fn count_avoided_nodes() -> f64 {
+    let text = prometheus::TextEncoder::new().encode_to_string(&prometheus::gather());
+    (text.unwrap().lines())
+        .filter(|line| line.starts_with("splitkey_edge_fill_avoided_nodes_total"))
+        .map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap())
+        .sum()
 }
 
 /// A busy test machine must not trigger hedges.
@@ -247,28 +256,25 @@ async fn forty_cold_edges_take_one_copy_or_one_per_regional_parent() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn faulty_peer_costs_one_request_and_is_then_avoided() {
     use Behavior::*;
-    join_all(
-        [Corrupting, Truncating, Refusing, Unresponsive, Trickling].map(async |behavior| {
-            let fleet = Fleet::new();
-            let origin_requests = fleet.start_mock(Role::Origin, "origin", Honest);
-            let peer_requests = fleet.start_mock(Role::Edge, "faulty", behavior);
-            let edge = fleet.start_edge("edge", "region", &FillConfig::default());
-            let contents: Vec<_> = fleet
-                .generate_owned_contents("faulty", "edge")
-                .take(3)
-                .collect();
-            assert_serves(&edge, &contents[0]).await;
-            // Longer than the longest grace period.
-            tokio::time::sleep(Duration::from_millis(2500)).await;
-            join_all(contents.iter().map(|content| assert_serves(&edge, content))).await;
-            assert_eq!(
-                (peer_requests.load(SeqCst), origin_requests.load(SeqCst)),
-                (1, 3),
-                "{behavior:?}"
-            );
-        }),
-    )
-    .await;
+    for behavior in [Corrupting, Truncating, Refusing, Unresponsive, Trickling] {
+        let earlier_count = count_avoided_nodes();
+        let fleet = Fleet::new();
+        let origin_requests = fleet.start_mock(Role::Origin, "origin", Honest);
+        let peer_requests = fleet.start_mock(Role::Edge, "faulty", behavior);
+        let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+        let contents: Vec<_> = fleet
+            .generate_owned_contents("faulty", "edge")
+            .take(3)
+            .collect();
+        assert_serves(&edge, &contents[0]).await;
+        wait_until(|| count_avoided_nodes() > earlier_count).await;
+        join_all(contents.iter().map(|content| assert_serves(&edge, content))).await;
+        assert_eq!(
+            (peer_requests.load(SeqCst), origin_requests.load(SeqCst)),
+            (1, 3),
+            "{behavior:?}"
+        );
+    }
 }
 
 #[tokio::test]
@@ -433,13 +439,17 @@ async fn reader_gets_its_chunk_first() {
     assert_eq!(origin_request_count.load(SeqCst), 0);
 }
 
-/// Each chunk arrives within the initial deadline of 2 s, and the awaited one after 7 s.
+/// Each chunk arrives within the deadline of 6 s, and the awaited one after 35 s.
 #[tokio::test]
 async fn peer_that_sends_the_awaited_chunk_last_is_bypassed() {
     let fleet = Fleet::new();
     let origin_request_count = fleet.start_mock(Role::Origin, "origin", Behavior::Honest);
     fleet.start_mock(Role::Edge, "peer", Behavior::SendingAwaitedChunkLast);
-    let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+    let config = FillConfig {
+        hedge_delay: Duration::from_secs(3),
+        ..Default::default()
+    };
+    let edge = fleet.start_edge("edge", "region", &config);
     let content = fleet
         .generate_owned_contents("peer", "edge")
         .next()

@@ -111,8 +111,7 @@ impl DiskTier {
         }
         let is_index_complete = self.index_completion.get().is_some();
         let location = self.find_location(segment_id).or_else(|| {
-            let get_length = || (segment.size() + Trailer::get_size(&segment)) as u32;
-            (!is_index_complete).then(|| Location::of_file(segment_id, get_length()))
+            (!is_index_complete).then(|| locate_unpacked_record(&segment, segment_id))
         })?;
         let file = match self.storage.open_file(&location, may_wait) {
             Ok(file) => file,
@@ -143,11 +142,14 @@ impl DiskTier {
     }
 
     /// Waits for the disk.
-    pub fn remove_segment(&self, segment_id: u64) {
+    pub fn remove_segment(&self, segment: &Segment) {
         self.index_completion.wait();
+        let segment_id = segment.compute_id();
         if let Some(location) = self.find_location(segment_id) {
             self.discard_record(&location);
         }
+        // A predecessor of release 0.2 may have written this file after the scan.
+        self.erase_records([&locate_unpacked_record(segment, segment_id)]);
     }
 
     /// Indexes what the other process of a restart in place has written since the last call, and
@@ -250,4 +252,11 @@ impl DiskTier {
     fn get_shard(&self, segment_id: u64) -> &RwLock<Index> {
         &self.shards[(segment_id >> 32) as u16 as usize % self.shards.len()]
     }
+}
+
+fn locate_unpacked_record(segment: &Segment, segment_id: u64) -> Location {
+    Location::of_file(
+        segment_id,
+        (segment.size() + Trailer::get_size(segment)) as u32,
+    )
 }
