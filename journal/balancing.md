@@ -66,3 +66,24 @@ On separate machines, with three origins of two cores and a demand of 45 GB/s, g
 | In another run, a publish took CPU time for 80 s, and 4,300 images and 78 packages were refused although reserves were full | With 30 s of reserves, admission uses the recent peak capacity. Packages are not refused for the images' lateness |
 
 These were not measured one by one.
+
+## When a download moves, as released in 0.3.0
+
+Only an `unreachable` origin's downloads move to one that is full, and a `late` one's only to one below 0.88. A download with over 3 s of tags left moves within 4 s, the others at once.
+
+## Thresholds, as released in 0.3.0
+
+An origin's *committed demand* is the sum of the rates of the downloads that it tags, with HMAC-SHA256 counted twice. A new download counts
+at once, at the mean rate. None counts for more than 25 Mbit/s: faster clients share what is left. The origin's *capacity* is what its tagging threads
+achieved in the time that they were recently busy. `splitkey_origin_demand_cores` is their ratio times `workers`.
+
+| Committed demand over capacity | Effect |
+|---|---|
+| Above another origin's by 6% of the mean, plus 0.004 | Each second, edges move 15% of the excess over the mean |
+| From 0.88 | [New connections](../docs/wide-area.md#choice-of-origin) go to origins with room, even further ones |
+| From 0.95 | New responses over 64 MiB get 503, so that admitted downloads keep their rate. An edge counts against another with at most 16 times that one's demand |
+| 1, or tags 500 ms late | The origin is full |
+
+While downloads have 30 s of tags, admission counts with the best capacity of the last minutes, which bridges a publish. Shorter responses are refused
+for late tags only if they are a quarter of the downloads. Beyond 150 refusals a second of responses over 64 MiB, `Retry-After` grows, to at most 180 s. Networks whose clients
+return sooner then lose their new connections before the handshake.

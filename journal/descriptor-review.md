@@ -78,3 +78,16 @@ The comparison was of each test function's text at both commits, and of the diff
 | `short_and_multipart_ranges_…` counted the descriptors of its reference downloads, and could kill an origin too early | It now first waits until those are gone, which is one more assertion |
 | In one seed of `no_claim_obtains_…`, the home came to tag the whole response before its first tick, so no descriptor existed | The credit before the sealing is halved. The seeds, actions and assertions are the same |
 | Other tests of the cache, read-ahead and quotas were deleted | Each has a replacement for the new mechanism. Those of `concentrate_load` went with it |
+
+## What a hostile edge gets, as released in 0.3.0
+
+| An edge that | Gets |
+|---|---|
+| Asks for a position of its choice | Whole records, because it can name only a record index |
+| Sends requests or bad records to the first origin | No further response or alert: no sequence number is left |
+| Uses another edge's ID, is revoked, or asks an origin without a quorum | Nothing. Each takeover follows a read barrier |
+| Asks for a file that has been taken down | No takeover. The origin that is serving the download finishes it |
+| Keeps a download open | Its blob for at most an hour plus the body's length at 4 kB/s; for 10 minutes once no origin serves it |
+| Asks for the same tags again | Them, counted in its [invoice bound](../docs/operations.md#bounding-an-invoice). From the fifth time at an origin, each request costs it a handshake |
+| Claims a position, a rate or a queue of tags | No outage reserve. Credits for tags from another origin earn one at no more than 100 Mbit/s |
+| Starts very many downloads | At most a fifth of the 1 GiB that each origin allows for descriptors. Every other edge keeps room for 2 MiB, about 4,000 downloads |

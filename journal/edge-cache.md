@@ -113,3 +113,21 @@ image), the package stall did not reproduce:
 
 The first pair was confined to 8 busy cores. 45% of the edges' CPU time was the kernel zeroing new
 pages, which scheduling cannot remove.
+
+## Retention and eviction, as released in 0.3.0
+
+A chunk that is on disk leaves the memory tier with its last reader, until it has been read 8 times, filled twice, or read by a client as part of a
+larger segment. So the page cache holds the long tail of small files, and what an edge only passes on to peers.
+
+Segments are appended to *packs* of up to 128 MiB and 1,024 segments. Each is charged in blocks of 4 KiB, at least two, and is evicted by punching a hole,
+which the file system must support; ext4, XFS, Btrfs and tmpfs do. Writes that queue beyond a quarter of the memory tier, or 64 MiB if that is more, are dropped and counted as write errors.
+
+Both tiers resist scans. The disk has three queues:
+
+| Queue | Holds | Share of a full disk |
+|---|---|---|
+| Probation | New segments | The rest, at least 5% |
+| Protected | Segments that had a hit, or were filled again after an eviction | Up to 30%, or 95% less `cache.pooled_percent` if that is more |
+| Pooled | Other segments that this edge owns for its region, or that came with their tags | Up to `cache.pooled_percent`, as far as the others leave room |
+
+So each edge holds what is popular, and a region holds one copy of the long tail.

@@ -100,3 +100,9 @@ With pushes, the cold apt job with regions was still slower than through an ngin
 4 MiB is the smallest limit that beats nginx, and costs a sixth more cold origin fill with four sites. It changes nothing with one site, or for images.
 
 Not built: every size from the nearest site, with origins naming a holder at another site. That keeps one copy, but helps only the first site that asks, and adds hops for the others.
+
+## Connections to gateways, as released in 0.3.0
+
+An edge keeps connections open to the 64 nearest gateways that are over 15 ms away: one for small segments, and up to four for bulk ones, by
+the bandwidth-delay product of 1 Gbit/s per site. On the nearest of them it first requests 1 MiB of padding, so that the first fill
+skips six round trips of slow start. Each edge pads only its share, so that a gateway sends about 96 MiB if all edges start at once. With a congestion control other than BBR, set `net.ipv4.tcp_slow_start_after_idle=0` on gateways and origins to keep that gain.

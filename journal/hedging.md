@@ -55,3 +55,18 @@ An excerpt is requested with a header on the existing route, because a node of v
 A peer's permit was released at the response's first chunk, so 3,200 unread responses held 1 GiB. Holding it in the body was the first idea, and is not
 enough: hyper drops the body once the last piece is in the HTTP/2 library's queue, which for a small segment is at once. The origin had that
 flaw too. The permit now belongs to the bytes (`hold_until_sent`). In the test the peer grows by 82 MB, its memory tier and 256 fills included.
+
+## The deadline, as released in 0.3.0
+
+There is one deadline: the next node is asked after `timeout × 2^level` without progress,
+and after 8 s at the latest, or 20 s while the edge's own timers are over 80 ms late. While a client or a peer waits, only the awaited chunk is progress from a peer.
+
+| Term | Value |
+|---|---|
+| `timeout` | The smoothed time to a first chunk plus four times its variance, as in TCP, between `fill.hedge_delay` and 4 s. It is kept per size class for regional peers, other peers and origins. An expired deadline is a sample too, and so is 50 times the lateness of a timer. So congestion, or a lack of CPU, lengthens the deadlines of all fills before most of them hedge |
+| `level` | 1 for each unfinished hedge (at most 2), 1 if the next node is an origin, and 2 if the transfer has begun and nobody waits for it |
+
+A fill does not wait for a peer that is avoided. If every node fails, a client's read is retried for 5 minutes,
+or for 5 s if every origin lacks the blob.
+An origin refuses a hedge if its own uplink cap is what delays the segment, until it has sent the delayed
+peer another 32 MiB.

@@ -86,3 +86,37 @@ On two starved cores, the 40-edge test measured 1.43 copies: edges blamed peers 
 scheduling delay. An edge whose hedge timer fires late now waits 50 times that lag, up to 4 s. With two
 40-edge fleets sharing one core, three runs gave 1.00, 1.59 and 2.84 copies before, and 1.00, 1.09 and
 1.25 after.
+
+## Scheduling and read-ahead, as released in 0.3.0
+
+Concurrent requests for a segment share one fetch, and each chunk goes to clients and peers as soon as it is verified. A peer sends the awaited chunk first.
+
+Each next hop has a budget of `fill.concurrency` × 2 MiB in flight, so a slow node delays only its own fills. A fill counts as at least 256 KiB.
+Fills of up to 1 MiB have their own budgets and connections, and never wait behind larger ones. Queued fills start in this order, and oldest first:
+
+| Priority | Starts while the budget is used less than |
+|---|---|
+| A client or a peer is waiting | 100% |
+| Read-ahead, and later responses of a pipeline | 75% |
+| Prefetch | 25% |
+
+The serving edge enforces 32 MiB per budget, until the last byte is in the socket. A queued fill whose clients have left is dropped.
+
+After its first miss a response reads ahead: 16 MiB if it starts at the beginning of the file, and otherwise 2 MiB. That doubles, up to 64 MiB, when the client has to wait,
+and decays while it does not. A client slower than 256 KiB/s gets none. All read-ahead together uses at most an eighth of the memory tier.
+
+## Holders, as released in 0.3.0
+
+An origin sends a small file that no edge has yet together with its tags. That edge, the *holder*, stores it. Origins name the holder with the tags of later
+responses, and to an owner that asks them. Its region then fills from it directly, and other regions through their owners. So a file that is requested once crosses one link and takes one disk.
+A holder that is not next to an origin offers the file to its gateway at once, which serves the other regions. If a holder has lost the file, the origin sends it again.
+
+Such a *push* needs a request for a whole file of up to 1 MiB, spare uplink capacity and a link that is not congested; otherwise the edge fills. The origins
+of one `region` tell each other the holders every 25 ms, and keep them in memory, at up to 40 bytes per file. If all of them restart at once, each small file may leave once more.
+
+## Excerpts, as released in 0.3.0
+
+A range shorter than 2 MiB is filled as *excerpts*: only the 64 KiB groups that it overlaps, if those are at most 256 KiB
+and a quarter of their segment. Excerpts take the segment's route and stay in memory only. Once those of one segment add up
+to a quarter of it, the whole segment is filled and stored. So a one-byte range costs 64 KiB, and many
+scattered ranges cost at most 1.25 times the segment.

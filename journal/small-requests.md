@@ -105,3 +105,7 @@ What remains, from profiles on that guest:
   after each sleep; the guests have no hardware counters to confirm it. A 4 ms interval gained 4% (one run), and huge pages nothing.
 - **`mixed`:** the benchmark downloads each file once before it measures, which warms one origin of three. In a profile
   after 10 s, zeroing new pages for the memory caches took 27%, and the consensus threads 7%.
+
+## The edge's credits, as released in 0.3.0
+
+This implementation sends all credits once a second. It sends one earlier with a request, when the queue would not last until then, and when the queue falls below 2 MiB. It delays Close, ClientEof and alert records by up to 20 ms, so that they share a write.
