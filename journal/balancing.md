@@ -87,3 +87,14 @@ achieved in the time that they were recently busy. `splitkey_origin_demand_cores
 While downloads have 30 s of tags, admission counts with the best capacity of the last minutes, which bridges a publish. Shorter responses are refused
 for late tags only if they are a quarter of the downloads. Beyond 150 refusals a second of responses over 64 MiB, `Retry-After` grows, to at most 180 s. Networks whose clients
 return sooner then lose their new connections before the handshake.
+Together, in `scenario.py SPLITKEY SPLITKEY_LOAD 4500 2GB overload` (three origins on one Zen 3 core, so about three times their capacity):
+
+| | Runs |
+|---|---|
+| Admitted downloads; those cut | 1,457, 1,444, 1,946; none |
+| Those that stalled for over 2 s; the longest stall | 649, 1,247, 1,033; 4.2, 4.4, 4.2 s |
+| Package first byte, p99 | 53, 38, 22 ms |
+| 503s for packages, beside 8,920 served | 171, 187, 167 |
+
+The collapse is gone, but the stalls miss the target. Utilization was 0.94 to 1.06 from 10 to 40 s: the origins admit up to 0.95, and the refusals then take part of that capacity.
+Each refused 100 to 200 times a second on a third of a core. A refusal budget in proportion to the capacity has not been tried.

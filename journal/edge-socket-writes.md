@@ -88,3 +88,8 @@ That guess was wrong. With 15-record writes and a [cheaper client](benchmark-met
 
 On an idle 32-core Zen 5 guest, five rounds each, eight workers gave 5.5 times one worker with BBR (1.93 against 2.70 GB per
 CPU-second), and 6.9 times with CUBIC and the cheaper client (2.62 against 2.96). Those two changes were not timed apart there.
+
+## Full writes from the start
+
+A connection's limit on unsent bytes starts at 64 KiB, so its first writes fill few CBC lanes. Starting at 512 KiB gained nothing clear on `bench-deployed packages --scale 0.2 --phases hits`
+(Zen 3): 1.86, 1.80 and 1.88 times plain nginx, against 1.61, 1.87 and 1.87.
