@@ -59,7 +59,7 @@ In one manual run, urllib read a chunked body of 1,060 MiB whose literal at 1 Gi
 - **Stored data.** In one run, three origins and an edge of 8e5b3ee were upgraded in place, with two 150 MiB downloads, and publishes, settings and
   takedowns from both releases' commands. All 349 files verified. After every node was then killed, the edge needed no fill, and no file held the taken-down bytes.
 - In that run the first upgraded origin wrote a pack, which raised its blob store's format while the others still ran 0.2.0. Packs now wait for the catalog's format.
-- The deletion guard refuses a directory of 90 files that keeps none or one, but not one that keeps two or disappears. Those look like an ordinary clean-up.
+- The deletion guard refuses a directory of 90 files that keeps none or one, but not one that keeps two or disappears. deletion-guard.md has the fix.
 - Files and directories that became private were withdrawn, also behind symlinks, under `--immutable` and with `--delete-after`. `id_dsa`, `.htpasswd-old` and
   `.htpasswd_admin` were not taken for secrets; they now are.
 

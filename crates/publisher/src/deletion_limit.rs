@@ -1,9 +1,10 @@
 //! Refuses a `--delete` that looks like the result of a failed mount or transfer.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytesize::ByteSize;
 use splitkey_catalog::state::{CatalogPath, Content, Entry};
+use splitkey_store::BlobRef;
 
 use super::{skipped::SkipReason, source::SourceDirectory};
 
@@ -12,6 +13,11 @@ const MIN_FILE_COUNT: u64 = 10;
 const MIN_FILE_COUNT_IF_ONE_REMAINS: u64 = 3;
 const MIN_SIZE: ByteSize = ByteSize::gib(1);
 const MIN_SIZE_IF_NONE_REMAINS: ByteSize = ByteSize::mib(100);
+const MIN_SIZE_IF_TENTH_OF_PREFIX: ByteSize = ByteSize::mib(64);
+/// A directory of this size counts as a possible mount in a prefix of any size.
+const LARGE_DIRECTORY_SIZE: ByteSize = ByteSize::gib(10);
+/// A name with this many digits counts as dated, as in `YYMMDD`.
+const MIN_DATE_DIGIT_COUNT: usize = 6;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -37,12 +43,22 @@ impl FileTotals {
             self.size = self.size.saturating_add(blob.size);
         }
     }
+
+    /// Tells a mount from a package's directory. `prefix_size` is the size that the prefix keeps.
+    fn is_large_directory(&self, prefix_size: u64) -> bool {
+        self.size >= LARGE_DIRECTORY_SIZE.as_u64()
+            || (self.count >= MIN_FILE_COUNT
+                && self.size >= MIN_SIZE_IF_TENTH_OF_PREFIX.as_u64()
+                && self.size >= prefix_size / 9)
+    }
 }
 
 /// `withdrawn` are the entries that the publish removes or sets to expire, and `added` the files
-/// that it puts at new paths. `max_file_count` replaces every other test.
+/// that it puts at new paths. `new_directories` are those of `directories` that the catalog lacks.
+/// `max_file_count` replaces every other test.
 pub(super) fn check_deletion(
     directories: &[SourceDirectory],
+    new_directories: &HashSet<CatalogPath>,
     withdrawn: &[&(CatalogPath, Entry)],
     added: FileTotals,
     max_file_count: Option<u64>,
@@ -60,7 +76,10 @@ pub(super) fn check_deletion(
     let reason = match max_file_count {
         Some(limit) => (removed.count > limit).then(|| format!("more than --max-delete {limit}")),
         None => describe_shrinkage(removed, added, remaining)
-            .or_else(|| describe_emptied_directory(directories, withdrawn)),
+            .or_else(|| describe_emptied_directory(directories, withdrawn, remaining.size))
+            .or_else(|| {
+                describe_missing_directory(directories, new_directories, withdrawn, remaining.size)
+            }),
     };
     reason.map_or(Ok(()), |reason| {
         Err(ExcessiveDeletion {
@@ -86,11 +105,12 @@ fn describe_shrinkage(
     is_implausible.then(|| format!("and leave only {count} ({size})"))
 }
 
-/// An unmounted file system leaves its mount point empty, but for directories and perhaps a marker
-/// file. `directories` lists parents first.
+/// An unmounted file system leaves its mount point empty, but for directories and perhaps marker
+/// files. `directories` lists parents first.
 fn describe_emptied_directory(
     directories: &[SourceDirectory],
     withdrawn: &[&(CatalogPath, Entry)],
+    prefix_size: u64,
 ) -> Option<String> {
     let private_directories = (directories
         .iter()
@@ -129,6 +149,11 @@ fn describe_emptied_directory(
                 || (removed.size >= MIN_SIZE.as_u64() && removed.size / 9 > remaining.size))
         {
             description = Some(format!("and leave only one file in {path}"));
+        } else if (remaining.count == 2 && removed.count >= 2 * MIN_FILE_COUNT)
+            || (removed.is_large_directory(prefix_size) && removed.size / 9 > remaining.size)
+        {
+            let (count, size) = (remaining.count, ByteSize(remaining.size));
+            description = Some(format!("and leave only {count} files ({size}) in {path}"));
         }
         if let Some([_, in_parent]) = path
             .split_last()
@@ -141,9 +166,95 @@ fn describe_emptied_directory(
     description
 }
 
+/// An automounter removes the mount point too. A directory that was moved, that a new sibling
+/// replaces, or that is one of a dated series, is not missing.
+fn describe_missing_directory(
+    directories: &[SourceDirectory],
+    new_directories: &HashSet<CatalogPath>,
+    withdrawn: &[&(CatalogPath, Entry)],
+    prefix_size: u64,
+) -> Option<String> {
+    // For each directory of the source, the total size of the trees of its new subdirectories.
+    let mut new_sizes: HashMap<_, u64> = (directories.iter())
+        .map(|directory| (directory.catalog_path.clone(), 0))
+        .collect();
+    let mut moved_blobs = HashSet::<&BlobRef>::new();
+    for directory in directories {
+        if !new_directories.contains(&directory.catalog_path) {
+            continue;
+        }
+        let mut added = FileTotals::default();
+        for child in &directory.children {
+            added.add_content(&child.content);
+            moved_blobs.extend(child.content.as_blob());
+        }
+        let is_old = |path: &CatalogPath| !new_directories.contains(path);
+        if let Some((parent, _)) = find_nearest_ancestor(&directory.catalog_path, is_old)
+            && let Some(size) = new_sizes.get_mut(&parent)
+        {
+            *size = size.saturating_add(added.size);
+        }
+    }
+    let mut missing = BTreeMap::<_, FileTotals>::new();
+    for (path, entry) in withdrawn {
+        if (entry.content.as_blob()).is_some_and(|blob| !moved_blobs.contains(&blob))
+            && let Some(key) = find_nearest_ancestor(path, |path| new_sizes.contains_key(path))
+            && key.1 != *path
+        {
+            missing.entry(key).or_default().add_content(&entry.content);
+        }
+    }
+    let remaining_series: HashSet<_> = new_sizes.keys().filter_map(get_series_key).collect();
+    let ((_, path), _) = missing.iter().find(|((parent, path), removed)| {
+        removed.is_large_directory(prefix_size)
+            && new_sizes[parent] < removed.size / 2
+            && get_series_key(path).is_none_or(|key| !remaining_series.contains(&key))
+    })?;
+    Some(format!("and the directory {path} is missing"))
+}
+
+/// Returns the nearest ancestor of `path` that satisfies `predicate`, and its child toward `path`.
+fn find_nearest_ancestor(
+    path: &CatalogPath,
+    predicate: impl Fn(&CatalogPath) -> bool,
+) -> Option<(CatalogPath, CatalogPath)> {
+    let mut child = path.clone();
+    loop {
+        let (parent, _) = child.split_last()?;
+        if predicate(&parent) {
+            return Some((parent, child));
+        }
+        child = parent;
+    }
+}
+
+/// Returns the parent of `path` and its name without digits, if the name is dated.
+fn get_series_key(path: &CatalogPath) -> Option<(CatalogPath, Vec<u8>)> {
+    let (parent, name) = path.split_last()?;
+    let (digits, others): (Vec<u8>, _) = name.iter().partition(|byte| byte.is_ascii_digit());
+    (digits.len() >= MIN_DATE_DIGIT_COUNT).then_some((parent, others))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn large_directory_is_judged_by_size_and_by_share_of_the_prefix() {
+        const GIB: u64 = 1 << 30;
+        for (count, size, prefix_size, expected) in [
+            (90, 60 * GIB, 5000 * GIB, true),
+            (3, 12 * GIB, 5000 * GIB, true),
+            (400, 9 * GIB, 5000 * GIB, false),
+            (90, GIB, 9 * GIB, true),
+            (90, GIB, 10 * GIB, false),
+            (9, GIB, GIB, false),
+            (90, 63 << 20, 1, false),
+        ] {
+            let is_large = FileTotals { count, size }.is_large_directory(prefix_size);
+            assert_eq!(is_large, expected, "{count} {size} {prefix_size}");
+        }
+    }
 
     #[test]
     fn shrinkage_is_judged_by_count_and_by_size() {

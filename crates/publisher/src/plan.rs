@@ -150,7 +150,7 @@ impl Planner<'_> {
                 .push(Change::Put(prefix.clone(), Content::Directory.into()));
         }
         let (takedowns, mut written_files) = (session.call(GetTakedowns {}).await?, Vec::new());
-        let mut added = FileTotals::default();
+        let (mut added, mut new_directories) = (FileTotals::default(), HashSet::new());
         for (directory, _) in changed {
             for child in &directory.children {
                 let (path, entry) = (
@@ -171,6 +171,9 @@ impl Planner<'_> {
                         replaced_directories.push((path.clone(), old));
                     }
                     Some(_) => {}
+                    None if entry.content == Content::Directory => {
+                        new_directories.insert(path.clone());
+                    }
                     None => added.add_content(&entry.content),
                 }
                 if let Content::File(blob) = entry.content {
@@ -240,6 +243,7 @@ impl Planner<'_> {
             .filter(|(_, entry)| entry.expires_at.is_none());
         check_deletion(
             directories,
+            &new_directories,
             &Vec::from_iter(withdrawn),
             added,
             max_deleted_count,

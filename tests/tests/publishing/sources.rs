@@ -306,6 +306,69 @@ fn emptied_mount_point_is_refused_however_few_files_it_held() -> Result<()> {
     expect_refusal("--delete", "only one file in /images")
 }
 
+/// Writes 90 files of 1 MiB. `version` selects their content.
+fn write_images(source: &Source, directory: &str, version: &str) -> Result<()> {
+    let content = version.repeat(1 << 20);
+    (0..90).try_for_each(|index| source.write_file(format!("{directory}/{index}.iso"), &content))
+}
+
+#[test]
+fn mount_that_disappears_or_keeps_few_files_is_refused() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[])?;
+    (0..200).try_for_each(|index| source.write_file(format!("pool/{index}"), "1"))?;
+    write_images(&source, "images", "1")?;
+    source.publish("")?;
+    let expect_refusal =
+        |options, message| expect_failure(&cluster, source.create_command(options), 1, message);
+    for (indices, message) in [(5..90, "only 5 files"), (2..5, "only 2 files")] {
+        for index in indices {
+            fs::remove_file(source.root.join(format!("images/{index}.iso")))?;
+        }
+        expect_refusal("--delete", message)?;
+    }
+    fs::remove_dir_all(source.root.join("images"))?;
+    expect_refusal("--delete", "the directory /images is missing")?;
+    // Additions elsewhere do not offset the loss.
+    write_images(&source, "pool/new", "2")?;
+    expect_refusal("--delete-after 1d", "the directory /images is missing")?;
+    source.publish("--delete --max-delete 90")?;
+    assert_eq!(fetch_text(&cluster, "/images/0.iso")?, "404");
+    Ok(())
+}
+
+#[test]
+fn daily_deletions_of_a_mirror_need_no_permission() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[])?;
+    for index in 0..300 {
+        source.write_file(format!("pool/package-{}/{index}", index / 30), "1")?;
+    }
+    write_images(&source, "daily/2027-01-01", "1")?;
+    write_images(&source, "daily/2027-01-02", "2")?;
+    source.publish("")?;
+    let publish_without = |path: &str| {
+        source.publish("--delete")?;
+        assert_eq!(fetch_text(&cluster, path)?, "404");
+        anyhow::Ok(())
+    };
+
+    // A whole package, old versions of another, and the oldest snapshot.
+    fs::remove_dir_all(source.root.join("pool/package-1"))?;
+    for index in 0..26 {
+        fs::remove_file(source.root.join(format!("pool/package-0/{index}")))?;
+    }
+    fs::remove_dir_all(source.root.join("daily/2027-01-01"))?;
+    publish_without("/daily/2027-01-01/0.iso")?;
+
+    fs::remove_dir_all(source.root.join("daily/2027-01-02"))?;
+    write_images(&source, "daily/beta", "3")?;
+    publish_without("/daily/2027-01-02/0.iso")?;
+
+    fs::rename(source.root.join("daily"), source.root.join("pool/moved"))?;
+    publish_without("/daily/beta/0.iso")
+}
+
 #[test]
 fn path_that_becomes_private_is_withdrawn_without_delete() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
