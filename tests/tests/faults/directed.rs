@@ -132,9 +132,11 @@ fn date_of_an_index_file_does_not_validate_the_listing_that_replaces_it() -> Res
     let mut client = cluster.connect(0, Mode::Sha256)?;
     let listing = client.get("/", &[("If-Modified-Since", date)])?;
     assert_eq!(listing.status, 200, "{listing:?}");
-    assert_ne!(
-        listing.get_header("last-modified").context("no date")?,
-        date
+    // `wget -N` and `curl -z` compare the dates themselves, and discard a response that is not newer.
+    let listing_date = listing.get_header("last-modified").context("no date")?;
+    assert!(
+        httpdate::parse_http_date(listing_date)? > httpdate::parse_http_date(date)?,
+        "the listing's date {listing_date} is not after the index file's date {date}"
     );
     Ok(())
 }

@@ -50,6 +50,30 @@ fn directory_serves_its_index_and_a_listing_date_does_not_validate_it() {
 }
 
 #[test]
+fn index_date_does_not_validate_a_listing_after_undated_settings() {
+    let mut state = create_state();
+    publish(&mut state, &["site/index.html"], CONTENT);
+    let index = send(&state, "GET", "/site/", &[]);
+    assert_eq!(index.body.as_bytes(), CONTENT);
+    let command = ExtensionCommand::SetSiteSettings {
+        text: "[[location]]\nprefix = '/'\nindex = false".into(),
+        roots: Default::default(),
+    };
+    state.apply(Command::Extension(command)).unwrap();
+    let date = index.get_field("Last-Modified").unwrap();
+    let listing = send(
+        &state,
+        "GET",
+        "/site/",
+        &[&format!("If-Modified-Since: {date}")],
+    );
+    assert_eq!(
+        (listing.status, listing.get_field("Last-Modified")),
+        (200, Some(date))
+    );
+}
+
+#[test]
 fn host_name_selects_the_root() {
     let state = create_state_with("[roots]\n'Pool.test' = '/pool/'");
     for (host, target, expected_status) in [
