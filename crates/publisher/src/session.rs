@@ -8,7 +8,8 @@ use std::{
 use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use splitkey_admin_api::publishing::{
-    BATCH_LENGTH, CONNECTIONS_PER_PEER, Call, GetEntries, GetGeneration, List, Request, Scope,
+    BATCH_LENGTH, CONNECTIONS_PER_PEER, Call, FindMissing, GetEntries, GetGeneration, List,
+    Request, Scope,
 };
 use splitkey_catalog::state::{CatalogPath, Entry};
 use splitkey_link::{Credentials, Endpoint, rpc};
@@ -23,6 +24,14 @@ const FAILOVER_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_max_delay(Duration::from_millis(500))
     .without_max_times();
 pub(super) const QUERY_CONCURRENCY: usize = 16;
+
+#[derive(Clone, Copy)]
+enum Probe {
+    /// Needs a quorum and, during a write, a leader.
+    ReadBarrier,
+    /// Needs only a running process, so it is answered during an election.
+    Liveness,
+}
 
 pub struct Session {
     pub client: rpc::Client,
@@ -60,22 +69,40 @@ impl Session {
             origin_index: AtomicUsize::new(0),
             failover_count: AtomicU32::new(0),
         };
-        if let Some(index) = session.find_responsive_origin(|_| true).await {
+        if let Some(index) = session
+            .find_responsive_origin(Probe::ReadBarrier, |_| true)
+            .await
+        {
             session.origin_index.store(index, Ordering::Relaxed);
         }
         session
     }
 
-    async fn probe_origin(&self, origin: &Endpoint) -> Result<u64> {
-        let call = Call::<GetGeneration>::default();
-        Ok((self.probe_client.invoke(call, origin, &GetGeneration {})).await??)
+    async fn probe_origin(&self, probe: Probe, origin: &Endpoint) -> Result<()> {
+        match probe {
+            Probe::ReadBarrier => self.send_probe(origin, GetGeneration {}).await,
+            Probe::Liveness => {
+                self.send_probe(origin, FindMissing { blobs: Vec::new() })
+                    .await
+            }
+        }
+    }
+
+    async fn send_probe<R: Request>(&self, origin: &Endpoint, request: R) -> Result<()> {
+        let call = Call::<R>::default();
+        self.probe_client.invoke(call, origin, &request).await??;
+        Ok(())
     }
 
     /// Returns the index of the candidate that answers first, if any answers.
-    async fn find_responsive_origin(&self, is_candidate: impl Fn(usize) -> bool) -> Option<usize> {
+    async fn find_responsive_origin(
+        &self,
+        probe: Probe,
+        is_candidate: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         let candidates = (0..self.origins.len()).filter(|index| is_candidate(*index));
         let probes = FuturesUnordered::from_iter(candidates.map(async |index| {
-            self.probe_origin(&self.origins[index])
+            self.probe_origin(probe, &self.origins[index])
                 .await
                 .ok()
                 .map(|_| index)
@@ -92,7 +119,7 @@ impl Session {
     /// Returns once `origin` leaves a probe unanswered for much longer than another origin does.
     /// A fixed timeout cannot tell a frozen origin from a long upload. An upload that delays probes
     /// raises the tolerance, and so does each failover, which may have discarded its progress.
-    async fn wait_until_unresponsive(&self, origin: &Endpoint) {
+    async fn wait_until_unresponsive(&self, probe: Probe, origin: &Endpoint) {
         let mut longest_probe = Duration::ZERO;
         while self.origins.len() > 1 {
             sleep(PROBE_INTERVAL).await;
@@ -101,13 +128,13 @@ impl Session {
             let other_reply = async {
                 // All probes can fail during an election.
                 let is_other = |index: usize| self.origins[index] != *origin;
-                while self.find_responsive_origin(is_other).await.is_none() {
+                while self.find_responsive_origin(probe, is_other).await.is_none() {
                     sleep(PROBE_INTERVAL / 4).await;
                 }
                 sleep((PROBE_INTERVAL + 2 * longest_probe) * (1 + failover_count)).await;
             };
             tokio::select! {
-                result = self.probe_origin(origin) => if result.is_ok() {
+                result = self.probe_origin(probe, origin) => if result.is_ok() {
                     longest_probe = longest_probe.max(start.elapsed());
                 },
                 () = other_reply => return,
@@ -130,9 +157,11 @@ impl Session {
         loop {
             let index = self.origin_index.load(Ordering::Relaxed);
             let mut is_unresponsive = false;
+            let watchers = [Probe::ReadBarrier, Probe::Liveness]
+                .map(|probe| Box::pin(self.wait_until_unresponsive(probe, &self.origins[index])));
             let result = tokio::select! {
                 result = attempt(&self.origins[index]) => result,
-                () = self.wait_until_unresponsive(&self.origins[index]) => {
+                _ = futures::future::select_all(watchers) => {
                     is_unresponsive = true;
                     Err(rpc::Error::Transport("the origin stopped responding".into()).into())
                 }
@@ -156,7 +185,7 @@ impl Session {
             };
             let responsive = timeout(
                 FAILOVER_PROBE_TIMEOUT,
-                self.find_responsive_origin(is_candidate),
+                self.find_responsive_origin(Probe::ReadBarrier, is_candidate),
             );
             let next_index =
                 (responsive.await.ok().flatten()).unwrap_or((index + 1) % self.origins.len());

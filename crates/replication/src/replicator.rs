@@ -202,8 +202,13 @@ impl Replicator {
         );
         let results = futures::stream::iter(packs).map(|blobs| async move {
             let _permit = self.0.bulk_permits.acquire().await;
-            self.fetch_once(blobs.clone(), false).await;
-            let failed = self.find_missing(blobs.clone()).await;
+            let has_joined_transfer = self.fetch_once(blobs.clone(), false).await;
+            let mut failed = self.find_missing(blobs.clone()).await;
+            // Another caller's transfer may have queried the peers before one of them held the blobs.
+            if has_joined_transfer && !failed.is_empty() {
+                self.fetch_once(failed.clone(), false).await;
+                failed = self.find_missing(failed).await;
+            }
             progress.inspect(|progress| progress.record_transfer(&blobs, &failed));
             failed
         });
@@ -272,9 +277,18 @@ impl Replicator {
         let view = self.get_cluster_view();
         let members = view.members.iter().map(|member| &member.endpoint);
         let responsive = members.filter(|member| !self.0.catalog.is_silent(&member.name));
-        let requests = responsive.map(|member| {
+        let requests = responsive.map(|member| async {
             let request = self.clone().store_on_member(member.clone(), blobs.clone());
-            self.run_unless_silent(member, request)
+            // The barrier's probes cover a silence that began before this request.
+            let barrier_silence = async {
+                while !self.0.catalog.is_silent(&member.name) {
+                    sleep(PROBE_DELAY).await;
+                }
+            };
+            tokio::select! {
+                _ = self.run_unless_silent(member, request) => {}
+                () = barrier_silence => {}
+            }
         });
         futures::future::join_all(requests).await;
     }
@@ -347,8 +361,9 @@ impl Replicator {
         self.0.transfers.lock().contains_key(&blob)
     }
 
-    /// Waits for one attempt to pull each of `blobs`, sharing attempts in progress.
-    async fn fetch_once(&self, mut blobs: Vec<BlobRef>, is_urgent: bool) {
+    /// Waits for one attempt to pull each of `blobs`, sharing attempts in progress. Returns whether
+    /// it shared one.
+    async fn fetch_once(&self, mut blobs: Vec<BlobRef>, is_urgent: bool) -> bool {
         let own_token = CancellationToken::new();
         let mut tokens = vec![own_token.clone()];
         {
@@ -373,9 +388,10 @@ impl Replicator {
             }
             own_token.cancel();
         });
-        for token in tokens {
+        for token in &tokens {
             token.cancelled().await;
         }
+        tokens.len() > 1
     }
 
     async fn pull_from_peers(&self, blobs: Vec<BlobRef>, is_urgent: bool) {
