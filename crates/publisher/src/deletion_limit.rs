@@ -76,10 +76,10 @@ pub(super) fn check_deletion(
     let reason = match max_file_count {
         Some(limit) => (removed.count > limit).then(|| format!("more than --max-delete {limit}")),
         None => describe_shrinkage(removed, added, remaining)
-            .or_else(|| describe_emptied_directory(directories, withdrawn, remaining.size))
             .or_else(|| {
                 describe_missing_directory(directories, new_directories, withdrawn, remaining.size)
-            }),
+            })
+            .or_else(|| describe_emptied_directory(directories, withdrawn, remaining.size)),
     };
     reason.map_or(Ok(()), |reason| {
         Err(ExcessiveDeletion {
@@ -153,7 +153,8 @@ fn describe_emptied_directory(
             || (removed.is_large_directory(prefix_size) && removed.size / 9 > remaining.size)
         {
             let (count, size) = (remaining.count, ByteSize(remaining.size));
-            description = Some(format!("and leave only {count} files ({size}) in {path}"));
+            // Ancestors may match too, but the deepest match is the mount point.
+            description.get_or_insert(format!("and leave only {count} files ({size}) in {path}"));
         }
         if let Some([_, in_parent]) = path
             .split_last()
