@@ -223,6 +223,44 @@ fn publishes_commit_exactly_once_while_each_origin_is_paused() -> Result<()> {
     Ok(())
 }
 
+/// The repair on origin 1 has found origin 0 without the blob, and waits for the paused origin 2.
+#[test]
+fn upload_succeeds_while_a_voter_runs_an_earlier_transfer_that_fails() -> Result<()> {
+    let cluster = Cluster::start_with(
+        ClusterOptions::new(3, 1)
+            .with_origin_setting("consensus.election_timeout=3s")
+            .with_origin_setting("publishing.audit_interval=100ms"),
+    )?;
+    let source = Source::create(&cluster, &[("a", "content")])?;
+    source.publish("")?;
+    (cluster.origins.iter()).try_for_each(|origin| wait_until_stored(origin, "content", true))?;
+    cluster.origins[2].pause();
+    wait_until("origins 0 and 1 repair the blob", || {
+        // One origin may copy the blob from the other between the two deletions.
+        let origins = &cluster.origins[..2];
+        let paths = Vec::from_iter(
+            origins
+                .iter()
+                .filter_map(|origin| find_blob_file(origin, "content")),
+        );
+        paths.iter().for_each(|path| drop(fs::remove_file(path)));
+        paths.is_empty()
+            && origins.iter().all(|origin| {
+                (origin.read_metrics())
+                    .is_ok_and(|metrics| metrics.sum("splitkey_origin_missing_blobs") == 1.0)
+            })
+    })?;
+
+    // With one origin and a timeout of zero, the publisher makes a single attempt.
+    let mut config: toml::Table = fs::read_to_string(&cluster.admin_config)?.parse()?;
+    config["origins"] = vec![config["origins"][0].clone()].into();
+    fs::write(&cluster.admin_config, config.to_string())?;
+    source.write_file("b", "content")?;
+    source.publish("--timeout 0s")?;
+    assert!(find_blob_file(&cluster.origins[1], "content").is_some());
+    Ok(())
+}
+
 #[test]
 fn learners_receive_blobs_before_the_commit() -> Result<()> {
     let cluster = Cluster::start(7, 1)?;
