@@ -127,16 +127,36 @@ The loss is a trial's longest publish minus its median. The host's load average 
   shared and run to their end, and two idle connections are kept to every member. We expected two round trips from this and got 0.1 s, which is within the noise.
 - A trace of the publisher's requests pointed to a cause of the losses over 4.5 s, in 8 of 43 trials through the leader. The repeated upload waited 5 s and then failed, because the voters
   could not fetch its blobs. We inferred that it had joined their downloads from the paused origin, which last until its keep-alive fails. The first run after the change seemed to confirm
-  that, but the second did not: 5 of 36 trials in all still lost over 4.5 s. That gain is not established, and at least one cause remains. A store request that joins a failed download still fails without an attempt of its own.
+  that, but the second did not: 5 of 36 trials in all still lost over 4.5 s. That gain is not established; the next section has the cause.
 
 **The floor.** With round trip R, openraft gives up a heartbeat after one interval, so the interval is 1.2 R. The lease must outlast an interval and a round trip, and is 3 R.
 The random timeout must exceed the interval, and is 1.5 to 3 R; the first of four voters waits 1.8 R on average. Pre-vote, vote and the first commit take 3 R. That is 7.8 R, or
 1.4 s, and 1.6 s in the worst draw without a split vote. With no margin at all it would be 6 R, or 1.1 s, and any jitter would cause an election.
 
-A publisher whose own origin is paused needs 1.0 s to notice (up to 2.9 s if its probes wait for the election), and then repeats its step. The upload takes 1.5 to 3 s here, and
-longer for more content, so no timeout bounds that case. **The target of 2 s is met in the median and missed in the tail.**
+## The tail
 
-## Timeouts, as released in 0.3.0
+We logged every request of the publisher and every transfer of the origins to one file, and read the trials that lost over 2.2 s.
 
-The election timeout is `consensus.election_timeout` or six round trips to the farthest voter, whichever is longer, and
-`consensus.barrier_timeout` grows in proportion. It rises at once and falls after a minute or more. A change on the leader costs an election.
+| Cause | Loss of the trial | Change |
+|---|---|---|
+| The repeated upload's store requests joined transfers that had queried the peers before the new origin held the small blobs. Three voters failed within 1 s, and the upload then waited 5 s for a connection to the paused one | 6 s | A request that joined a failed transfer makes an attempt of its own |
+| The publisher's probes are read barriers. During a write the other origins answered only after the election, and the 0.4 s tolerance began then | 2.7 s | A second probe needs no barrier. The first remains, for an origin without a quorum |
+| The wait for all copies began before the origin counted as silent, and started a new timeout | 2.4 s | It also ends on the barrier's unanswered probe |
+
+The earlier guess was wrong about the blobs: the segments arrived, and the pack did not.
+
+| Development build, through the leader unless stated | Trials | Median | Worst | Over 2 s |
+|---|---|---|---|---|
+| Before | 20 | 2.1 s | 6.2 s | 10 |
+| Own attempt, and every transfer ends on the barrier's silence | 8 | 1.8 s | 2.1 s | 1 |
+| The three changes (chosen) | 36 | 1.1 s | 2.7 s | 2 |
+| The same, through a follower | 12 | 1.3 s | 2.5 s | 1 |
+
+The second row and 12 trials of the first ran together, at a load average of 60 to 230. The other 8 of the first row, of which 4 lost over 2 s and 2 about 6 s, ran beside
+the third, at 15 to 50. The three changes were not measured separately. We did not keep the second row's silence rule: the barrier's connection may return later than a restarted
+peer, and a false alarm would then fail a transfer that a majority needs.
+
+The three trials still over 2 s were not traced. No timeout bounds the loss: the publisher needs about 1 s to change its origin, and then repeats an upload of 1.5 to 3 s, or longer for
+more content. **The target of 2 s is met in 45 of 48 trials.**
+
+One early run with three origins ended with "a publish failed". It did not recur in 42 trials with three origins, 5 of them before these changes, and its cause is unknown.
