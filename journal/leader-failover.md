@@ -152,7 +152,7 @@ The earlier guess was wrong about the blobs: the segments arrived, and the pack 
 | The three changes (chosen) | 36 | 1.1 s | 2.7 s | 2 |
 | The same, through a follower | 12 | 1.3 s | 2.5 s | 1 |
 
-The second row and 12 trials of the first ran together, at a load average of 60 to 230. The other 8 of the first row, of which 4 lost over 2 s and 2 about 6 s, ran beside
+The second row and 12 trials of the first ran together, at a load average of 60 to 230. The other 8 of the first row, of which 3 lost over 2 s and 2 about 6 s, ran beside
 the third, at 15 to 50. The three changes were not measured separately. We did not keep the second row's silence rule: the barrier's connection may return later than a restarted
 peer, and a false alarm would then fail a transfer that a majority needs.
 
