@@ -93,7 +93,7 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
     Ok(())
 }
 
-/// The values are those that the first release sent for the fixture.
+/// The values are those that the first release sent for the fixture, apart from the markup's version.
 fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
     const IMAGE_ETAG: &str = "5e1ccee74226615ffce752b76b6c892c03a4164253b13287d21141853708c0a0";
     const INDEX_ETAG: &str = "42f1d0a285aebbec81c29b9e334aaa322f6f24ac7d5f14c3b89aa50a9bc7b2d1";
@@ -102,7 +102,7 @@ fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
         ("/index", INDEX_ETAG, "05:05:22"),
         ("/link", IMAGE_ETAG, "05:05:17"),
         ("/pool/image", IMAGE_ETAG, "05:05:17"),
-        ("/pool/", "listing-1799384717", "05:05:17"),
+        ("/pool/", "listing-v2-1799384717", "05:05:17"),
     ] {
         for condition in [
             ("If-None-Match", &*format!("\"{etag}\"")),
@@ -155,10 +155,13 @@ fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
     assert_eq!(validators.lines().count(), 6);
     for line in validators.lines() {
         let fields = Vec::from_iter(line.split('\t'));
-        let conditions = [
-            ("If-None-Match", fields[1]),
-            ("If-Modified-Since", fields[2]),
-        ];
+        // A listing keeps its date, but has other markup.
+        let etag = fields[1].replace("listing-", "listing-v2-");
+        if fields[0].ends_with('/') {
+            let response = client.get(fields[0], &[("If-None-Match", fields[1])])?;
+            assert_eq!(response.status, 200, "{line}");
+        }
+        let conditions = [("If-None-Match", &*etag), ("If-Modified-Since", fields[2])];
         // Under settings of that release, which have no date, only its ETag validates a listing.
         let condition_count = if fields[0].ends_with('/') { 1 } else { 2 };
         for condition in &conditions[..condition_count] {

@@ -74,9 +74,10 @@ impl Selection<'_> {
     }
 
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
+        // `v2` is the version of the markup, which changes with no new date.
         let etag = match root {
-            "" => format!("listing-{}", listing.last_modified),
-            root => format!("listing-{}-{}", listing.last_modified, hex::encode(root)),
+            "" => format!("listing-v2-{}", listing.last_modified),
+            root => format!("listing-v2-{}-{}", listing.last_modified, hex::encode(root)),
         };
         let validators = Validators {
             etag: etag.as_bytes(),

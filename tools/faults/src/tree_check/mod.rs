@@ -39,7 +39,7 @@ type Archives = [Archive; ARCHIVE_NAMES.len()];
 /// What one URL has returned.
 #[derive(Default)]
 struct PathHistory {
-    last_response: Option<(Vec<u8>, SystemTime)>,
+    last_response: Option<(Vec<u8>, String, SystemTime)>,
     has_changed: bool,
 }
 
@@ -90,6 +90,12 @@ pub fn check_random_trees(options: &TreeOptions) -> Result<()> {
     let (step_count, change_count) = (options.steps, check.change_count);
     println!("{step_count} steps changed a URL's content {change_count} times, with no violation");
     Ok(())
+}
+
+/// An upgrade may change a listing's `<head>`, which holds nothing that was published.
+fn strip_html_head(body: &[u8]) -> &[u8] {
+    let offset = body.windows(7).position(|window| window == b"</head>");
+    &body[offset.unwrap_or(0)..]
 }
 
 impl TreeCheck {
@@ -243,15 +249,23 @@ impl TreeCheck {
         Ok(())
     }
 
-    /// Checks `Last-Modified`, and returns whether `url` has ever had other content.
+    /// Checks both validators, and returns whether `url` has ever had other content.
     fn record_response(&mut self, url: String, response: &Response) -> Result<bool> {
         let date = (response.get_header("last-modified")).context("no Last-Modified")?;
         let date = httpdate::parse_http_date(date)?;
+        let etag = response.get_header("etag").context("no ETag")?;
         let history = self.histories.entry(url).or_default();
-        if let Some((body, last_date)) =
-            history.last_response.replace((response.body.clone(), date))
+        if let Some((body, last_etag, last_date)) =
+            history
+                .last_response
+                .replace((response.body.clone(), etag.into(), date))
         {
-            let is_changed = body != response.body;
+            ensure!(
+                body == response.body || etag != last_etag,
+                "the ETag was the same for {}: {response:?}",
+                body.escape_ascii()
+            );
+            let is_changed = strip_html_head(&body) != strip_html_head(&response.body);
             ensure!(
                 date > last_date || date == last_date && !is_changed,
                 "Last-Modified was {} for {}: {response:?}",
