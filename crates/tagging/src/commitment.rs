@@ -22,8 +22,9 @@ const NOMINAL_THREAD_RATE: f64 = 6e9;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const AVERAGING_TIME: Duration = Duration::from_secs(20);
 const PEAK_DECAY_TIME: Duration = Duration::from_mins(10);
-/// The measurement replaces the nominal rate once all threads were recently busy for this long.
-const MIN_BUSY_SECONDS: f64 = 2.0;
+/// The measurement replaces the nominal rate once all threads were recently busy for this long,
+/// which exceeds the time in which they first load an image into memory.
+const MIN_BUSY_SECONDS: f64 = 5.0;
 
 /// Returns the time that a MAC takes, relative to HMAC-SHA1.
 pub(super) fn get_cost(algorithm: MacAlgorithm) -> u64 {

@@ -15,6 +15,9 @@ const ASSUMED_ALGORITHM: MacAlgorithm = MacAlgorithm::Sha256;
 /// Below [`OriginDemand::SPILL_LIMIT`].
 const SCARCE_UTILIZATION: f64 = 0.8;
 
+/// In single seconds, capacity falls to this fraction of its average (journal/balancing.md).
+const MIN_CAPACITY_FRACTION: f64 = 0.6;
+
 #[derive(Default)]
 struct Ledger {
     total: Commitment,
@@ -35,8 +38,11 @@ impl Ledger {
 
     /// Once capacity is scarce, another edge counts only up to a multiple of this one's demand, so
     /// that its claims cannot make the origin full for all others.
-    fn get_edge_demand(&self, edge_index: EdgeIndex) -> OriginDemand {
-        let mut demand = self.get_demand();
+    fn get_edge_demand(&self, edge_index: EdgeIndex, capacity: u64) -> OriginDemand {
+        let mut demand = OriginDemand {
+            capacity,
+            ..self.get_demand()
+        };
         let scarce_rate = (demand.capacity as f64 * SCARCE_UTILIZATION) as u64;
         if demand.committed > scarce_rate {
             let get_rate = |commitment: &Commitment| commitment.get_bytes_per_second(&self.total);
@@ -103,22 +109,24 @@ impl LinkCommitment {
     }
 
     pub fn get_demand(&self) -> OriginDemand {
-        self.origin.0.lock().get_edge_demand(self.edge_index)
+        let ledger = self.origin.0.lock();
+        ledger.get_edge_demand(self.edge_index, ledger.capacity.current)
     }
 
     pub fn has_many_short_downloads(&self) -> bool {
         self.origin.0.lock().total.has_many_short_downloads()
     }
 
-    /// Refuses a new download that would slow the admitted ones. Their reserves bridge a passing loss
-    /// of capacity, as during a publish.
+    /// Refuses a new download that would slow the admitted ones. Only their reserves bridge a passing
+    /// loss of capacity, so the limit rises with them from the lowest capacity to the highest.
     pub fn check_download(&self) -> Result<(), Refusal> {
         let ledger = self.origin.0.lock();
         let Capacity { current, peak } = ledger.capacity;
+        let min_capacity = current as f64 * MIN_CAPACITY_FRACTION;
         let capacity =
-            current as f64 + (peak - current) as f64 * ledger.total.get_reserve_fraction();
-        let committed = ledger.get_edge_demand(self.edge_index).committed as f64;
-        let has_room = committed < capacity * OriginDemand::ADMISSION_LIMIT;
+            min_capacity + (peak as f64 - min_capacity) * ledger.total.get_reserve_fraction();
+        let demand = ledger.get_edge_demand(self.edge_index, capacity as u64);
+        let has_room = demand.get_utilization() < OriginDemand::ADMISSION_LIMIT;
         has_room.then_some(()).ok_or(Refusal::TagWork)
     }
 }
@@ -150,7 +158,7 @@ mod tests {
             });
             attempts.count()
         };
-        assert_eq!(admit_until_refused(&mut links), 9500);
+        assert_eq!(admit_until_refused(&mut links), 5700);
         (links.iter_mut()).for_each(|link| link.set_commitment(Commitment::default()));
 
         let mut flooding_link = origin.open_link(84);
@@ -158,7 +166,7 @@ mod tests {
         assert_eq!(flooding_link.check_download(), Err(Refusal::TagWork));
         assert!(links[0].get_demand().get_utilization() < OriginDemand::SPILL_LIMIT);
         // It counts as 16 of 100 edges.
-        assert_eq!(admit_until_refused(&mut links), 9500 * 84 / 100);
+        assert_eq!(admit_until_refused(&mut links), 5700 * 84 / 100);
         drop((links, flooding_link));
         assert_eq!(origin.get_demand().committed, 0);
     }
