@@ -218,10 +218,16 @@ mod tests {
             "origin",
             Duration::from_secs(3600),
         )?;
+        // Without a silent origin to wait for, a recovery would replace this Raft node.
+        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let silent_origin = Endpoint {
+            name: "silent".into(),
+            address: silent_listener.local_addr()?.to_string(),
+        };
         let catalog = Catalog::start(
             Default::default(),
             Endpoint::default(),
-            Vec::new(),
+            vec![silent_origin],
             directory.path(),
             credentials,
         )?;
