@@ -1,6 +1,6 @@
 //! What a recovery does to blobs that few origins hold.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use anyhow::{Context, Result};
 use splitkey_harness::{Cluster, ClusterOptions, Node, RunCommand, wait_until};
@@ -11,7 +11,25 @@ fn find_blob_file(origin: &Node, content: &str) -> Option<PathBuf> {
     let shards = fs::read_dir(origin.data_directory.join("blobs")).ok()?;
     let entries = (shards.flatten()).flat_map(|shard| fs::read_dir(shard.path()));
     let mut paths = entries.flatten().flatten().map(|entry| entry.path());
-    paths.find(|path| fs::read(path).is_ok_and(|stored| stored == content.as_bytes()))
+    paths.find(|path| fs::read(path).is_ok_and(|stored| stored.starts_with(content.as_bytes())))
+}
+
+/// `create_large_content` returns more than this many bytes, and the catalog stays below it.
+const FILE_SIZE_LIMIT: usize = 4 << 20;
+
+fn create_large_content() -> String {
+    "x".repeat(FILE_SIZE_LIMIT + 1)
+}
+
+fn start_with_file_size_limit(origin: &Node, cluster: &Cluster) -> Result<()> {
+    let script = format!(
+        r#"trap "" XFSZ; exec prlimit --fsize={FILE_SIZE_LIMIT} "$0" origin --config "$1""#
+    );
+    origin.start_command(
+        Command::new("sh")
+            .args(["-c", &script])
+            .args([&cluster.binary, &origin.config]),
+    )
 }
 
 #[test]
@@ -19,15 +37,16 @@ fn recovered_origins_are_not_ready_while_a_blob_has_one_copy() -> Result<()> {
     let cluster = Cluster::start(3, 1)?;
     let [emptied, holder, stale] = [0, 1, 2].map(|index| &cluster.origins[index]);
     stale.kill()?;
-    publish_version(&cluster, "confirmed")?;
+    let content = create_large_content();
+    publish_version(&cluster, &content)?;
     emptied.kill()?;
     holder.kill()?;
     fs::remove_dir_all(&emptied.data_directory)?;
     // Neither can copy the blob.
     for origin in [emptied, stale] {
-        origin.set_config("publishing.min_free_space", "1000TB")?;
+        start_with_file_size_limit(origin, &cluster)?;
     }
-    cluster.origins.iter().try_for_each(Node::start)?;
+    holder.start()?;
     for origin in &cluster.origins {
         wait_until("the origin has a leader", || {
             (origin.read_metrics())
@@ -36,12 +55,12 @@ fn recovered_origins_are_not_ready_while_a_blob_has_one_copy() -> Result<()> {
         assert!(!origin.is_ready(), "{} is ready", origin.name);
     }
 
-    emptied.set_config("publishing.min_free_space", "0B")?;
     cluster.origins.iter().try_for_each(Node::kill)?;
-    cluster.origins.iter().try_for_each(Node::start)?;
+    [emptied, holder].into_iter().try_for_each(Node::start)?;
+    start_with_file_size_limit(stale, &cluster)?;
     holder.wait_until_ready()?;
     holder.kill()?;
-    assert_serves(&cluster, "confirmed")
+    assert_serves(&cluster, &content)
 }
 
 #[test]
@@ -80,5 +99,41 @@ fn disk_that_returns_after_a_forced_recovery_raises_the_alarm_and_keeps_its_blob
     assert_serves(&cluster, "current")?;
     assert_eq!(list_origins(&cluster)?["origins"][0]["role"], "diverged");
     find_blob_file(origin, "dropped").context("the dropped blob was deleted")?;
+    Ok(())
+}
+
+#[test]
+fn running_learner_with_the_only_copy_of_a_blob_is_not_removed() -> Result<()> {
+    let cluster = Cluster::start(6, 1)?;
+    let content = create_large_content();
+    publish_version(&cluster, &content)?;
+    let find_learner = || {
+        let list = list_origins(&cluster).ok()?;
+        let mut origins = list["origins"].as_array()?.iter();
+        origins.clone().find(|origin| origin["role"] == "leader")?;
+        origins.position(|origin| origin["role"] == "learner")
+    };
+    let learner_index = find_learner().context("no learner")?;
+    let learner = &cluster.origins[learner_index];
+    wait_until("every origin has the blob", || {
+        (cluster.origins.iter()).all(|origin| find_blob_file(origin, &content).is_some())
+    })?;
+    cluster.origins.iter().try_for_each(Node::kill)?;
+    for voter in (cluster.origins.iter()).filter(|origin| origin.name != learner.name) {
+        fs::remove_file(find_blob_file(voter, &content).context("no blob")?)?;
+        start_with_file_size_limit(voter, &cluster)?;
+    }
+    learner.start()?;
+    wait_until("the cluster has recovered", || {
+        find_learner() == Some(learner_index)
+    })?;
+
+    let command = format!("origins remove {}", learner.name);
+    let mut removal = cluster.create_admin_command(&command).spawn()?;
+    std::thread::sleep(Duration::from_secs(3));
+    let early_status = removal.try_wait()?;
+    learner.kill()?;
+    assert!(removal.wait()?.success());
+    assert_eq!(early_status, None);
     Ok(())
 }

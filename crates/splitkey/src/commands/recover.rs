@@ -22,7 +22,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let recovered = recover(&rpc, &origins, &options).await?;
     print_outcome!(
-        "Recovered generation {} from the log of {}.",
+        "Recovered generation {} from the log of {}.\n\
+         Some files may have only one copy until the origins report ready on /ready; keep every disk until then.",
         recovered.generation,
         recovered.coordinator
     );

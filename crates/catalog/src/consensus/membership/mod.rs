@@ -216,7 +216,10 @@ impl Node {
         // The check before the second step covers publishes that committed during the first one.
         // Later publishes need a majority of both voter sets.
         let voters = next.get_joint_config().last().expect("a plan has voters");
-        if current.get_joint_config().first() != Some(voters) {
+        // After a recovery, a learner may hold the only copy of a blob.
+        let is_removal =
+            leaving_name.is_some_and(|name| !get_newest_members(&next).contains_key(name));
+        if is_removal || current.get_joint_config().first() != Some(voters) {
             self.check_blobs(&next, voters).await?;
         }
         // The blob check can outlast the request.
