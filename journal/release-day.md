@@ -1,0 +1,48 @@
+# Release day at its real rate
+
+## Problem
+
+Earlier scale runs slowed clients to 30 kB/s, because a machine's network carried 300 MB/s. With clients on the edge machines, 8e5b3ee
+ran at 243 GB/s, and showed what the slow runs could not: 3,329 refusals and 2,726 stalls over 5 s without a fault, and 35,800 downloads
+cut by the leader's death. journal/balancing.md and the entries on takeover and the tag scheduler have the designs. This has the runs.
+
+## Runs
+
+| Size | Build | Result |
+|---|---|---|
+| 24,000 clients, 4 origins of 2 cores | c85fae3 | The leader's death cut nothing. A publish took a third of the origins' CPU time for 80 s, and they refused 4,300 new downloads although every running one had minutes of tags |
+| The same at 1.5 times the rate, 3 origins | c85fae3 | Collapse: 6 GB/s of 45, 6,581 admitted downloads stalled and 1,264 timed out. Refused clients returned every 3 s, and their handshakes took the tagging threads' cores. The scheduler also starved the downloads of its busiest edges |
+| Full, 100 edge machines | b730e69 | No 503; 3 downloads cut, none 10 s old; 8.9 GB per CPU-second. Only 230 GB/s, and 5 new downloads waited 2.1 to 2.2 s for their head |
+| Full, cold, 30 kB/s | b730e69 | Fill stalled at most 4.2 s. One origin refused 156 requests in seconds 3 and 4, and 34 retries took over 5 s |
+| 32,000 clients, 2 origins of 2 cores | 48b232b | No collapse and nothing cut, but 3,547 admitted downloads stalled for over 2 s |
+| 24,000 clients, the same origins | With 3b66c3c | 1,176 stalls in the first 30 s, then none for 120 s |
+| Full, 150 edge machines | With 3b66c3c | docs/release-day.md |
+
+## Admission follows the reserves
+
+At 48b232b an overloaded origin stayed at 95 to 100% of its average capacity. Its tagging varied between 3.2 and 5.3 GB/s from one second
+to the next, and with no spare capacity no reserve grew to bridge that. The limit now starts at 0.6 of the capacity and rises to
+the peak as reserves reach 30 s. Throughput at 90 s was 15.2 GB/s against 12.5, probably because downloads with reserves share more work.
+
+The 156 refusals came from an origin that measured 2.9 GB/s, about a thirtieth of its capacity, while it loaded the image into memory that the
+virtual machine had never touched. The measurement now replaces the nominal rate over 5 busy seconds instead of 2. The next cold run refused nothing.
+
+The two changes were measured together. The second may have made the first 30 s of an overload on small, cold origins worse: their nominal
+rate is then too high for longer.
+
+## The clients were a bottleneck
+
+With 2,000 clients per machine on four threads, machines delivered 1.1 to 2.5 GB/s of 2.5, and the slower ones had the higher CPU use.
+A paced client does not catch up after a delay of over 100 ms. With 1,334 per machine on eight threads, the fleet reached its full rate.
+
+## Outages
+
+Of 38 downloads lost in two outages, 29 began in the 4 s before one. A reserve needs the client's rate and may not exceed 32 times what it has
+read; granting a minute of tags at once would let every aborted request waste that much. The other 9 were old, and ran out 19 to 30 s into the outage.
+The origins were still refilling reserves when each outage began (1.6 and 2.2 bytes tagged per byte delivered), after a rolling restart and after the
+first outage. Why these 9 were so far behind the rest is not established.
+
+## Wrong guesses
+
+- The starvation in the collapse looked like a stuck move between origins. It was the scheduler's order of late sweeps, which 8e5b3ee has too.
+- Six origins were expected to be saturated at 250 GB/s. They used 29 of their 48 cores.
