@@ -7,6 +7,7 @@
 //!     cargo nextest run --workspace --test divergence --no-capture releases_agree
 
 #[allow(unused)]
+#[rustfmt::skip]
 mod state;
 
 use std::num::NonZeroU32;
