@@ -39,5 +39,5 @@ Blobs never move, so there is no compaction, no migration of existing files, and
 | Publish, seconds | 10.3 | 2.96 |
 | Origin CPU-seconds | 37.9 | 10.0 |
 
-Disk reads per cold request fell from 1.66 to 1.05, but that is the gain of [pushes](push.md): this run left inodes cached. The figures for 500,000 files,
-with inodes dropped, are in docs/performance.md.
+Disk reads per cold request fell from 1.66 to 1.05, but that is the gain of [pushes](push.md): this run left inodes cached.
+With inodes dropped too, 200,000 files took 0.997 reads per request on an idle Zen 3 machine.

@@ -57,3 +57,14 @@ At 20 ms the link left BBR's start-up with an estimate of 54 Mbit/s, probably be
 - Cold apt at 100 ms took 8.07 s (7.61-10.4) against 7.05 s (6.94-7.59). The cause was not isolated: the edge's fill was rewritten too, and pushes delay the tags behind them on their link.
 - The set is only in memory. When `bench-fleet overload` restarted all origins after a warm-up through random edges, 7.9 of 10 MB left again, through an uplink that the scenario saturates,
   and goodput fell from 348 to 155 MB/s until they had. The scenario now warms every edge. Saving the set would remove this cost of a full restart.
+
+## On an idle machine
+
+One round of `bench-deployed --dedicated --duration 3s` on 32 Zen 3 CPUs, with packs and pushes but before edges filled from holders. Origins to nginx:
+
+| | With pushes | Commit 8e5b3ee |
+|---|---|---|
+| `packages --scale 0.5`, saturated; cold | 2.67x; 1.14x | 2.61x; 1.30x |
+| `small-files` | 2.02x | 1.97x |
+| `long-tail`, warm; cold | 1.40x; 0.68x | 0.99x; 0.73x |
+| `large-corpus --scale 0.4` | 0.91x | Not run |
