@@ -116,7 +116,8 @@ impl BlobStore {
         let staging_directory = store.get_staging_directory();
         // The directory itself stays, because a full disk could not create it again.
         for entry in fs::read_dir(&staging_directory).into_iter().flatten() {
-            fs::remove_file(entry?.path())?;
+            // After a handover, the previous process may remove its own files first.
+            ignore_not_found(fs::remove_file(entry?.path()))?;
         }
         let mut directories: Vec<_> = (0..=u8::MAX)
             .map(|prefix| store.get_shard_directory(prefix))

@@ -290,3 +290,18 @@ fn replaced_process_clears_no_entry_that_its_successor_has_read() {
     drop((reader_lock, old_store));
     assert_blobs(&reopen_store(store), &blobs);
 }
+
+#[test]
+fn store_opens_while_the_replaced_process_discards_its_unfinished_writes() {
+    let (directory, old_store, _, blobs) = create_store();
+    let _reader_lock = old_store.hand_over().unwrap();
+    std::thread::scope(|scope| {
+        let opener =
+            scope.spawn(|| (0..20).for_each(|_| drop(BlobStore::open(&directory).unwrap())));
+        while !opener.is_finished() {
+            drop(Vec::from_iter(
+                (0..200).map(|_| old_store.create_writer(blobs[0]).unwrap()),
+            ));
+        }
+    });
+}
