@@ -1,83 +1,66 @@
-# Independent check of release 0.2.0
+# Independent check of release 0.3.0
 
-A model that had written none of the release's code listed the manual's guarantees, read the riskiest changes,
-wrote scenarios for what random faults would miss, and recorded histories on separate machines.
-[verification.md](../docs/verification.md) has the list and the results.
+A model that had written none of the release's code compared the manual's guarantees with the histories and tests that check them, read the riskiest
+changes, and recorded histories on separate machines. [verification.md](../docs/verification.md) has the list and the results.
+It also wrote the fixes below, which nobody else has reviewed. The check of the previous release has [its own entry](independent-check-0.2.0.md).
 
 ## What it found
 
-1. **A stale 304 for a directory.** With `index = false`, a listing replaces `index.html` at the same URL, and no publish
-   advances its date. Both can have the time of one publish, so `If-Modified-Since` with the page's date validated the listing.
-   The opposite direction was handled. A listing that hides an index file is now validated only by its `ETag`. Found by reading.
-2. **A confirmed publish whose file was not stored.** After `takedown --lift`, a publish uploaded the unchanged file only if a
-   round of repair had already failed to fetch it. `takedown --lift HASH && publish` could lose that race, and lost it when
-   one origin was paused. The publish exited 0 and the path answered 503 until the next one. An origin now also reports every
-   lifted blob that its audits may have deleted. Two of the first four runs of `splitkey-faults trees` found it, after 244 and 393 steps.
+Each has a test that failed before the fix.
 
-Both have tests in `tests/tests/faults/directed.rs`, and both were reproduced on the build before the fix.
-
-Seen and left, because no client gets a wrong answer:
-
-- A process that has been replaced in place keeps the revocation list that it had. An edge that is revoked afterwards still gets
-  tags for the responses in progress, until `drain_timeout`. It can start none.
-- A response's pin outlasts its last byte by up to about a second. A takedown in that time leaves one copy until the next audit.
-- An origin of 0.1.0 that starts from a format 1 backup stays out of a format 2 cluster, but a full restart makes it a voter. It
-  stores entries that it cannot apply, and serves nothing.
-- During an upgrade, `revoke --role publisher` fails on an old origin with "invalid name", which does not name the cause.
-
-## Read without a finding
-
-| Change | Question | Why it holds |
+| Fault | Found by | Fix |
 |---|---|---|
-| Restart in place | Does the only voter's old process still pass barriers? The shortcut precedes the check for a closed barrier | `Node::close` first sets a node ID that no membership has. This was reported as a bug, wrongly, before that line was read. No test with real processes covered it; one does now |
-| Restart in place | Can either process delete a blob that the other needs? | A shared file lock stops both, and the old one's audit needs a barrier |
-| Regional barriers | Can a command change a response without a `Prepare`? | The state machine skips it. Five commands were tried against a paused region |
-| Overlapping barriers | Can a request use a barrier that began before it was read? | Each barrier has the input offset that it covers, and a batch of a later epoch is refused |
-| Tag reserve | Can an optional sweep tag a sequence number again? | It moves numbers out of the same `Reservation`, whose code changed only in names |
-| Loading from the page cache | Is a byte used before it is verified? | It is copied, then verified in the copy. The fault suite's tmpfs never takes this path, so a directed test does |
-| Upgrade gate | What do old programs do around it? | Tried with the released binary: a downgrade before format 2 works, and one after it is refused. The old publisher's `publish` and `rollback` keep a takedown. An old origin refuses a publisher credential with prefixes, and does not take it for an administrator's |
+| An audit took `EIO` or `ENOENT` on a pack's table for an empty pack, and deleted the file once the device answered again. A single origin would lose the content | Reading. The test uses `ENOENT` | The pack leaves the index, and its file stays for the next start. So a takedown cannot reach into a pack whose table never becomes readable |
+| After a handover, the old process could clear table entries that its successor had read as live | Reading | It changes no pack |
+| A backup had packs, so the next backup punched holes into a snapshot made with `cp -al` | Reading | Backups hold only files that never change. The cost in time was not measured |
+| Listings got new markup under the same strong `ETag` | `trees --previous-binary`, seed 32 | The tag has the markup's version. The date stays, as the entries do |
+| `origins remove` of a learner made no blob check, though just after a recovery it may hold the only copy | A review of the recovery | Every removal makes the check. A learner that does not answer is still removed |
+| A restart in place during a publish failed and left the origin down: both processes removed the same staged file. Release 0.2.0 has the same code | The upgrade on separate machines, in 1 of 22 restarts of origins | `ENOENT` is ignored there |
 
-## Random trees
+The fault suite never wrote a pack, because no publish had 32 small files. Now 30% of its publishes of the whole tree do.
 
-Dates behind symlinks are the most intricate new code, and its own property test runs on the state machine alone. The new check goes
-through the publisher and HTTP, and takes the expected content from the kernel. Two names per directory and five contents make
-most changes collide: a step changes about three URLs. It found no wrong date, also across an upgrade from 0.1.0.
+Seen and left:
 
-Its limit: two concurrent publishes are observed only after both. It does not require a date to stay when the content does.
+- `record --prefix` raises a false alarm if another publisher commits to a disjoint prefix, because `--if-generation` then does not fail.
+  `scripts/scale republish` is such a publisher.
+- With over 100,000 files lost on every origin, no origin can list them, so none becomes ready after a recovery until they are published again. Read, not run.
+- `backup` recognizes a site that was created anew only by its lower generation.
+- `recover` always warns that copies may be missing; it does not count them.
+
+## Tried without a finding
+
+Development builds, with overflow checks, of the code at about `4b5e1d4`.
+
+| Question | Method |
+|---|---|
+| Can a client abort an origin through pushes? | About 17,000 responses to random pipelines with extreme ranges, listings, `OPTIONS` and corrupted bytes, for cold files at every size boundary, during 73 publishes |
+| Can an edge abort a node through fills? | 4,269 segment requests and offers to an origin and an edge, with sizes, indexes and excerpts up to 2^64 - 1 |
+| Does a running edge ignore takedowns after a restore? | A wrong guess: the list's version is a date, not a generation. The test stays |
+| Does a mixed cluster keep format 2? | Four of six origins upgraded: no pack was written, and `hold` was refused. An origin and an edge went back to 0.2.0, all origins were killed, and all 3,720 files were served |
+| Does its backup restore? | Onto six upgraded origins with two edges of 0.2.0, with exactly the files of that moment |
 
 ## On separate machines
 
-Three sites shared eight origin machines and four edge machines, on different ports, so one schedule of faults hit a site with 8 origins,
-one with 8 in regions and one with 3. Each had its own recorder, outside every partition: its clients kept reaching a region that was cut off,
-which is where a stale answer would come from. A fourth site, on its own machines, was created and filled by the released binary and then upgraded.
-Nodes had default settings, apart from smaller caches, a `drain_timeout` of 5 s, 30 s of retention and audits every 10 s.
+The first run had only the power losses in turn and the two upgrades. The checker reported about 6,000 violations on each site. The cause was the set-up:
+`bootstrap` ran on a copy of the credentials without `--first`, so it assumed an earlier cluster and put every path under the resume guard, as documented.
+The checker does not model that, and also inferred later generations from those 412s. No range without a validator had got 206, and without the
+412s to such ranges the five histories (1.47 million responses) had no violation. All sites were then created anew, with the same binaries, for the
+full schedule and both upgrades again. Only those histories are in the manual. The slow downloads under power losses in turn are from the first run.
 
-The site with regions answered 1.9 times as many of the same clients' requests as the one without, and confirmed three quarters as many writes.
-
-The schedule was fixed and ran once. Before it, a build of `2db0704` passed 210 faults on one machine (885,909 responses), and one of `7e5bac8`
-passed 20 faults in a cluster mixed with 0.1.0.
-
-Not covered on separate machines: CA rotation, revocation, takedowns, the tag reserve and `consensus.read_group_lease`. Their tests run on one machine.
+In the first upgrade with faults, 1 of 19,879 package downloads used up its retries.
 
 ## Tests whose expectation changed
 
-Every removed or changed line in a test since 0.1.0 was read, and every removed test matched with its successor. None needed restoring.
-
 | Test | Change | Verdict |
 |---|---|---|
-| `operator_recovers_without_a_lost_voter`, `learners_replace_removed_and_lost_voters` | Expect a refusal where they expected recovery past a silent origin | Follows the documented rule. They check the message, and the second still checks the data after `recover` |
-| `origins_that_return_after_a_forced_recovery_discard_dropped_entries` | Replaced by `divergence` | Documented: such an origin keeps its data |
-| `replaced_file_is_never_served_in_part` | Allows `bytes 0-0` | Documented. A client that holds that byte resumes with `bytes=1-`, which is refused |
-| `splitkey_proxy_rejects_every_fault` | urllib instead of curl | Stricter: urllib ignores a short body |
-| Checker, `Cache-Control` | Requires `max-age=0` | As strict. The old value passes only in histories with an old node |
-| Checker, dates | A restored path must keep its date | As strict: it required a later one. Either passes with an old node, and a change of content always needs a later date |
-| Simulation without failures | `silence_timeout` is 10 s | Justified: overlapping pauses now close connections, as documented. `pauses_of_one_second_close_no_connection` covers the default |
-| Scheduler lookahead bounds | Grow by the outage reserve | Documented, and the old bound is still asserted without a reserve |
-| `fill_that_starts_at_any_chunk_caches_the_whole_segment` | Compares the first piece, not the suffix | Justified: a short range now fills only an excerpt. The whole file is still compared |
-| `segment_file_of_format_version_1_is_served` | Writes the file before the cache opens | Justified: misses come from an index, and that is the order of an upgrade |
-| Admission unit tests | Rewritten with the controller | Each property has a successor. `origin admission` is stricter: it needs admitted handshakes, and counts bytes on the wire |
+| `date_of_an_index_file_does_not_validate_the_listing_that_replaces_it` | Requires a later date, not just another | Stricter. Equal dates have a unit test |
+| `a_5_gib_image_has_exact_lengths_offsets_and_bytes` | Reconnects for each response | As strict: the close is documented |
+| `fast_client_has_every_queued_response_filled_while_the_first_one_waits` | Nine medium files replace a mix with large ones | Weaker: it no longer covers responses behind a large one |
+| `busy_archive_expires_only_its_own_generations_and_is_never_locked_out` | Replaces a test that expected a lockout | Stricter: the other archive's rollback is checked after generations did expire |
+| `recovered_origins_are_not_ready_while_a_blob_has_one_copy` | A file size limit replaces `min_free_space`, which is capped at a tenth of the disk and stopped no copy | The check's own change. The test had passed by timing |
+| Random trees, and the fixtures of earlier releases | A listing's `<head>` may change without a new date. Any change of a body now needs a new `ETag` | The check's own change |
 
 ## Mistakes in the check
 
-- The first handover fault kept its partition until the old process exited. That process waits until its successor is ready, so the run hung.
-- The first takedown test downloaded the file, whose pin then delayed the deletion.
+- The local rehearsal used the credentials where `init` had written them, and so missed the need for `--first`.
+- A rehearsal left a file at one of the recorder's paths, whose correct 412 the checker read as a later generation.
