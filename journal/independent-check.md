@@ -15,7 +15,7 @@ Each has a test that failed before the fix.
 | A backup had packs, so the next backup punched holes into a snapshot made with `cp -al` | Reading | Backups hold only files that never change. The cost in time was not measured |
 | Listings got new markup under the same strong `ETag` | `trees --previous-binary`, seed 32 | The tag has the markup's version. The date stays, as the entries do |
 | `origins remove` of a learner made no blob check, though just after a recovery it may hold the only copy | A review of the recovery | Every removal makes the check. A learner that does not answer is still removed |
-| A restart in place during a publish failed and left the origin down: both processes removed the same staged file. Release 0.2.0 has the same code | The upgrade on separate machines, in 1 of 22 restarts of origins | `ENOENT` is ignored there |
+| A restart in place during a publish failed and left the origin down: both processes removed the same staged file. Release 0.2.0 has the same code | The upgrade on separate machines, in 1 of 22 upgrades of origins | `ENOENT` is ignored there |
 
 The fault suite never wrote a pack, because no publish had 32 small files. Now 30% of its publishes of the whole tree do.
 
@@ -47,7 +47,10 @@ The checker does not model that, and also inferred later generations from those 
 412s to such ranges the five histories (1.47 million responses) had no violation. All sites were then created anew, with the same binaries, for the
 full schedule and both upgrades again. Only those histories are in the manual. The slow downloads under power losses in turn are from the first run.
 
-In the first upgrade with faults, 1 of 19,879 package downloads used up its retries.
+In the first upgrade with faults, 1 of 19,879 package downloads used up its retries, and in the second none. On the site with 3 origins 57 of 23,404 did, under a schedule
+with five outages of the whole site. They were not traced to single faults. The last fix above has not run on separate machines.
+
+Not covered there: backup and restore, lost or full disks, `recover`, membership changes, revocation, CA rotation, clock steps and `consensus.read_group_lease`.
 
 ## Tests whose expectation changed
 
