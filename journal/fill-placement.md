@@ -98,6 +98,7 @@ With pushes, the cold apt job with regions was still slower than through an ngin
 | 32 MiB | 4.3, 4.4, 4.6 | | |
 
 4 MiB is the smallest limit that beats nginx, and costs a sixth more cold origin fill with four sites. It changes nothing with one site, or for images.
+It was the default for a while. On separate machines it still missed the target (1.18x), and 4.94% plus tags and headers is over the promised 5%, so the default is 1 MiB again.
 
 Not built: every size from the nearest site, with origins naming a holder at another site. That keeps one copy, but helps only the first site that asks, and adds hops for the others.
 

@@ -76,7 +76,7 @@ impl Default for FillConfig {
             topology: Topology::Rendezvous,
             hedge_delay: Duration::from_millis(300),
             concurrency: const { std::num::NonZeroU16::new(16).unwrap() },
-            nearest_site_limit: ByteSize::mib(4),
+            nearest_site_limit: ByteSize::mib(1),
         }
     }
 }
