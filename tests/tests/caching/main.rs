@@ -179,7 +179,7 @@ fn edges_next_to_the_origin_fill_for_distant_ones_until_they_die() -> Result<()>
         edges.iter().map(read_value).sum()
     };
     wait_until("every edge knows both gateways", || {
-        sum_metric(&cluster.edges, "splitkey_edge_fill_gateways") == 12.0
+        (cluster.edges.chunks(1)).all(|edge| sum_metric(edge, "splitkey_edge_fill_gateways") == 2.0)
     })?;
     cluster.publish_seeded_file(IMAGE_PATH, 1, IMAGE_SIZE)?;
     (0..6)
