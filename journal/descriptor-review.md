@@ -1,7 +1,7 @@
 # Review of descriptors, the upgrade from 0.2.0 and the changed tests
 
 Descriptors put a MAC key on every origin and let several origins tag one sequence number, so a fault there could break integrity or key
-isolation. A model that did not write the code reviewed it at f70198c, and the tests up to e310b89. **It found no way to get a second
+isolation. A model that did not write the code reviewed it at 077c31b, and the tests up to d6b0b04. **It found no way to get a second
 plaintext for a sequence number, and no key outside an origin's memory.** It found five faults in the bounds.
 
 ## Each known mistake and its test

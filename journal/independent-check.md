@@ -29,7 +29,7 @@ Seen and left:
 
 ## Tried without a finding
 
-Development builds, with overflow checks, of the code at about `4b5e1d4`.
+Development builds, with overflow checks, of the code at about `b680e9f`.
 
 | Question | Method |
 |---|---|

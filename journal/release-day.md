@@ -12,15 +12,15 @@ cut by the leader's death. journal/balancing.md and the entries on takeover and 
 |---|---|---|
 | 24,000 clients, 4 origins of 2 cores | c85fae3 | The leader's death cut nothing. A publish took a third of the origins' CPU time for 80 s, and they refused 4,300 new downloads although every running one had minutes of tags |
 | The same at 1.5 times the rate, 3 origins | c85fae3 | Collapse: 6 GB/s of 45, 6,581 admitted downloads stalled and 1,264 timed out. Refused clients returned every 3 s, and their handshakes took the tagging threads' cores. The scheduler also starved the downloads of its busiest edges |
-| Full, 100 edge machines | b730e69 | No 503; 3 downloads cut, none 10 s old; 8.9 GB per CPU-second. Only 230 GB/s, and 5 new downloads waited 2.1 to 2.2 s for their head |
-| Full, cold, 30 kB/s | b730e69 | Fill stalled at most 4.2 s. One origin refused 156 requests in seconds 3 and 4, and 34 retries took over 5 s |
-| 32,000 clients, 2 origins of 2 cores | 48b232b | No collapse and nothing cut, but 3,547 admitted downloads stalled for over 2 s |
-| 24,000 clients, the same origins | With 3b66c3c | 1,176 stalls in the first 30 s, then none for 120 s |
-| Full, 150 edge machines | With 3b66c3c | docs/release-day.md |
+| Full, 100 edge machines | 32d9cf3 | No 503; 3 downloads cut, none 10 s old; 8.9 GB per CPU-second. Only 230 GB/s, and 5 new downloads waited 2.1 to 2.2 s for their head |
+| Full, cold, 30 kB/s | 32d9cf3 | Fill stalled at most 4.2 s. One origin refused 156 requests in seconds 3 and 4, and 34 retries took over 5 s |
+| 32,000 clients, 2 origins of 2 cores | 9141b5a | No collapse and nothing cut, but 3,547 admitted downloads stalled for over 2 s |
+| 24,000 clients, the same origins | With eb1ef09 | 1,176 stalls in the first 30 s, then none for 120 s |
+| Full, 150 edge machines | With eb1ef09 | docs/release-day.md |
 
 ## Admission follows the reserves
 
-At 48b232b an overloaded origin stayed at 95 to 100% of its average capacity. Its tagging varied between 3.2 and 5.3 GB/s from one second
+At 9141b5a an overloaded origin stayed at 95 to 100% of its average capacity. Its tagging varied between 3.2 and 5.3 GB/s from one second
 to the next, and with no spare capacity no reserve grew to bridge that. The limit now starts at 0.6 of the capacity and rises to
 the peak as reserves reach 30 s. Throughput at 90 s was 15.2 GB/s against 12.5, probably because downloads with reserves share more work.
 

@@ -1,5 +1,5 @@
 //! Applies random logs of catalog formats 1 and 2 to this state machine and to that of release 0.2.0,
-//! and compares every outcome and snapshot (journal/descriptor-review.md). It applies at f70198c:
+//! and compares every outcome and snapshot (journal/descriptor-review.md). It applies at 077c31b:
 //!
 //!     d=crates/catalog/tests/divergence; mkdir $d; cp experiments/descriptor-review/catalog-divergence.rs $d/main.rs
 //!     git archive 8e5b3ee:crates/catalog/src state | tar -x -C $d
