@@ -11,7 +11,12 @@ fn find_blob_file(origin: &Node, content: &str) -> Option<PathBuf> {
     let shards = fs::read_dir(origin.data_directory.join("blobs")).ok()?;
     let entries = (shards.flatten()).flat_map(|shard| fs::read_dir(shard.path()));
     let mut paths = entries.flatten().flatten().map(|entry| entry.path());
-    paths.find(|path| fs::read(path).is_ok_and(|stored| stored.starts_with(content.as_bytes())))
+    // A large blob's file continues with its hash tree.
+    let has_content = |stored: Vec<u8>| match content.len() > FILE_SIZE_LIMIT {
+        true => stored.starts_with(content.as_bytes()),
+        false => stored == content.as_bytes(),
+    };
+    paths.find(|path| fs::read(path).is_ok_and(has_content))
 }
 
 /// `create_large_content` returns more than this many bytes, and the catalog stays below it.

@@ -53,6 +53,7 @@ struct TreeCheck {
     takedown: Option<(Vec<u8>, String)>,
     histories: BTreeMap<String, PathHistory>,
     change_count: usize,
+    is_upgrade_step: bool,
 }
 
 pub fn check_random_trees(options: &TreeOptions) -> Result<()> {
@@ -72,14 +73,17 @@ pub fn check_random_trees(options: &TreeOptions) -> Result<()> {
         takedown: None,
         histories: BTreeMap::new(),
         change_count: 0,
+        is_upgrade_step: false,
     };
     check.publish_site()?;
     for step in 0..options.steps {
         if check.cluster.binary == binary {
+            check.is_upgrade_step = false;
             check.run_random_step()?;
         } else if step < options.steps / 4 {
             check.publish_site()?;
         } else {
+            check.is_upgrade_step = true;
             check.cluster.binary.clone_from(&binary);
             check.restart_origin()?;
         }
@@ -265,7 +269,10 @@ impl TreeCheck {
                 "the ETag was the same for {}: {response:?}",
                 body.escape_ascii()
             );
-            let is_changed = strip_html_head(&body) != strip_html_head(&response.body);
+            let is_changed = match self.is_upgrade_step {
+                true => strip_html_head(&body) != strip_html_head(&response.body),
+                false => body != response.body,
+            };
             ensure!(
                 date > last_date || date == last_date && !is_changed,
                 "Last-Modified was {} for {}: {response:?}",
