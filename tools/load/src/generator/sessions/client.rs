@@ -79,14 +79,18 @@ impl<'a> SessionClient<'a> {
         for attempt in 0..ATTEMPT_COUNT {
             let attempt_result = async {
                 let address = self.load.target.addresses.choose(&mut rng);
-                let ssl = create_session(&self.context, &self.load.target.hostname)?;
-                let connection = Connection::open(*address.context("no address")?, None, ssl, None);
-                let mut connection = timeout(TIMEOUT, connection).await.context("connect")??;
-                if uses_batch_reader(session) {
-                    connection.batch_reader =
-                        BatchReader::from_session(connection.stream.ssl()).map(Box::new);
+                let address = *address.context("no address")?;
+                while !remaining.is_empty() {
+                    let ssl = create_session(&self.context, &self.load.target.hostname)?;
+                    let connection = timeout(TIMEOUT, Connection::open(address, None, ssl, None));
+                    let mut connection = connection.await.context("connect")??;
+                    if uses_batch_reader(session) {
+                        connection.batch_reader =
+                            BatchReader::from_session(connection.stream.ssl()).map(Box::new);
+                    }
+                    (self.send_requests(connection, session, &mut remaining, pacing_end)).await?;
                 }
-                (self.send_requests(connection, session, &mut remaining, pacing_end)).await
+                anyhow::Ok(())
             };
             let Err(error) = attempt_result.await else {
                 let mut report = self.report.borrow_mut();
@@ -106,7 +110,8 @@ impl<'a> SessionClient<'a> {
         self.report.borrow_mut().failed_sessions += 1;
     }
 
-    /// Removes each request from the front of `remaining` when its response is complete.
+    /// Removes each request from the front of `remaining` when its response is complete. Returns
+    /// early after a response with `Connection: close`.
     async fn send_requests(
         &self,
         mut connection: Connection,
@@ -116,8 +121,8 @@ impl<'a> SessionClient<'a> {
     ) -> Result<()> {
         let mut pending = VecDeque::new();
         let mut next_read_time = Instant::now();
-        let mut record_count = 0;
-        while !remaining.is_empty() {
+        let (mut record_count, mut is_closed) = (0, false);
+        while !remaining.is_empty() && !is_closed {
             let mut output = String::new();
             for request in &remaining[pending.len()..remaining.len().min(session.pipeline_depth)] {
                 let response = self.prepare_request(request);
@@ -127,7 +132,8 @@ impl<'a> SessionClient<'a> {
             (connection.stream.write_all(output.as_bytes()).await).context("write")?;
 
             let read = connection.read_record(|bytes| {
-                (self.consume_record(bytes, &mut pending, remaining)).map(|()| bytes.len())
+                is_closed = self.consume_record(bytes, &mut pending, remaining)?;
+                anyhow::Ok(bytes.len())
             });
             let byte_count = (timeout(TIMEOUT, read).await.context("read")?).context("read")??;
             record_count += 1;
@@ -162,12 +168,13 @@ impl<'a> SessionClient<'a> {
         }
     }
 
+    /// Returns whether `bytes` end the connection's last response.
     fn consume_record(
         &self,
         mut bytes: &mut [u8],
         pending: &mut VecDeque<PendingResponse<'a>>,
         remaining: &mut &[Request],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         while !bytes.is_empty() {
             let response = (pending.front_mut())
                 .with_context(|| WrongResponse("a request that was not sent".into()))?;
@@ -177,9 +184,16 @@ impl<'a> SessionClient<'a> {
             if let Some(response) = pending.pop_front_if(|front| front.exchange.is_finished()) {
                 self.record_response(&response)?;
                 *remaining = &remaining[1..];
+                if response.exchange.get_header("connection") == Some("close") {
+                    ensure!(
+                        bytes.is_empty(),
+                        WrongResponse("bytes after `Connection: close`".into())
+                    );
+                    return Ok(true);
+                }
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     fn record_response(&self, response: &PendingResponse<'a>) -> Result<()> {
