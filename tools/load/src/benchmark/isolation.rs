@@ -1,12 +1,13 @@
 //! Keeps the client, earlier runs and the kernel's caches from biasing a server's figures.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use rustix::fs::{Advice, fadvise, syncfs};
+use rustix::fs::{Advice, FallocateFlags, MemfdFlags, fadvise, fallocate, memfd_create, syncfs};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use splitkey_harness::dev_cluster::Process;
@@ -68,13 +69,28 @@ fn create_cpu_set(cpus: &[usize]) -> CpuSet {
 }
 
 /// Touches and frees `size` bytes, or half of the free memory if that is less. A virtual machine's
-/// first use of a page costs up to 25 times a later one, which the first server would pay.
-pub fn prefault_memory(size: u64) {
-    const BUFFER_SIZE: usize = 256 << 20;
+/// first use of a page costs up to 25 times a later one. A guest may return free blocks of 2 MiB to its
+/// host, so the returned files keep one page of each allocated.
+pub fn prefault_memory(size: u64) -> Result<Vec<File>> {
+    const FILE_SIZE: u64 = 128 << 20;
+    const BLOCK_SIZE: usize = 2 << 20;
+    const KEPT_SIZE: u64 = 4096;
     let system = rustix::system::sysinfo();
     let size = size.min(system.freeram * u64::from(system.mem_unit) / 2);
-    let buffers = (0..size as usize / BUFFER_SIZE).into_par_iter();
-    std::hint::black_box(Vec::from_par_iter(buffers.map(|_| vec![1_u8; BUFFER_SIZE])));
+    let list_offsets = || (0..FILE_SIZE).step_by(BLOCK_SIZE);
+    let block = vec![1; BLOCK_SIZE];
+    let files = (0..size / FILE_SIZE).into_par_iter().map(|_| {
+        let file = File::from(memfd_create("prefault", MemfdFlags::CLOEXEC)?);
+        list_offsets().try_for_each(|offset| file.write_all_at(&block, offset))?;
+        Ok(file)
+    });
+    let files: Vec<_> = files.collect::<Result<_>>()?;
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    files.par_iter().try_for_each(|file| {
+        list_offsets()
+            .try_for_each(|offset| fallocate(file, flags, offset, BLOCK_SIZE as u64 - KEPT_SIZE))
+    })?;
+    Ok(files)
 }
 
 /// Drops the whole machine's page, inode and directory caches.
@@ -91,11 +107,10 @@ pub fn evict_files(directory: &Path) -> Result<()> {
     })
 }
 
-/// Reads the files under `directory` into the page cache.
-pub fn preload_files(directory: &Path) -> Result<()> {
-    visit_files(directory, |mut file| {
-        Ok(std::io::copy(&mut file, &mut std::io::sink()).map(drop)?)
-    })
+/// Frees the memory and blocks of the files under `directory`. Deleting them would slow the next
+/// server, because ext4 without a journal skips recently freed inodes one by one.
+pub fn truncate_files(directory: &Path) -> Result<()> {
+    visit_files(directory, |file| Ok(file.set_len(0)?))
 }
 
 /// Skips files that are deleted meanwhile.
@@ -103,6 +118,6 @@ fn visit_files(directory: &Path, visit: impl Fn(File) -> Result<()> + Sync + Sen
     let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
     (entries.filter(|entry| entry.file_type().is_file()))
         .par_bridge()
-        .filter_map(|entry| File::open(entry.path()).ok())
+        .filter_map(|entry| File::options().write(true).open(entry.path()).ok())
         .try_for_each(visit)
 }

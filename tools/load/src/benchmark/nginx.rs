@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use anyhow::{Result, ensure};
 use splitkey_harness::{
     Target,
-    dev_cluster::{Process, ProcessGroup, wait_until},
+    dev_cluster::{Process, ProcessGroup, Signal, TIMEOUT, wait_until},
 };
 
 use crate::generator::raise_descriptor_limit;
@@ -44,6 +44,7 @@ pub struct Nginx {
     pub target: Target,
     pub workers: Vec<Arc<Process>>,
     pub group: ProcessGroup,
+    master: Process,
 }
 
 impl Nginx {
@@ -92,7 +93,14 @@ impl Nginx {
                 .map(|pid| Process::open(pid).map(Arc::new))
                 .collect::<Result<_>>()?,
             group,
+            master,
         })
+    }
+
+    /// Ends the processes and keeps their files.
+    pub fn stop(&self) -> Result<()> {
+        self.master.send_signal(Signal::TERM);
+        self.master.wait_for_exit(TIMEOUT)
     }
 }
 

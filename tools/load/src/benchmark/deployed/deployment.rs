@@ -14,7 +14,7 @@ use splitkey_harness::{
 };
 
 use super::DeployedBenchmarkOptions;
-use crate::benchmark::isolation::{CpuAllocation, evict_files};
+use crate::benchmark::isolation::{CpuAllocation, evict_files, truncate_files};
 use crate::benchmark::measurement::{Figures, sum_cpu_seconds};
 use crate::benchmark::nginx::{Nginx, NginxContent, NginxSettings};
 use crate::generator::sessions::Site;
@@ -28,6 +28,9 @@ pub enum ServerKind {
     Splitkey,
 }
 
+/// Where an origin saves which blobs it has pushed to edges.
+const SENT_BLOBS_FILE_NAME: &str = "sent-blobs-1";
+
 enum Servers {
     /// The file server, and then the caches.
     Nginx(Vec<Nginx>),
@@ -35,14 +38,16 @@ enum Servers {
 }
 
 pub struct Deployment {
-    pub target: Target,
     /// Processes whose CPU time is summed, by the name of their role.
     pub roles: Vec<(&'static str, Vec<Arc<Process>>)>,
     /// The version of the last confirmed publish. It stays 0 for nginx, which promises no freshness.
     pub confirmed_version: AtomicU32,
     /// The cost of publishing the corpus. Empty for nginx.
     pub publish_figures: Figures,
+    kind: ServerKind,
     servers: Servers,
+    /// Their empty files are deleted after the last round.
+    stopped_servers: Vec<Nginx>,
     tree: PathBuf,
     last_version: AtomicU32,
     update_group: ProcessGroup,
@@ -71,70 +76,130 @@ fn start_nginx(
     Ok(servers)
 }
 
+fn list_roles(cluster: &DevCluster) -> Vec<(&'static str, Vec<Arc<Process>>)> {
+    let get_processes = |nodes: &[Node]| nodes.iter().map(Node::get_process).collect();
+    vec![
+        ("origin", get_processes(&cluster.origins)),
+        ("edge", get_processes(&cluster.edges)),
+    ]
+}
+
 impl Deployment {
-    /// Returns once `tree`, which holds the site's pool, is served and the servers are idle.
-    pub fn start(
+    /// Publishes `tree`, which holds the site's pool, and leaves the servers stopped.
+    pub fn create(
         options: &DeployedBenchmarkOptions,
         kind: ServerKind,
         binary: &Path,
         site: &Site,
         tree: &Path,
-        cpus: &CpuAllocation,
     ) -> Result<Self> {
-        let mut publish_figures = Figures::new();
-        let update_group = ProcessGroup::create(&options.directory)?;
-        site.write_update(tree, 1)?;
-        let (target, roles, servers) = if kind == ServerKind::Splitkey {
-            site.write_update(&update_group.directory, 1)?;
+        let mut deployment = Self {
+            roles: Vec::new(),
+            confirmed_version: AtomicU32::new(0),
+            publish_figures: Figures::new(),
+            kind,
+            servers: Servers::Nginx(Vec::new()),
+            stopped_servers: Vec::new(),
+            tree: tree.into(),
+            last_version: AtomicU32::new(1),
+            update_group: ProcessGroup::create(&options.directory)?,
+        };
+        if kind == ServerKind::Splitkey {
+            let update_directory = &deployment.update_group.directory;
+            site.write_update(update_directory, 1)?;
             let group = ProcessGroup::create(&options.directory)?;
             let mut settings = options.cluster.clone();
             settings.origin_set.insert(0, "workers=1".into());
             settings.edge_set.insert(0, "relay.workers=1".into());
-            let cluster = DevCluster::start(binary, &settings, &update_group.directory, group)?;
+            let cluster = DevCluster::start(binary, &settings, update_directory, group)?;
+            deployment.roles = list_roles(&cluster);
             let start_time = Instant::now();
             publish_directory(&cluster, tree)?;
-            publish_figures.push(("seconds".into(), start_time.elapsed().as_secs_f64()));
-            let get_processes = |nodes: &[Node]| nodes.iter().map(Node::get_process).collect();
-            let roles = vec![
-                ("origin", get_processes(&cluster.origins)),
-                ("edge", get_processes(&cluster.edges)),
-            ];
-            (cluster.get_target(), roles, Servers::Splitkey(cluster))
-        } else if kind == ServerKind::NginxCache {
-            let servers = start_nginx(options, options.cluster.edges, tree)?;
-            let caches = &servers[1..];
-            let target = Target {
-                addresses: Vec::from_iter(caches.iter().map(|cache| cache.target.addresses[0])),
-                ..servers[0].target.clone()
-            };
-            let workers = caches.iter().flat_map(|cache| cache.workers.clone());
-            let roles = vec![("edge", workers.collect())];
-            (target, roles, Servers::Nginx(servers))
-        } else {
-            let servers = start_nginx(options, 0, tree)?;
-            let roles = vec![("nginx", servers[0].workers.clone())];
-            (servers[0].target.clone(), roles, Servers::Nginx(servers))
-        };
-        let mut deployment = Self {
-            publish_figures,
-            target,
-            roles,
-            confirmed_version: AtomicU32::new(0),
-            servers,
-            tree: tree.into(),
-            last_version: AtomicU32::new(1),
-            update_group,
-        };
-        deployment.wait_until_idle()?;
-        if kind == ServerKind::Splitkey {
+            let seconds = start_time.elapsed().as_secs_f64();
+            // A confirmed publish is on a majority of the origins, and the others are still copying it.
+            deployment.wait_until_idle(Duration::from_secs(1))?;
             let cpu_seconds = sum_cpu_seconds(&deployment.roles[0].1)?;
-            (deployment.publish_figures).push(("origin CPU seconds".into(), cpu_seconds));
+            deployment.publish_figures = vec![
+                ("seconds".into(), seconds),
+                ("origin CPU seconds".into(), cpu_seconds),
+            ];
+            deployment.servers = Servers::Splitkey(cluster);
+            deployment.stop()?;
         }
-        for (role, processes) in &deployment.roles {
+        Ok(deployment)
+    }
+
+    /// Starts new processes with empty caches, and returns once they are idle.
+    pub fn start(
+        &mut self,
+        options: &DeployedBenchmarkOptions,
+        cpus: &CpuAllocation,
+    ) -> Result<()> {
+        self.roles = match &mut self.servers {
+            Servers::Splitkey(cluster) => {
+                for nodes in [&cluster.origins, &cluster.edges] {
+                    nodes.iter().try_for_each(Node::start)?;
+                    nodes.iter().try_for_each(Node::wait_until_ready)?;
+                }
+                list_roles(cluster)
+            }
+            Servers::Nginx(servers) if self.kind == ServerKind::NginxCache => {
+                *servers = start_nginx(options, options.cluster.edges, &self.tree)?;
+                let workers = servers[1..].iter().flat_map(|cache| cache.workers.clone());
+                vec![("edge", workers.collect())]
+            }
+            Servers::Nginx(servers) => {
+                *servers = start_nginx(options, 0, &self.tree)?;
+                vec![("nginx", servers[0].workers.clone())]
+            }
+        };
+        self.wait_until_idle(Duration::from_millis(250))?;
+        for (role, processes) in &self.roles {
             let first_index = usize::from(*role == "edge") * options.cluster.origins;
             cpus.pin_servers(processes, first_index)?;
         }
-        Ok(deployment)
+        Ok(())
+    }
+
+    /// Ends the processes, and discards everything but the published files.
+    pub fn stop(&mut self) -> Result<()> {
+        match &mut self.servers {
+            Servers::Splitkey(cluster) => {
+                (cluster.edges.iter().chain(&cluster.origins)).try_for_each(Node::kill)?;
+                let discarded_directory = tempfile::tempdir_in(&cluster.group.directory)?.keep();
+                for edge in &cluster.edges {
+                    fs::rename(&edge.data_directory, discarded_directory.join(&edge.name))?;
+                }
+                for origin in &cluster.origins {
+                    let path = origin.data_directory.join(SENT_BLOBS_FILE_NAME);
+                    if path.exists() {
+                        fs::remove_file(path)?;
+                    }
+                }
+                truncate_files(&discarded_directory)
+            }
+            Servers::Nginx(servers) => {
+                for server in &*servers {
+                    server.stop()?;
+                    truncate_files(&server.group.directory)?;
+                }
+                self.stopped_servers.append(servers);
+                Ok(())
+            }
+        }
+    }
+
+    pub fn get_target(&self) -> Target {
+        match &self.servers {
+            Servers::Splitkey(cluster) => cluster.get_target(),
+            Servers::Nginx(servers) => {
+                let fronts = &servers[usize::from(self.kind == ServerKind::NginxCache)..];
+                Target {
+                    addresses: Vec::from_iter(fronts.iter().map(|front| front.target.addresses[0])),
+                    ..servers[0].target.clone()
+                }
+            }
+        }
     }
 
     /// Drops the corpus of the origins, or of the file server, from the page cache.
@@ -145,22 +210,25 @@ impl Deployment {
         }
     }
 
-    /// A confirmed publish is on a majority of the origins, and the others are still copying it.
-    fn wait_until_idle(&self) -> Result<()> {
+    /// Returns once every role has been idle for `interval`.
+    pub fn wait_until_idle(&self, interval: Duration) -> Result<()> {
         const TIMEOUT: Duration = Duration::from_secs(600);
-        const INTERVAL: Duration = Duration::from_millis(500);
-        const IDLE_CORES_PER_PROCESS: f64 = 0.03;
-        let processes = &self.roles[0].1;
-        let idle_cpu_seconds =
-            IDLE_CORES_PER_PROCESS * processes.len() as f64 * INTERVAL.as_secs_f64();
-        for _ in 0..TIMEOUT.div_duration_f64(INTERVAL) as u32 {
-            let start_cpu_seconds = sum_cpu_seconds(processes)?;
-            std::thread::sleep(INTERVAL);
-            if sum_cpu_seconds(processes)? - start_cpu_seconds < idle_cpu_seconds {
+        const IDLE_CORES_PER_PROCESS: f64 = 0.05;
+        let read_mean_cpu_seconds = || -> Result<Vec<f64>> {
+            (self.roles.iter())
+                .map(|(_, processes)| Ok(sum_cpu_seconds(processes)? / processes.len() as f64))
+                .collect()
+        };
+        for _ in 0..TIMEOUT.div_duration_f64(interval) as u32 {
+            let start_seconds = read_mean_cpu_seconds()?;
+            std::thread::sleep(interval);
+            if (read_mean_cpu_seconds()?.iter().zip(start_seconds))
+                .all(|(end, start)| end - start < IDLE_CORES_PER_PROCESS * interval.as_secs_f64())
+            {
                 return Ok(());
             }
         }
-        bail!("the servers are still busy {TIMEOUT:?} after the publish")
+        bail!("the servers are still busy after {TIMEOUT:?} without load")
     }
 
     pub fn publish_update(&self, site: &Site) -> Result<()> {

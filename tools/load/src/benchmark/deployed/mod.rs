@@ -5,16 +5,17 @@ mod deployment;
 mod kernel;
 mod phase;
 
+use std::fs::File;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use super::isolation::{CpuAllocation, drop_kernel_caches, prefault_memory, preload_files};
+use super::isolation::{CpuAllocation, drop_kernel_caches, prefault_memory};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use deployment::{Deployment, ServerKind};
 use humantime::parse_duration;
-use phase::{Phase, PhaseRunner};
+use phase::{Phase, PhaseRunner, estimate_cached_size};
 use splitkey_harness::{
     dev_cluster::{ClusterOptions, ProcessGroup, find_binary},
     tls::Mode,
@@ -56,8 +57,8 @@ pub struct DeployedBenchmarkOptions {
     /// Do not give each origin, edge and nginx worker a CPU of its own
     #[arg(long)]
     unpinned: bool,
-    /// Nothing else runs on this machine: prefault its memory, and drop the kernel's caches before
-    /// each run and before the cold phase of large-corpus. Needs root
+    /// Nothing else runs on this machine: prefault more memory, and drop the kernel's caches at the
+    /// start and before each cold phase of large-corpus. Needs root
     #[arg(long)]
     dedicated: bool,
     /// Sessions per second that are 100% [default: what nginx alone serves in a closed loop]
@@ -149,30 +150,53 @@ fn run_traffic(
 ) -> Result<String> {
     let traffic_name = get_value_name(&traffic);
     let site = Site::new(traffic, options.scale);
+    let start_time = Instant::now();
+    let report_progress = |step: &str| {
+        let seconds = start_time.elapsed().as_secs_f64();
+        eprintln!("{seconds:5.1} s: {traffic_name} {step}");
+    };
     if options.dedicated {
-        let copy_count = 2 + options.cluster.origins + options.cluster.edges;
-        prefault_memory(site.sum_sizes() * copy_count as u64);
+        // ext4 allocates inodes slowly while it has recently deleted ones in its cache.
+        drop_kernel_caches()?;
     }
     let corpus_group = ProcessGroup::create(&options.directory)?;
     let tree = &corpus_group.directory;
     site.write_pool(tree, rand::random())?;
+    site.write_update(tree, 1)?;
+    report_progress("is written");
     let servers = options.list_servers()?;
     let phases = match &options.phases[..] {
         [] => list_default_phases(traffic),
         phases => phases.to_vec(),
     };
 
+    let mut deployments = Vec::new();
+    let mut publish_series = Vec::new();
+    for (name, kind, binary) in &servers {
+        let deployment = Deployment::create(options, *kind, binary, &site, tree)?;
+        publish_series.push(Series {
+            name: name.clone(),
+            runs: vec![deployment.publish_figures.clone()],
+        });
+        deployments.push(deployment);
+    }
+    // The corpus's writeback would otherwise fall into some server's phase.
+    rustix::fs::syncfs(File::open(tree)?)?;
+    report_progress("is published");
+    let cached_size = estimate_cached_size(&site, &phases, options.cluster.edges);
+    let _prefaulted_memory = prefault_memory(cached_size)?;
+    if options.dedicated {
+        // Huge pages need whole free blocks. The first `cached_size` bytes reuse the partial ones.
+        prefault_memory(3 * cached_size)?;
+    }
+    report_progress("has its memory");
+
     let capacity = match options.capacity {
         Some(capacity) => capacity,
         None => {
-            let nginx = Deployment::start(
-                options,
-                ServerKind::Nginx,
-                &options.nginx,
-                &site,
-                tree,
-                cpus,
-            )?;
+            let mut nginx =
+                Deployment::create(options, ServerKind::Nginx, &options.nginx, &site, tree)?;
+            nginx.start(options, cpus)?;
             PhaseRunner::new(options, &site, &nginx, cpus, 0).measure_capacity()?
         }
     };
@@ -188,28 +212,23 @@ fn run_traffic(
             runs: Vec::new(),
         }))
     };
-    let mut publish_series = create_all_series();
     let mut series_by_phase = Vec::from_iter(phases.iter().map(|_| create_all_series()));
     let mut lowest_completion = 1.0_f64;
     for seed in (options.seed..).take(options.rounds.get() as usize) {
         for position in 0..servers.len() {
             let server_index = (seed as usize + position) % servers.len();
-            let (name, kind, binary) = &servers[server_index];
-            if options.dedicated {
-                // ext4 allocates inodes slowly while it has recently deleted ones in its cache.
-                drop_kernel_caches()?;
-                preload_files(tree)?;
-            }
-            let deployment = Deployment::start(options, *kind, binary, &site, tree, cpus)?;
-            (publish_series[server_index].runs).push(deployment.publish_figures.clone());
-            let mut runner = PhaseRunner::new(options, &site, &deployment, cpus, seed);
+            let (name, deployment) = (&servers[server_index].0, &mut deployments[server_index]);
+            deployment.start(options, cpus)?;
+            report_progress(&format!("is served by {name}"));
+            let mut runner = PhaseRunner::new(options, &site, deployment, cpus, seed);
             for (phase, all_series) in phases.iter().zip(&mut series_by_phase) {
                 let (figures, completion) = (runner.measure_phase(*phase, capacity))
                     .with_context(|| deployment.read_logs())?;
-                eprintln!("{traffic_name} {phase}, {name}: {}", format_run(&figures));
+                report_progress(&format!("{phase}, {name}: {}", format_run(&figures)));
                 lowest_completion = lowest_completion.min(completion);
                 all_series[server_index].runs.push(figures);
             }
+            deployment.stop()?;
         }
     }
     let mut comparisons = format_comparison(&format!("{traffic_name} publish"), &publish_series);

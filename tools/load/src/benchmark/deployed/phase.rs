@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rayon::prelude::*;
 use splitkey_crypto::MacAlgorithm;
 use splitkey_harness::{
     Target,
@@ -75,6 +76,17 @@ fn get_cold_multiple(traffic: Traffic) -> f64 {
         // No cache then holds more than if the corpus were ten times the memory.
         Traffic::LargeCorpus => 0.1,
     }
+}
+
+/// Returns about the most memory that the caches of one run take.
+pub fn estimate_cached_size(site: &Site, phases: &[Phase], edge_count: usize) -> u64 {
+    const PROCESS_MEMORY: u64 = 1 << 30;
+    let copy_count = match phases {
+        // Each byte is on up to two edges and in an origin's memory.
+        [Phase::Cold { .. }] => (3.0 * get_cold_multiple(site.traffic)).min(edge_count as f64),
+        _ => edge_count as f64,
+    };
+    PROCESS_MEMORY + (site.sum_sizes() as f64 * copy_count) as u64
 }
 
 /// Returns the completed reads of the block device that holds `path`, by any process.
@@ -152,7 +164,7 @@ impl<'a> PhaseRunner<'a> {
             self.send_plan(&plan, arrivals)?;
         }
         let (plan, arrivals) = self.draw_plan(phase, capacity);
-        let start = self.take_sample()?;
+        let start = self.take_sample(Instant::now())?;
         let profiler = (self.options.profiler.as_ref())
             .filter(|_| start.metrics.is_some())
             .map(|script| self.create_profiler_command(script, phase).spawn())
@@ -169,7 +181,10 @@ impl<'a> PhaseRunner<'a> {
             });
             (self.send_plan(&plan, arrivals), kernel.join())
         });
-        let end = self.take_sample();
+        let end_time = Instant::now();
+        // Work that outlasts the last response, such as a cache's writes, counts as CPU time.
+        let end = (self.deployment.wait_until_idle(Duration::from_millis(100)))
+            .and_then(|()| self.take_sample(end_time));
         if let Some(mut profiler) = profiler {
             Process::open(profiler.id())?.send_signal(Signal::INT);
             profiler.wait()?;
@@ -203,10 +218,11 @@ impl<'a> PhaseRunner<'a> {
 
     fn fill_caches(&self) -> Result<()> {
         let plan = Plan::cover_site(self.site);
-        for address in &self.deployment.target.addresses {
+        let target = self.deployment.get_target();
+        target.addresses.par_iter().try_for_each(|address| {
             let target = Target {
                 addresses: vec![*address],
-                ..self.deployment.target.clone()
+                ..target.clone()
             };
             let report = self
                 .create_load(&target, &plan, Arrivals::OpenLoop)
@@ -216,8 +232,8 @@ impl<'a> PhaseRunner<'a> {
                 "cannot fill the cache of {address}: {:?}",
                 report.errors
             );
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     fn draw_plan(&mut self, phase: Phase, capacity: f64) -> (Plan, Arrivals) {
@@ -262,7 +278,8 @@ impl<'a> PhaseRunner<'a> {
     }
 
     fn send_plan(&self, plan: &Plan, arrivals: Arrivals) -> Result<SessionReport> {
-        let load = self.create_load(&self.deployment.target, plan, arrivals);
+        let target = self.deployment.get_target();
+        let load = self.create_load(&target, plan, arrivals);
         let report = std::thread::scope(|scope| {
             let (stop_sender, stop_receiver) = mpsc::channel::<()>();
             let publisher = scope.spawn(move || {
@@ -289,10 +306,10 @@ impl<'a> PhaseRunner<'a> {
         Ok(report)
     }
 
-    fn take_sample(&self) -> Result<Sample> {
+    fn take_sample(&self, time: Instant) -> Result<Sample> {
         let roles = self.deployment.roles.iter();
         Ok(Sample {
-            time: Instant::now(),
+            time,
             client_cpu_seconds: (Process::open(std::process::id())?.read_cpu_time()?).as_secs_f64(),
             role_cpu_seconds: roles
                 .map(|(_, processes)| sum_cpu_seconds(processes))
