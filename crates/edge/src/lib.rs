@@ -5,6 +5,7 @@ mod client_counts;
 pub mod config;
 pub mod control;
 mod digest;
+pub mod distance;
 pub mod fill;
 mod lease;
 mod metrics;

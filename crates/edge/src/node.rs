@@ -57,6 +57,7 @@ impl EdgeNode {
             control.subscribe_members(),
             control.subscribe_origins(),
         );
+        let distances = upstream.get_distances();
         let cache = Cache::open(config.data_directory.join("cache"), &config.cache, upstream)
             .context("keys `data_directory` and `cache`")?;
         drop(fill_context);
@@ -81,6 +82,7 @@ impl EdgeNode {
             listen_address: config.https_address,
             credentials: credentials.clone(),
             origins: control.subscribe_origins(),
+            distances,
             cache: cache.clone(),
             digest_clients: digest_sender,
         };

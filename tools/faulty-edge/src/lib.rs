@@ -88,6 +88,7 @@ impl FaultyEdge {
             listen_address: relay_address,
             credentials: credentials.clone(),
             origins: control.subscribe_origins(),
+            distances: Default::default(),
             cache: cache.clone(),
             digest_clients: digest_sender,
         };

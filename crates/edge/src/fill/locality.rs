@@ -1,7 +1,8 @@
-//! Learns how far away each origin is, and which edges are next to it.
+//! Lets each origin measure its distance to this edge, and learns which edges are next to it.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -13,12 +14,12 @@ use splitkey_link::{
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::distance::{MinRoundTrip, OriginDistances};
+
 /// The interval starts here and doubles while nothing changes.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A round trip is the least of this many samples, which leaves out queueing.
-const SAMPLE_COUNT: usize = 16;
 
 /// What is known of each origin, by its name. One that has never answered is absent.
 pub(super) type Locality = BTreeMap<String, OriginSite>;
@@ -34,6 +35,7 @@ pub(super) struct OriginSite {
 pub(super) async fn measure_origins(
     client: rpc::Client,
     mut origins: watch::Receiver<Vec<Endpoint>>,
+    distances: OriginDistances,
     locality: watch::Sender<Locality>,
 ) {
     let mut tasks = HashMap::new();
@@ -46,7 +48,8 @@ pub(super) async fn measure_origins(
                 let prober = Prober {
                     client: client.clone(),
                     origin: origin.clone(),
-                    samples: VecDeque::new(),
+                    round_trip: distances.get_estimator(origin),
+                    has_answered: false,
                     gateways: Gateways::default(),
                     is_settled: false,
                 };
@@ -61,7 +64,8 @@ pub(super) async fn measure_origins(
 struct Prober {
     client: rpc::Client,
     origin: Endpoint,
-    samples: VecDeque<Duration>,
+    round_trip: Arc<MinRoundTrip>,
+    has_answered: bool,
     gateways: Gateways,
     /// Whether the origin had measured every edge when it last confirmed `gateways`.
     is_settled: bool,
@@ -86,7 +90,7 @@ impl Prober {
         let mut probe = DistanceProbe {
             nonce: None,
             known_version: self.gateways.version,
-            is_first: self.samples.is_empty(),
+            is_first: !self.has_answered,
         };
         let reply = self
             .client
@@ -98,8 +102,8 @@ impl Prober {
             .client
             .invoke(MeasureDistance, &self.origin, &probe)
             .await?;
-        self.samples.truncate(SAMPLE_COUNT - 1);
-        self.samples.push_front(sent_at.elapsed());
+        (self.round_trip).record_sample(sent_at.elapsed(), Instant::now());
+        self.has_answered = true;
         // A restarted origin would otherwise move the owners until it has measured every edge again.
         if reply.is_settled || !self.is_settled {
             self.is_settled = reply.is_settled;
@@ -112,7 +116,7 @@ impl Prober {
 
     /// Returns whether the change matters to routes.
     fn update_locality(&self, locality: &mut Locality) -> bool {
-        let Some(&round_trip) = self.samples.iter().min() else {
+        let Some(round_trip) = self.round_trip.get_estimate() else {
             return false;
         };
         let is_known = locality.get(&self.origin.name).is_some_and(|site| {

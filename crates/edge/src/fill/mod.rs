@@ -39,7 +39,10 @@ use self::{
     metrics::METRICS,
     route::{Distance, Node, OwnerSet, Step, Target, View},
 };
-use crate::cache::{Fetch, FetchError, ReceiveError, Source};
+use crate::{
+    cache::{Fetch, FetchError, ReceiveError, Source},
+    distance::OriginDistances,
+};
 
 /// Limit of one request. Hedging, not this timeout, bounds the latency of a fill.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -116,6 +119,7 @@ struct Inner {
     name: String,
     region: String,
     membership: Mutex<Membership>,
+    distances: OriginDistances,
     health: Mutex<Health>,
     clients: Clients,
     holders: quick_cache::sync::Cache<BlobHash, RendezvousSeed>,
@@ -189,9 +193,11 @@ impl Upstream {
         LazyLock::force(&METRICS);
         let clients = Clients::new(credentials);
         let (locality_sender, locality) = watch::channel(Locality::new());
+        let distances = OriginDistances::default();
         spawn_supervised(locality::measure_origins(
             clients.small.clone(),
             origins.clone(),
+            distances.clone(),
             locality_sender,
         ));
         let inner = Arc::new(Inner {
@@ -204,6 +210,7 @@ impl Upstream {
                 locality: locality.clone(),
                 view: None,
             }),
+            distances,
             health: Mutex::default(),
             clients,
             holders: quick_cache::sync::Cache::new(HOLDER_COUNT),
@@ -211,6 +218,11 @@ impl Upstream {
         });
         spawn_supervised(maintain_connections(Arc::downgrade(&inner), locality));
         Self(inner)
+    }
+
+    /// Returns the estimates that the relay must share.
+    pub fn get_distances(&self) -> OriginDistances {
+        self.0.distances.clone()
     }
 
     fn get_view(&self) -> Arc<View> {

@@ -19,7 +19,10 @@ use super::{
     assignment::assign_origins,
     worker::{LinkLatency, LinkState, WorkerHandle},
 };
-use crate::metrics;
+use crate::{
+    distance::{MinRoundTrip, OriginDistances},
+    metrics,
+};
 
 /// Jitter makes each delay up to twice as long.
 const RETRY_DELAYS: ExponentialBuilder = ExponentialBuilder::new()
@@ -48,6 +51,7 @@ pub(super) async fn maintain_links(
     }: Relay,
     credentials: Credentials,
     mut origins: watch::Receiver<Vec<Endpoint>>,
+    distances: OriginDistances,
 ) {
     // Spreads the remainder of an uneven assignment over the fleet.
     let rotation = usize::from(rand::random::<u16>());
@@ -60,6 +64,7 @@ pub(super) async fn maintain_links(
             credentials: credentials.clone(),
             origin: origin.clone(),
             latency: latency.clone(),
+            round_trip: distances.get_estimator(origin),
         };
         splitkey_link::spawn_supervised(maintain_link(target, receiver));
         LinkTask {
@@ -110,6 +115,7 @@ struct LinkTarget {
     credentials: Credentials,
     origin: Endpoint,
     latency: LinkLatency,
+    round_trip: Arc<MinRoundTrip>,
 }
 
 /// A link that is not assigned keeps its connections, but is not established again.
@@ -159,8 +165,9 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
         credentials,
         origin,
         latency,
+        round_trip,
     } = target;
-    let mut state = worker.add_link(stream, latency.clone());
+    let mut state = worker.add_link(stream, latency.clone(), round_trip.clone());
     loop {
         let needs_replacement = match &*state.borrow_and_update() {
             LinkState::Closed(error) => return error.to_string(),
@@ -181,7 +188,7 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
                 tracing::info!(%origin, "replacing a relay link");
                 drop(state);
                 worker.retire_links();
-                state = worker.add_link(stream, latency.clone());
+                state = worker.add_link(stream, latency.clone(), round_trip.clone());
             }
             else => return "the worker has stopped".into(),
         }

@@ -194,7 +194,7 @@ impl Link {
         self.has_successor |= value == SUCCESSOR_PONG;
         let (expected_value, sent_at) = self.last_ping;
         if value == expected_value {
-            self.candidate.record_round_trip(now - sent_at);
+            self.candidate.record_round_trip(now - sent_at, now);
             if self.candidate.needs_samples() {
                 self.send_ping(now);
             }
@@ -213,7 +213,8 @@ impl Link {
         start_time
             + match self.liveness {
                 Liveness::Responsive => {
-                    config.failover_timeout + 2 * self.candidate.round_trip.unwrap_or_default()
+                    config.failover_timeout
+                        + 2 * self.candidate.round_trip.get_estimate().unwrap_or_default()
                 }
                 Liveness::Unresponsive => silence_timeout.saturating_sub(config.failover_timeout),
                 Liveness::Silent => unavailable_timeout - silence_timeout,
@@ -239,8 +240,8 @@ impl Link {
 
     fn send_ping(&mut self, now: Instant) {
         // The first samples may include the wait for a busy origin that has just started.
-        let is_wide_area =
-            self.last_ping.0 as u32 > 2 && self.candidate.round_trip > Some(WIDE_AREA_ROUND_TRIP);
+        let is_wide_area = self.last_ping.0 as u32 > 2
+            && self.candidate.round_trip.get_estimate() > Some(WIDE_AREA_ROUND_TRIP);
         let flag = if is_wide_area { PADDING_PING_FLAG } else { 0 };
         self.last_ping = ((self.last_ping.0 + 1) & !PADDING_PING_FLAG | flag, now);
         self.probe = Probe::PendingSince(now);

@@ -37,12 +37,16 @@ pub use self::{
     link::LinkHealth,
 };
 use self::{limits::ConnectionLimits, worker::WorkerHandle};
-use crate::metrics::{self, Outcome};
+use crate::{
+    distance::OriginDistances,
+    metrics::{self, Outcome},
+};
 
 pub struct RelayInputs<Source> {
     pub listen_address: SocketAddr,
     pub credentials: Credentials,
     pub origins: watch::Receiver<Vec<Endpoint>>,
+    pub distances: OriginDistances,
     pub cache: Source,
     /// Clients are reset while this channel is full.
     pub digest_clients: mpsc::Sender<DigestClient>,
@@ -93,6 +97,7 @@ pub fn start(
         relay.clone(),
         inputs.credentials,
         inputs.origins,
+        inputs.distances,
     ));
     let task_relay = relay.clone();
     splitkey_link::spawn_supervised(async move {

@@ -4,13 +4,17 @@
 //! ascending order of latency, and within each in a weighted rotation by spare tag capacity. Each
 //! origin takes the share of such offers that it has announced.
 
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use splitkey_link::frame::{OriginDemand, OriginLoad};
 
-/// A latency is the least of this many round trips, so that it follows a change of route but not
-/// a lost packet or a busy worker.
-const SAMPLE_COUNT: usize = 8;
+use crate::distance::MinRoundTrip;
+
+/// A new link is pinged this many times in a row, so that one slow sample cannot decide its latency.
+const INITIAL_SAMPLE_COUNT: usize = 4;
 /// Latencies that differ by less than this, plus an eighth, count as equal.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(10);
 
@@ -37,11 +41,10 @@ impl OfferCounter {
 /// What a worker knows about the origin at the end of one link.
 #[derive(Default)]
 pub(super) struct Candidate {
-    round_trips: [Duration; SAMPLE_COUNT],
+    pub round_trip: Arc<MinRoundTrip>,
     sample_count: usize,
-    pub round_trip: Option<Duration>,
     pub load: OriginLoad,
-    /// `None` on a link of version 1.
+    /// `None` until the origin has reported it.
     pub demand: Option<OriginDemand>,
     offers: OfferCounter,
     /// The connections that its weight has earned, minus those that it took.
@@ -49,20 +52,18 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
-    pub fn record_round_trip(&mut self, sample: Duration) {
-        self.round_trips[self.sample_count % SAMPLE_COUNT] = sample;
+    pub fn record_round_trip(&mut self, sample: Duration, now: Instant) {
+        self.round_trip.record_sample(sample, now);
         self.sample_count += 1;
-        self.round_trip = self.round_trips.into_iter().take(self.sample_count).min();
     }
 
-    /// Whether a few slow samples could still decide the latency.
     pub fn needs_samples(&self) -> bool {
-        self.sample_count < SAMPLE_COUNT / 2
+        self.sample_count < INITIAL_SAMPLE_COUNT
     }
 
     /// Returns the time from sending a request on this link to receiving its head.
     pub fn get_latency(&self) -> Option<Duration> {
-        Some(self.round_trip? + self.load.barrier_latency)
+        Some(self.round_trip.get_estimate()? + self.load.barrier_latency)
     }
 
     pub fn has_content(&self) -> bool {
@@ -135,7 +136,10 @@ mod tests {
 
     fn create_candidate(round_trip_milliseconds: u64, share: u8) -> Candidate {
         let mut candidate = Candidate::default();
-        candidate.record_round_trip(Duration::from_millis(round_trip_milliseconds));
+        candidate.record_round_trip(
+            Duration::from_millis(round_trip_milliseconds),
+            Instant::now(),
+        );
         candidate.load.share = share.try_into().unwrap();
         candidate
     }
@@ -222,16 +226,5 @@ mod tests {
             [(150, 5), (20, 5), (100, 15)].map(|(latency, share)| create_candidate(latency, share));
         let counts = count_choices(candidates);
         assert_eq!(counts.map(|count| (count + 5) / 10), [6, 6, 18]);
-    }
-
-    #[test]
-    fn latency_ignores_one_slow_sample_and_follows_a_longer_route() {
-        let mut candidate = Candidate::default();
-        let mut record = |milliseconds| {
-            candidate.record_round_trip(Duration::from_millis(milliseconds));
-            candidate.get_latency().unwrap().as_millis()
-        };
-        assert_eq!([20, 300, 21].map(&mut record), [20, 20, 20]);
-        assert_eq!([90; 8].map(record), [20, 20, 20, 20, 20, 21, 21, 90]);
     }
 }

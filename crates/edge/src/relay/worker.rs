@@ -29,6 +29,7 @@ use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
     batching::Batching, client_rate::MAX_UNSENT_LENGTH, listener::Acceptor,
 };
+use crate::distance::MinRoundTrip;
 
 /// A client's token is its index, and a link's token is its index plus this value.
 const FIRST_LINK_TOKEN: usize = 1 << 30;
@@ -76,6 +77,7 @@ struct LinkSocket {
     needs_replacement: bool,
     state: watch::Sender<LinkState>,
     latency: LinkLatency,
+    round_trip: Arc<MinRoundTrip>,
 }
 
 impl WorkerHandle {
@@ -126,6 +128,7 @@ impl WorkerHandle {
         &self,
         stream: RelayStream,
         latency: LinkLatency,
+        round_trip: Arc<MinRoundTrip>,
     ) -> watch::Receiver<LinkState> {
         let (state, receiver) = watch::channel(LinkState::Live);
         self.send(Message::Link(Box::new(LinkSocket {
@@ -134,6 +137,7 @@ impl WorkerHandle {
             needs_replacement: false,
             state,
             latency,
+            round_trip,
         })));
         receiver
     }
@@ -332,6 +336,7 @@ impl<Source: ContentSource> Worker<Source> {
             }
             Message::Link(link) => {
                 let link_index = self.engine.add_link(now);
+                (self.engine).set_round_trip(link_index, link.round_trip.clone());
                 let result = self
                     .handle
                     .register(&link.stream, FIRST_LINK_TOKEN + link_index);

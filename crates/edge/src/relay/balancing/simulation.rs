@@ -1,6 +1,6 @@
 //! A fleet of workers that place and move downloads on delayed reports, on a virtual clock.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use splitkey_link::frame::OriginDemand;
@@ -43,9 +43,10 @@ impl Fleet {
         for worker in &mut workers {
             for (index, candidate) in worker.candidates.iter_mut().enumerate() {
                 let milliseconds = if index < near_count { 20 } else { 100 };
-                candidate.record_round_trip(Duration::from_micros(
-                    milliseconds * 1000 + random.random_range(0..1000),
-                ));
+                candidate.record_round_trip(
+                    Duration::from_micros(milliseconds * 1000 + random.random_range(0..1000)),
+                    Instant::now(),
+                );
             }
         }
         Self {

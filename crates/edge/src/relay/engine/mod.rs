@@ -7,6 +7,7 @@ mod timeouts;
 
 use std::{
     net::SocketAddr,
+    sync::Arc,
     task::Waker,
     time::{Duration, Instant},
 };
@@ -25,7 +26,7 @@ use super::{
     link::{Link, LinkHealth},
     selection::choose_origin,
 };
-use crate::metrics::Outcome;
+use crate::{distance::MinRoundTrip, metrics::Outcome};
 
 /// The low bits of a connection ID are the connection's index, and the others count routes.
 pub(super) const INDEX_BITS: u32 = 22;
@@ -147,6 +148,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.handle_frame(link_index, id, frame, now)?;
         }
         Ok(())
+    }
+
+    /// Makes a link use the process's estimate for its origin.
+    pub(super) fn set_round_trip(&mut self, link_index: usize, round_trip: Arc<MinRoundTrip>) {
+        self.links[link_index].candidate.round_trip = round_trip;
     }
 
     /// Returns the health of the best link.
