@@ -16,6 +16,9 @@ PACKAGE_COUNT = 60_000
 REQUEST_COUNT = 2_000_000
 PUBLISH_COUNT = 20
 REPLACED_FRACTION = 0.005
+# Requests that arrive until the other sites know a holder: 300 ms of 40 million a day.
+REPORT_DELAY = 139
+HOLDER_PLACEMENT = "nearest site, with holders over 1 MiB"
 
 
 def compute_round_trip(first: tuple[int, int], second: tuple[int, int]) -> float:
@@ -51,6 +54,7 @@ PLACEMENTS: dict[str, Placement] = {
     "nearest site to 4 MiB": create_hybrid(4 << 20),
     "nearest site to 8 MiB": create_hybrid(8 << 20),
     "nearest site": create_hybrid(math.inf),
+    HOLDER_PLACEMENT: create_hybrid(math.inf),
     "own region": lambda region, size, key: region,
 }
 
@@ -62,24 +66,36 @@ def run_model(name: str, warmed_count: int, seed: int) -> str:
     keys = [generator.getrandbits(32) for _ in SIZES]
     holders: list[set[int]] = [set() for _ in SIZES]
     origin_bytes = remote_bytes = delivered_bytes = 0.0
+    # The site and the request number of each blob's first fill.
+    first_fills: dict[int, tuple[int, int]] = {}
+    request_numbers = itertools.count()
 
     def fill_region(region: int, index: int) -> float:
         nonlocal origin_bytes, remote_bytes
+        now = next(request_numbers)
         if region in holders[index]:
             return 0
         owner = PLACEMENTS[name](region, SIZES[index], keys[index])
         wait = ROUND_TRIPS[region][owner]
         remote_bytes += SIZES[index] * (owner != region)
+        if not holders[index]:
+            first_fills[index] = owner, now
         if owner not in holders[index]:
             wait += ROUND_TRIPS[owner][NEAREST_SITES[owner]]
-            origin_bytes += SIZES[index]
+            site, filled_at = first_fills[index]
+            is_reported = name == HOLDER_PLACEMENT and now > filled_at + REPORT_DELAY
+            if is_reported and SIZES[index] > 1 << 20:
+                wait += ROUND_TRIPS[owner][site]
+                remote_bytes += SIZES[index]
+            else:
+                origin_bytes += SIZES[index]
         holders[index] |= {region, owner}
         return wait
 
     columns = []
     for _phase in ("cold", "warm"):
         origin_bytes = remote_bytes = delivered_bytes = 0
-        waits = []
+        waits, large_waits = [], []
         for _ in range(PUBLISH_COUNT):
             replaced_count = int(REPLACED_FRACTION * PACKAGE_COUNT)
             for index in generator.sample(range(PACKAGE_COUNT), replaced_count):
@@ -93,19 +109,21 @@ def run_model(name: str, warmed_count: int, seed: int) -> str:
             ):
                 wait = fill_region(generator.randrange(len(REGIONS)), index)
                 delivered_bytes += SIZES[index]
-                if SIZES[index] < 1e6:
-                    waits.append(wait)
+                (waits if SIZES[index] < 1e6 else large_waits).append(wait)
         waits.sort()
         columns += [
             f"{sum(waits) / len(waits):.1f}",
             f"{waits[len(waits) * 99 // 100]:.0f}",
+            f"{sum(large_waits) / len(large_waits):.1f}",
             f"{100 * origin_bytes / delivered_bytes:.2f}%",
             f"{remote_bytes / 1e9:.0f}",
         ]
     return f"| {name} | {warmed_count} | {' | '.join(columns)} |"
 
 
-print("placement, warmed; cold, then warm: mean ms, p99 ms, origin fill, remote GB")
+print(
+    "placement, warmed; cold, then warm: mean ms, p99 ms, mean ms over 1 MB, origin fill, remote GB"
+)
 for placement in PLACEMENTS:
     print(run_model(placement, 0, seed=1), flush=True)
 for count in (600, 6_000, PACKAGE_COUNT):

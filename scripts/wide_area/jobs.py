@@ -141,6 +141,8 @@ class Job:
     requests_per_file: int = 1
     list_name: str = "main"
     uses_proxy: bool = False
+    # Before the cold run, an edge in eu downloads the files.
+    is_cached_remotely: bool = False
     # Warm runs in each round.
     warm_run_count: int = 1
 
@@ -159,6 +161,7 @@ SERIAL = corpus.write_files, configure_curl, select_small
 JOBS = {
     "apt": Job(*APT, depth=10),
     "apt-untuned": Job(*APT, depth=10, list_name="untuned"),
+    "apt-remote": Job(*APT, depth=10, is_cached_remotely=True, warm_run_count=0),
     "serial": Job(*SERIAL),
     "one": Job(corpus.write_files, configure_curl, select_one, warm_run_count=5),
     "image": Job(corpus.write_image, configure_curl, select_none),

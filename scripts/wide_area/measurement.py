@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .jobs import JOBS, PROXY_ADDRESS, Client
-from .plan import NGINX_PORTS, Plan, run_checked
+from .plan import NGINX_PORTS, Fleet, Plan, run_checked
 from .servers import Machine, fetch_all_metrics, wait_until, wait_until_ready
-from .topology import EDGE_HOST_NAME, EDGE_MACHINES, ORIGIN_HOST_NAME
+from .topology import EDGE_HOST_NAME, EDGE_MACHINES, ORIGIN_HOST_NAME, get_site
 
 # Restarted edges rejoin the membership within this time.
 SETTLE_SECONDS = 8
@@ -119,6 +119,22 @@ def time_job(machine: Machine, job_name: str, system: str) -> float:
         return seconds
 
 
+def warm_remote_edge(machine: Machine, job_name: str, fleet: Fleet) -> None:
+    """Downloads the job's files through an edge in eu."""
+    edge = next(edge for edge in fleet.edges if get_site(edge.machine) == "eu")
+    command = ["curl", "--fail", "--fail-early", "--no-progress-meter", "--parallel"]
+    command += ["--parallel-max", "16", "--noproxy", "*"]
+    command += ["--cacert", str(machine.plan.site_certificate)]
+    command += ["--connect-to", f"::{edge.address}:{edge.https_port}"]
+    for path in list_files(machine.repositories / job_name):
+        command += [
+            "-o",
+            os.devnull,
+            f"https://{EDGE_HOST_NAME}/{job_name}/{path.name}",
+        ]
+    run_checked(command, timeout=JOB_TIMEOUT_SECONDS)
+
+
 def run_round(machine: Machine, round_index: int) -> None:
     """Appends to `results.jsonl`. The process must have a private mount namespace."""
     plan = machine.plan
@@ -138,6 +154,9 @@ def run_round(machine: Machine, round_index: int) -> None:
     systems = [*plan.binaries, *plan.nginx_systems][:: -1 if round_index % 2 else 1]
     for job_name in plan.job_names:
         job = JOBS[job_name]
+        if job.is_cached_remotely:
+            for fleet in plan.fleets:
+                warm_remote_edge(machine, job_name, fleet)
         for state in ["cold"] + job.warm_run_count * ["warm"]:
             for system in systems:
                 if state == "cold" and system == "nginx-alone":
