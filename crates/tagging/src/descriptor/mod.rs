@@ -107,6 +107,14 @@ impl Descriptor {
         self.blob
     }
 
+    /// Returns, for each part, the length of the plaintext that the descriptor holds.
+    pub fn iter_literal_lengths(&self) -> impl Iterator<Item = usize> {
+        self.parts.iter().map(|part| match part {
+            Part::Literal(plaintext) => plaintext.len(),
+            Part::Content(_) => 0,
+        })
+    }
+
     pub fn get_record_count(&self) -> u64 {
         self.tagger.get_record_count()
     }
@@ -293,27 +301,69 @@ mod tests {
         assert_eq!(holder.count_descriptors(), 100);
     }
 
+    const HOME: usize = 0;
+    const HOLDER: usize = 1;
+
+    struct OriginPair {
+        tables: [DescriptorTable; 2],
+        senders: [DescriptorSender; 2],
+    }
+
+    impl OriginPair {
+        /// Returns the home's use of a descriptor that both origins hold.
+        fn start_download() -> (Self, DescriptorUse) {
+            let store = BlobStore::open(tempfile::tempdir().unwrap()).unwrap();
+            let tables = [(); 2].map(|()| DescriptorTable::new(store.clone()));
+            let senders = tables.each_ref().map(DescriptorTable::create_sender);
+            let descriptor =
+                tables[HOME].add_descriptor(create_descriptor("edge", 0), Instant::now());
+            let mut pair = Self { tables, senders };
+            pair.send_updates(HOME);
+            assert_eq!(pair.count_descriptors(), [1, 1]);
+            (pair, descriptor)
+        }
+
+        fn send_updates(&mut self, sender_index: usize) {
+            let (sender, now) = (&mut self.senders[sender_index], Instant::now());
+            let receiver = &self.tables[1 - sender_index];
+            while let Some(update) = sender.create_update(now)
+                && sender.handle_reply(Some(receiver.apply_update(update, now)))
+            {}
+        }
+
+        fn count_descriptors(&self) -> [usize; 2] {
+            (self.tables.each_ref()).map(DescriptorTable::count_descriptors)
+        }
+    }
+
     #[test]
     fn offer_that_crosses_the_end_of_a_download_does_not_restore_its_descriptor() {
-        let directory = tempfile::tempdir().unwrap();
-        let (store, now) = (BlobStore::open(directory.path()).unwrap(), Instant::now());
-        let tables = [(); 2].map(|()| DescriptorTable::new(store.clone()));
-        let mut senders = tables.each_ref().map(DescriptorTable::create_sender);
-        let mut send_updates = |index: usize| {
-            while let Some(update) = senders[index].create_update(now)
-                && senders[index].handle_reply(Some(tables[1 - index].apply_update(update, now)))
-            {
-            }
-        };
-        let descriptor = tables[0].add_descriptor(create_descriptor("edge", 0), now);
-        send_updates(0);
+        let (mut pair, descriptor) = OriginPair::start_download();
         descriptor.end_download();
-        send_updates(1);
-        send_updates(0);
-        assert_eq!(
-            tables.each_ref().map(DescriptorTable::count_descriptors),
-            [0, 0]
-        );
+        pair.send_updates(HOLDER);
+        pair.send_updates(HOME);
+        assert_eq!(pair.count_descriptors(), [0, 0]);
+    }
+
+    #[test]
+    fn end_of_a_moved_download_that_overtakes_its_detach_drops_the_descriptor() {
+        let (mut pair, use_at_home) = OriginPair::start_download();
+        let use_at_holder = pair.tables[HOLDER].find_descriptor(use_at_home.get_id(), "edge");
+        use_at_holder.unwrap().end_download();
+        pair.send_updates(HOLDER);
+        assert_eq!(pair.count_descriptors(), [1, 0]);
+        drop(use_at_home);
+        assert_eq!(pair.count_descriptors(), [0, 0]);
+    }
+
+    #[test]
+    fn end_of_a_download_is_sent_again_after_a_lost_update() {
+        let (mut pair, descriptor) = OriginPair::start_download();
+        descriptor.end_download();
+        assert!(pair.senders[HOME].create_update(Instant::now()).is_some());
+        pair.senders[HOME].handle_reply(None);
+        pair.send_updates(HOME);
+        assert_eq!(pair.count_descriptors(), [0, 0]);
     }
 
     #[test]

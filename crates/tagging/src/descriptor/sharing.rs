@@ -2,7 +2,7 @@
 //!
 //! A sender offers the IDs of the descriptors that its origin has created or renewed, and sends those
 //! that the receiver reports as missing. After a failure, or to a new process, it offers all that it
-//! holds. Times travel as remaining durations, so no clocks are compared.
+//! holds and repeats the recent ends. Times travel as remaining durations, so no clocks are compared.
 
 use std::time::{Duration, Instant};
 
@@ -103,7 +103,7 @@ impl DescriptorSender {
         let outbox = &mut state.outboxes[self.outbox_index];
         // The order does not matter, because an offer needs an entry and IDs are never reused.
         let changes = outbox.split_off(outbox.len().saturating_sub(MAX_BATCH_SIZE));
-        if changes.is_empty() && state.entries.is_empty() {
+        if changes.is_empty() && state.is_empty() {
             self.missing_ids.clear();
             return None;
         }
@@ -149,16 +149,16 @@ impl DescriptorSender {
         let state = &mut *self.table.0.state.lock();
         let outbox = &mut state.outboxes[self.outbox_index];
         let Some(reply) = reply else {
-            // The receiver drops the descriptors whose end it misses after their idle timeout.
+            // After a long failure, the receiver misses ends. The idle timeout drops their descriptors.
             (*outbox, self.receiver_id) = (Vec::new(), None);
             self.missing_ids.clear();
             return false;
         };
         self.missing_ids.extend(reply.missing_ids);
         if self.receiver_id.replace(reply.process_id) != Some(reply.process_id) {
-            outbox.extend(state.entries.keys().copied().map(Change::Live));
+            state.queue_all_changes(self.outbox_index);
         }
-        !(outbox.is_empty() && self.missing_ids.is_empty())
+        !(state.outboxes[self.outbox_index].is_empty() && self.missing_ids.is_empty())
     }
 }
 

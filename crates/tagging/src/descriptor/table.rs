@@ -39,6 +39,8 @@ pub(super) struct Entry {
     /// The number of [`DescriptorUse`]s that exist, and that ever existed.
     use_count: u32,
     total_use_count: u32,
+    /// The download has ended, so the last use drops the descriptor.
+    has_ended: bool,
 }
 
 struct BlobUsage {
@@ -91,17 +93,33 @@ impl TableState {
                 idle_deadline,
                 use_count: 0,
                 total_use_count: 0,
+                has_ended: false,
             }
         })
+    }
+
+    /// Whether there is neither a descriptor nor a recent end.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.ended_ids.iter().all(HashSet::is_empty)
     }
 
     pub fn has_ended(&self, id: DescriptorId) -> bool {
         self.ended_ids.iter().any(|ids| ids.contains(&id))
     }
 
+    /// Queues all that a receiver may have missed: the descriptors and the recent ends.
+    pub fn queue_all_changes(&mut self, outbox_index: usize) {
+        let outbox = &mut self.outboxes[outbox_index];
+        outbox.extend(self.ended_ids.iter().flatten().copied().map(Change::Ended));
+        outbox.extend(self.entries.keys().copied().map(Change::Live));
+    }
+
     /// Returns the same as [`Self::remove_unused`].
     pub fn record_end(&mut self, id: DescriptorId) -> bool {
         self.ended_ids[0].insert(id);
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.has_ended = true;
+        }
         self.remove_unused(id)
     }
 
@@ -276,7 +294,7 @@ impl DescriptorUse {
         now >= self.expires_at
     }
 
-    /// Drops the descriptor on every origin that does not use it, because its download has ended.
+    /// Drops the descriptor on each origin once it has no use there, because its download has ended.
     pub fn end_download(mut self) {
         self.is_last = true;
     }
@@ -290,10 +308,9 @@ impl Drop for DescriptorUse {
     fn drop(&mut self) {
         let mut state = self.table.0.state.lock();
         let entry = state.entries.get_mut(&self.id);
-        entry
-            .expect("a descriptor in use stays in its table")
-            .use_count -= 1;
-        if self.is_last && state.record_end(self.id) {
+        let entry = entry.expect("a descriptor in use stays in its table");
+        entry.use_count -= 1;
+        if (self.is_last || entry.has_ended) && state.record_end(self.id) {
             state.announce_change(Change::Ended(self.id));
         }
     }
