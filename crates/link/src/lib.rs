@@ -4,6 +4,7 @@
 //! gives its [`Role`] and name.
 
 mod authority;
+mod capacity;
 mod credentials;
 pub mod digest;
 pub mod fill;
@@ -23,6 +24,7 @@ mod tcp_option;
 mod trust;
 
 pub use authority::{Authority, IssuedCredential};
+pub use capacity::release_spare_capacity;
 pub use credentials::{
     ClientStream, CredentialFiles, Credentials, Protocol, ServerStream, create_crypto_provider,
     read_pem,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use splitkey_link::frame::Attach;
+use splitkey_link::{frame::Attach, release_spare_capacity};
 use splitkey_record::{
     CHUNK_LENGTH, ContentType, MacAlgorithm, RecordTagger, Reservation, count_records,
 };
@@ -357,6 +357,7 @@ impl Stream {
         if let Some(Output::Blob { pin, .. }) = self.outputs.pop_front() {
             self.undrained_pins.push_back((self.position + length, pin));
         }
+        release_spare_capacity(&mut self.outputs);
     }
 
     /// Returns the demand for `range`, which starts at the current position.
@@ -407,6 +408,7 @@ impl Stream {
             .pop_front_if(|(end, _)| *end <= drained)
             .is_some()
         {}
+        release_spare_capacity(&mut self.undrained_pins);
         let State::Scheduled(scheduled) = &self.state else {
             return false;
         };

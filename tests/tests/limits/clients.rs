@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use splitkey_harness::{
-    Client, Cluster, ClusterOptions, Direction, Mode, TIMEOUT, http::format_request,
+    Client, Cluster, ClusterOptions, Direction, Mode, Node, TIMEOUT, http::format_request,
 };
 
 use crate::flood::{MIB, connect_flood_clients, run_flood};
@@ -73,6 +73,35 @@ fn unread_pipelines_of_many_ranges_stay_within_the_memory_budget() -> Result<()>
         send_unread_requests(&cluster, 300, &request, 32)
     })
     .map(drop)
+}
+
+#[test]
+fn connections_release_the_memory_of_a_drained_response_of_many_ranges() -> Result<()> {
+    const CLIENT_COUNT: u64 = 1000;
+    let cluster = Cluster::start(1, 1)?;
+    cluster.publish_seeded_file("/file", 1, MIB)?;
+    let range = format!("bytes=0-0{}", ",0-0".repeat(511));
+    let create_idle_clients = |count| -> Result<Vec<Client>> {
+        let mut clients = connect_flood_clients(&cluster, Mode::Sha256, count as usize)?;
+        for client in &mut clients {
+            assert_eq!(client.get("/file", &[("Range", &range)])?.status, 206);
+            // A request carries the credit for the previous response.
+            client.head("/file", &[])?;
+        }
+        Ok(clients)
+    };
+    let nodes = [&cluster.origins[0], &cluster.edges[0]];
+    let read_memory = |node: &Node| node.get_process().read_anonymous_memory();
+    create_idle_clients(50)?;
+    let initial_sizes = nodes.map(read_memory);
+    let _clients = create_idle_clients(CLIENT_COUNT)?;
+    for (node, initial_size) in nodes.into_iter().zip(initial_sizes) {
+        let size = read_memory(node)?.saturating_sub(initial_size?) / CLIENT_COUNT;
+        println!("{} has {size} bytes for each connection", node.name);
+        // This is the charge for an idle connection.
+        assert!(size < 32 << 10);
+    }
+    Ok(())
 }
 
 #[test]

@@ -651,6 +651,29 @@ fn repeated_attaches_are_charged_as_handshakes() -> Result<()> {
     })
 }
 
+#[test]
+fn attaches_are_charged_for_the_parts_of_their_response() -> Result<()> {
+    run_seeds(1, |site, seed| {
+        let admission = AdmissionConfig {
+            connection_memory: "4 MiB".parse().unwrap(),
+            ..AdmissionConfig::default()
+        };
+        let mut edge = LyingEdge::connect(site, seed, admission)?;
+        let range = format!("bytes=0-5900000{}", ",0-0".repeat(511));
+        edge.send_request(LARGE_FILE, &[("Range", &range), ("Connection", "close")])?;
+        edge.run_step(TICK)?;
+        for _ in 0..40 {
+            edge.attach(1, OWN_LINK, 0, 1 << 40)?;
+        }
+        let open_count = (edge.connections[HOME + 1..].iter())
+            .filter(|connection| connection.close_reason.is_none())
+            .count();
+        // Each has over 256 KiB of parts.
+        assert!((4..16).contains(&open_count), "{open_count}");
+        Ok(())
+    })
+}
+
 /// The home and the holders all tag up to close_notify, so every record is compared.
 #[test]
 fn drain_seals_a_running_response_after_earlier_ones_with_the_records_of_its_home() -> Result<()> {

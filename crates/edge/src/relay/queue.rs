@@ -351,6 +351,7 @@ impl<Source: ContentSource> SendQueue<Source> {
         if let Some(Instruction::Splice { range, content }) = self.instructions.pop_front() {
             self.suspended_reader = (range.end < content.range_end).then_some(content);
         }
+        splitkey_link::release_spare_capacity(&mut self.instructions);
         if self.instructions.is_empty() && self.data.try_reclaim(RETAINED_CAPACITY + 1) {
             self.data = BytesMut::new();
         }

@@ -13,10 +13,11 @@ use super::{
     outcomes::{count_outcome, release_descriptor},
     output::OutputLengths,
     transport::ALERT_LENGTH,
+    unread::estimate_part_cost,
 };
 use crate::{
     access_log::End,
-    admission::{ClientShare, OutageReservePermit},
+    admission::{ClientShare, OutageReservePermit, Refusal, Reservation, Resource},
     metrics::{METRICS, SentKind},
 };
 
@@ -38,6 +39,8 @@ pub(super) struct Attached {
     descriptor: DescriptorUse,
     request: Attach,
     client: ClientShare,
+    /// For the stream's copy of the descriptor's parts.
+    memory: Reservation,
     /// Names this connection to the tag handle.
     token: u64,
     phase: Phase,
@@ -70,6 +73,7 @@ impl Attached {
             },
             descriptor,
             request,
+            memory: client.create_reservation(Resource::Memory),
             client,
             token,
             phase: Phase::Opened,
@@ -113,6 +117,11 @@ impl Attached {
 
     fn start_tagging(&mut self, context: &mut Context) -> Transition {
         self.check_expiry(context.now)?;
+        let literal_lengths = self.descriptor.get_descriptor().iter_literal_lengths();
+        if !(self.memory).try_resize(literal_lengths.map(estimate_part_cost).sum()) {
+            context.peer.count_refusal(Refusal::Memory);
+            return Err(CloseReason::Refused);
+        }
         let (handle, peer) = (&mut context.environment.handle, &mut *context.peer);
         let Some(stream) = handle.attach_stream(
             &self.descriptor,

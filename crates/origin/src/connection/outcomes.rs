@@ -219,9 +219,7 @@ impl Established {
             };
             self.record_outcome(&response, Some(Outcome::ClaimedSent), context);
         }
-        // A long pipeline's capacity is no longer charged to the client.
-        let responses = &mut self.outcomes.responses;
-        responses.shrink_to(4 * responses.len().max(8));
+        splitkey_link::release_spare_capacity(&mut self.outcomes.responses);
     }
 
     fn count_bytes(&mut self, context: &mut Context) {

@@ -55,6 +55,7 @@ impl RecordOutput {
         let range_end = self.range_ends[0];
         if offset + u64::from(length) == range_end {
             self.range_ends.pop_front();
+            splitkey_link::release_spare_capacity(&mut self.range_ends);
         }
         peer.offloaded_length += u64::from(length);
         let frame = OriginFrame::Splice(Splice {

@@ -35,14 +35,18 @@ pub(super) struct UnreadResponses {
 /// them: it stays in the caches, or is sent within a window.
 pub(super) fn estimate_cost(body: &Body) -> u64 {
     let get_part_cost = |part: &Part| match part {
-        Part::Text { text } => PART_COST + text.len() as u64,
-        Part::Range { .. } => PART_COST,
+        Part::Text { text } => estimate_part_cost(text.len()),
+        Part::Range { .. } => estimate_part_cost(0),
     };
     HEAD_COST
         + match body {
             Body::Blob(_, parts) => parts.iter().map(get_part_cost).sum(),
             body => body.get_length().min(MAX_LISTING_COST),
         }
+}
+
+pub(super) fn estimate_part_cost(literal_length: usize) -> u64 {
+    PART_COST + literal_length as u64
 }
 
 impl UnreadResponses {
