@@ -1,12 +1,19 @@
 //! Compares an origin's store with the catalog: which blobs are missing, and which are garbage.
 //! All methods block.
 
-use std::io;
+use std::{io, path::PathBuf};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use splitkey_catalog::CatalogState;
 use splitkey_store::{BlobRef, BlobStore};
+
+/// Work on millions of blobs holds the names of one of this many parts at a time.
+pub(super) const PART_COUNT: u8 = 64;
+
+pub(super) fn get_part(blob: BlobRef) -> u8 {
+    blob.hash.0[0] % PART_COUNT
+}
 
 pub(super) struct Inventory {
     store: BlobStore,
@@ -39,6 +46,12 @@ fn select_retained(mut blobs: FxHashSet<BlobRef>, state: &CatalogState) -> FxHas
         });
     }
     retained
+}
+
+fn iter_reserved_blobs(state: &CatalogState) -> impl Iterator<Item = BlobRef> {
+    (state.iter_publications())
+        .flat_map(|(id, _)| state.get_reserved_blobs(id).unwrap_or_default())
+        .flat_map(|batch| batch.iter().copied())
 }
 
 impl Inventory {
@@ -119,6 +132,24 @@ impl Inventory {
         Ok(missing.iter().copied().collect())
     }
 
+    /// Like [`Self::list_missing`], for one part. It examines the other parts only for a new generation.
+    pub fn list_missing_part(
+        &self,
+        state: &CatalogState,
+        part: u8,
+    ) -> io::Result<FxHashSet<BlobRef>> {
+        if self.checked_state.lock().generation() < state.generation() {
+            self.list_missing(state)?;
+        }
+        let _examination = self.checked_state.lock();
+        let mut blobs = FxHashSet::<BlobRef>::default();
+        for set in [&self.missing, &self.damaged] {
+            blobs.extend(set.lock().iter().filter(|blob| get_part(**blob) == part));
+        }
+        blobs.retain(|blob| !self.store.contains(*blob));
+        Ok(blobs)
+    }
+
     fn find_unlisted(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut listed = self
             .store
@@ -143,7 +174,35 @@ impl Inventory {
         &self,
         read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
     ) -> anyhow::Result<usize> {
-        self.run_with_protection(|| Ok(self.audit_state(&read_state()?)?))
+        // The state has every reservation of their blobs, because it is read later.
+        let unreadable_packs = self.store.list_unreadable_packs();
+        self.run_with_protection(|| {
+            let state = read_state()?;
+            let deleted_count = self.audit_state(&state)?;
+            self.remove_unless_needed(&unreadable_packs, &state);
+            self.store.erase_removed_blobs()?;
+            Ok(deleted_count)
+        })
+    }
+
+    /// An unreadable pack may hold taken-down content. But its failure may be transient, so it stays
+    /// while it could hold the last copy of a blob.
+    fn remove_unless_needed(&self, unreadable_packs: &[PathBuf], state: &CatalogState) {
+        let Some(example) = unreadable_packs.first() else {
+            return;
+        };
+        if self.count_missing() == 0
+            && self.damaged.lock().is_empty()
+            && iter_reserved_blobs(state).all(|blob| self.store.contains(blob))
+        {
+            self.store.remove_unreadable_packs(unreadable_packs);
+        } else {
+            tracing::error!(
+                pack_count = unreadable_packs.len(),
+                ?example,
+                "unreadable packs stay on disk, with any taken-down content, until no blob is missing"
+            );
+        }
     }
 
     /// Like [`Self::run_audit`], but it only deletes those of `blobs` that are still taken down.
@@ -186,15 +245,11 @@ impl Inventory {
 
     fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
         self.taken_down.lock().extend(state.get_takedowns());
-        let (mut retained, mut reserved) = (Vec::new(), Vec::new());
+        let mut retained = Vec::new();
         state.visit_retained_blobs(&CatalogState::default(), |blob| {
             retained.push(abbreviate_blob(blob))
         });
-        for (id, _) in state.iter_publications() {
-            for batch in state.get_reserved_blobs(id).unwrap_or_default() {
-                reserved.extend(batch.iter().copied().map(abbreviate_blob));
-            }
-        }
+        let mut reserved = Vec::from_iter(iter_reserved_blobs(state).map(abbreviate_blob));
         retained.sort_unstable();
         reserved.sort_unstable();
         let is_retained = |blob| retained.binary_search(&abbreviate_blob(blob)).is_ok();
@@ -216,8 +271,6 @@ impl Inventory {
         // Origins do not keep reserved blobs replicated, so such a blob may be impossible to fetch.
         missing.retain(|blob| is_retained(*blob));
         missing.extend(unlisted);
-        drop((missing, checked_state));
-        self.store.erase_removed_blobs()?;
         Ok(deleted_count)
     }
 }
@@ -296,6 +349,40 @@ mod tests {
         assert_eq!(inventory.list_missing(&state).unwrap(), []);
         assert_eq!(inventory.run_audit(|| Ok(state.clone())).unwrap(), 0);
         assert_eq!(inventory.list_missing(&state).unwrap(), []);
+    }
+
+    #[test]
+    fn unreadable_pack_is_deleted_only_once_no_blob_is_missing() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let contents: [_; 40] = std::array::from_fn(|index| [index as u8]);
+        let blobs = contents.map(|content| BlobRef::from_content(&content));
+        let mut batch = splitkey_store::BatchWriter::create(&store, &blobs).unwrap();
+        for (blob, content) in blobs.iter().zip(&contents) {
+            (batch.write_blob(*blob, |output| output.write_all(content))).unwrap();
+        }
+        batch.commit().unwrap();
+        let mut state = CatalogState::default();
+        publish_blobs(&mut state, &blobs[..1]);
+
+        // The store treats ENOENT like EIO.
+        let pack_path = directory.path().join("packs/1-40");
+        std::fs::remove_file(&pack_path).unwrap();
+        std::os::unix::fs::symlink("absent", &pack_path).unwrap();
+        let inventory = Inventory::new(store.clone());
+        let is_kept_by_audits = |state: &CatalogState| {
+            for _ in 0..2 {
+                inventory.list_missing(state).unwrap();
+                inventory.run_audit(|| Ok(state.clone())).unwrap();
+            }
+            pack_path.is_symlink()
+        };
+        assert!(is_kept_by_audits(&state));
+        store.insert(&contents[0]).unwrap();
+        stage_blobs(&mut state, &blobs[1..2]);
+        assert!(is_kept_by_audits(&state));
+        store.insert(&contents[1]).unwrap();
+        assert!(!is_kept_by_audits(&state));
     }
 
     #[test]

@@ -41,6 +41,16 @@ impl Rpc for ReportMissing {
     type Reply = Option<FxHashSet<BlobRef>>;
 }
 
+/// Like [`ReportMissing`], for one part of the blobs and without a limit.
+pub(super) struct ReportMissingPart;
+
+impl Rpc for ReportMissingPart {
+    const ROUTE: Route = declare_route("/origin/publishing/report-part");
+    /// The generation and the part's index.
+    type Request = (u64, u8);
+    type Reply = Option<FxHashSet<BlobRef>>;
+}
+
 pub(super) struct GetAvailability;
 
 impl Rpc for GetAvailability {

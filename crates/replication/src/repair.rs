@@ -16,7 +16,12 @@ use splitkey_link::Endpoint;
 use splitkey_store::{BlobRef, ReadError};
 use tokio::time::{sleep, timeout};
 
-use super::{Replicator, peer_api::ReportMissing, replicator::ReplicatorState};
+use super::{
+    Replicator,
+    inventory::{PART_COUNT, get_part},
+    peer_api::{ReportMissing, ReportMissingPart},
+    replicator::ReplicatorState,
+};
 
 const MAX_REPORTED_BLOBS: usize = 100_000;
 /// A catch-up reports its progress after this many blobs.
@@ -32,8 +37,6 @@ const REPAIR_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .without_max_times();
 /// An early audit waits this many times as long as the previous audit took.
 const AUDIT_PAUSE_FACTOR: u32 = 4;
-/// A scrub pass holds the names of one part of the blobs at a time.
-const SCRUB_PART_COUNT: u8 = 64;
 /// Least that a blob counts toward the scrub rate, since each one costs a seek.
 const MIN_SCRUB_COST: u64 = 256 << 10;
 
@@ -201,7 +204,7 @@ pub(super) async fn delete_taken_down_blobs(replicator: Replicator) {
 /// The store reports each damaged blob to `repair_missing_blobs`.
 pub(super) async fn scrub_periodically(replicator: Replicator) {
     let config = &replicator.0.config;
-    let mut parts = Vec::from_iter(0..SCRUB_PART_COUNT);
+    let mut parts = Vec::from_iter(0..PART_COUNT);
     while config.scrub_rate.as_u64() > 0 {
         sleep(config.audit_interval.max(MIN_RETRY_DELAY)).await;
         // In a fixed order, frequent restarts would keep the last parts from ever being read.
@@ -213,7 +216,7 @@ pub(super) async fn scrub_periodically(replicator: Replicator) {
                     FxHashSet::default(),
                 );
                 state.visit_retained_blobs(&CatalogState::default(), |blob| {
-                    blobs.extend((blob.hash.0[0] % SCRUB_PART_COUNT == part).then_some(blob));
+                    blobs.extend((get_part(blob) == part).then_some(blob));
                 });
                 blobs
             });
@@ -252,6 +255,19 @@ pub(super) async fn report_missing(replicator: &Replicator, generation: u64) -> 
     }
     let missing = list_missing(replicator).await.ok()?;
     (missing.len() <= MAX_REPORTED_BLOBS).then(|| missing.into_iter().collect())
+}
+
+pub(super) async fn report_missing_part(
+    replicator: &Replicator,
+    generation: u64,
+    part: u8,
+) -> Report {
+    let mut states = replicator.0.catalog.subscribe();
+    let state = states.wait_for(|state| state.generation() >= generation);
+    let state = state.await.ok()?.clone();
+    let report =
+        replicator.run_blocking(move |inner| inner.inventory.list_missing_part(&state, part));
+    report.await.ok()
 }
 
 /// Yields each member's name and report, or `None` for one that does not answer.
@@ -311,7 +327,38 @@ pub(super) async fn check_voters(replicator: Replicator, voters: Vec<Endpoint>) 
             return true;
         }
     }
-    false
+    // Repair shortens a report that is too long, unless its blobs are lost on every origin.
+    !reports.is_empty()
+        && reports.values().all(Option::is_none)
+        && check_voters_by_part(&replicator, generation, &voters, &reports).await
+}
+
+/// Asks the members that have an entry in `reports` about each part in turn.
+async fn check_voters_by_part(
+    replicator: &Replicator,
+    generation: u64,
+    voters: &[String],
+    reports: &HashMap<String, Report>,
+) -> bool {
+    let mut peers = replicator.list_peers();
+    peers.retain(|peer| reports.contains_key(&peer.name));
+    for part in 0..PART_COUNT {
+        let (client, request) = (&replicator.0.control_client, &(generation, part));
+        let requests = peers.iter().map(|peer| async move {
+            let reply = client.invoke(ReportMissingPart, peer, request).await;
+            (peer.name.clone(), reply.ok().flatten())
+        });
+        let (peer_reports, own_report) = tokio::join!(
+            futures::future::join_all(requests),
+            report_missing_part(replicator, generation, part)
+        );
+        let mut reports = HashMap::from_iter(peer_reports);
+        reports.insert(replicator.0.name.clone(), own_report);
+        if !has_majority_of_copies(voters, &reports, true) {
+            return false;
+        }
+    }
+    true
 }
 
 fn has_majority_of_copies(

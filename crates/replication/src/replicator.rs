@@ -37,7 +37,7 @@ use super::{
     expiry,
     free_space::FreeSpace,
     inventory::Inventory,
-    peer_api::{GetTime, PACK_ROUTE, ReportMissing, StoreBlobs},
+    peer_api::{GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs},
     progress::{self, RepairProgress},
     repair,
 };
@@ -492,7 +492,7 @@ impl Replicator {
 
     /// Routes for the other origins.
     pub(super) fn create_peer_routes(&self) -> Routes {
-        let (storer, reporter) = (self.clone(), self.clone());
+        let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_pack(blobs, Some(&SENT_BYTES))
         };
@@ -502,6 +502,9 @@ impl Replicator {
             })
             .add_rpc(ReportMissing, async move |_, generation| {
                 Ok(repair::report_missing(&reporter, generation).await)
+            })
+            .add_rpc(ReportMissingPart, async move |_, (generation, part)| {
+                Ok(repair::report_missing_part(&part_reporter, generation, part).await)
             })
             .add_rpc(GetTime, async |_, ()| Ok(get_unix_time()))
             .add_route(PACK_ROUTE, post(send).with_state(self.clone()))

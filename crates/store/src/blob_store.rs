@@ -323,6 +323,17 @@ impl BlobStore {
         Ok(true)
     }
 
+    /// Returns the packs whose table could not be read. Their blobs count as missing, and
+    /// [`Self::remove`] does not reach them.
+    pub fn list_unreadable_packs(&self) -> Vec<PathBuf> {
+        self.0.packs.list_unreadable_packs()
+    }
+
+    /// Has [`Self::erase_removed_blobs`] delete these results of [`Self::list_unreadable_packs`].
+    pub fn remove_unreadable_packs(&self, paths: &[PathBuf]) {
+        self.0.packs.remove_unreadable_packs(paths);
+    }
+
     /// Erases the removed and replaced blobs in packs, and frees their space.
     pub fn erase_removed_blobs(&self) -> io::Result<()> {
         let (mut erasures, mut result) = (self.0.packs.erase_removed_blobs(), Ok(()));

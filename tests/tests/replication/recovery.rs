@@ -69,6 +69,29 @@ fn recovered_origins_are_not_ready_while_a_blob_has_one_copy() -> Result<()> {
 }
 
 #[test]
+fn recovered_origins_become_ready_after_all_have_lost_over_100_000_blobs() -> Result<()> {
+    const FILE_COUNT: usize = 101_000;
+    let cluster = Cluster::start(2, 1)?;
+    let names = Vec::from_iter((0..FILE_COUNT).map(|index| index.to_string()));
+    cluster.publish_files(&Vec::from_iter(names.iter().map(|name| (&**name, name))))?;
+    cluster.origins.iter().try_for_each(Node::kill)?;
+    for origin in &cluster.origins {
+        fs::remove_dir_all(origin.data_directory.join("blobs"))?;
+    }
+    cluster.origins.iter().try_for_each(Node::start)?;
+    for origin in &cluster.origins {
+        origin.wait_until_ready()?;
+        wait_until("the origin counts the lost blobs", || {
+            (origin.read_metrics()).is_ok_and(|metrics| {
+                metrics.sum("splitkey_origin_missing_blobs") >= FILE_COUNT as f64
+            })
+        })?;
+    }
+    publish_version(&cluster, "current")?;
+    assert_serves(&cluster, "current")
+}
+
+#[test]
 fn disk_that_returns_after_a_forced_recovery_raises_the_alarm_and_keeps_its_blobs() -> Result<()> {
     let options = ClusterOptions::new(3, 1).with_origin_setting("publishing.audit_interval=100ms");
     let cluster = Cluster::start_with(options)?;

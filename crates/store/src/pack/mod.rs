@@ -68,6 +68,8 @@ struct State {
     live_counts: BTreeMap<PackId, usize>,
     /// The packs that may have content which is not live.
     dirty_packs: BTreeSet<PackId>,
+    /// The packs whose table could not be read. None of their content is live.
+    unreadable_packs: BTreeSet<PackId>,
     last_sequence: u32,
 }
 
@@ -100,6 +102,8 @@ impl Packs {
             state.last_sequence = id.sequence;
             if let Some(entries) = packs.read_entries(id)? {
                 packs.insert_entries(&mut state, id, &entries);
+            } else {
+                state.unreadable_packs.insert(id);
             }
         }
         Ok(packs)
@@ -171,11 +175,23 @@ impl Packs {
                     self.remove_lost_entries(&mut state, id, &[]);
                     state.live_counts.remove(&id);
                     state.dirty_packs.remove(&id);
+                    state.unreadable_packs.insert(id);
                     Vec::new()
                 }
                 Err(error) => vec![Err(error)],
             }
         })
+    }
+
+    pub fn list_unreadable_packs(&self) -> Vec<PathBuf> {
+        let state = self.state.lock();
+        Vec::from_iter(state.unreadable_packs.iter().map(|id| self.get_path(*id)))
+    }
+
+    pub fn remove_unreadable_packs(&self, paths: &[PathBuf]) {
+        let (state, paths) = (&mut *self.state.lock(), FxHashSet::from_iter(paths));
+        let ids = (state.unreadable_packs).extract_if(.., |id| paths.contains(&self.get_path(*id)));
+        state.dirty_packs.extend(ids);
     }
 
     /// Each step of the iterator erases what is not live in one pack.
