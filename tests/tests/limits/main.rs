@@ -6,5 +6,4 @@ mod fill;
 mod flood;
 mod ports;
 mod publishes;
-mod reserves;
 mod routes;

@@ -8,6 +8,7 @@ mod lying_edge;
 mod outages;
 mod overload;
 mod pipelines;
+mod reserves;
 mod site;
 mod takeover;
 mod world;
@@ -45,7 +46,7 @@ fn run_seeds_with(
     let (start, end) = seeds
         .split_once("..")
         .context("SIMULATION_SEEDS is not START..END")?;
-    let site = Site::create(tagging_config)?;
+    let site = Site::create(tagging_config, &FILE_SIZES)?;
     (start.parse::<u64>()?..end.parse()?)
         .into_par_iter()
         .try_for_each(|seed| scenario(&site, seed).with_context(|| format!("seed {seed}")))

@@ -45,13 +45,13 @@ pub struct Site {
 }
 
 impl Site {
-    pub fn create(tagging_config: TaggingConfig) -> Result<Self> {
+    pub fn create(tagging_config: TaggingConfig, file_sizes: &[usize]) -> Result<Self> {
         let directory = tempfile::tempdir()?;
         let store = BlobStore::open(directory.path().join("blobs"))?;
         let mut contents = HashMap::new();
         let mut blobs = vec![Vec::new(); VERSION_COUNT];
         for (version, blobs) in blobs.iter_mut().enumerate() {
-            for (file_index, size) in FILE_SIZES.into_iter().enumerate() {
+            for (file_index, &size) in file_sizes.iter().enumerate() {
                 let content =
                     Content::new(&file_index.to_string(), version as u32).generate_bytes(0, size);
                 let blob = store.insert(&content)?;

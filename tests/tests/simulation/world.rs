@@ -211,7 +211,7 @@ impl<'a> World<'a> {
         self.connect_client(Ipv4Addr::LOCALHOST, mode, requests, socket_capacity)
     }
 
-    fn connect_client(
+    pub fn connect_client(
         &mut self,
         address: Ipv4Addr,
         mode: Mode,
