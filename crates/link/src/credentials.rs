@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, ensure};
 use futures::channel::oneshot;
 use rustls::{
-    CipherSuite, ClientConfig, ServerConfig,
+    AlertDescription, CipherSuite, ClientConfig, ServerConfig,
     client::Resumption,
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
@@ -41,16 +41,19 @@ pub enum Protocol {
     Consensus,
     /// HTTP/2 for [`rpc`](crate::rpc).
     Http,
+    /// Segments, from [`fill::Client`](crate::fill::Client) at an edge to any node.
+    Fill,
 }
 
 impl Protocol {
-    const ALL: [Self; 3] = [Self::Relay, Self::Consensus, Self::Http];
+    const ALL: [Self; 4] = [Self::Relay, Self::Consensus, Self::Http, Self::Fill];
 
     pub fn alpn(self) -> &'static str {
         match self {
             Self::Relay => "splitkey-relay/1",
             Self::Consensus => "splitkey-consensus/1",
             Self::Http => "splitkey-http/1",
+            Self::Fill => "splitkey-fill/1",
         }
     }
 }
@@ -221,6 +224,7 @@ impl Credentials {
 
     /// Connects to `endpoint` and verifies that it has `role` and the endpoint's name. The stream
     /// fails once the peer is revoked or its CA is dropped, or the current runtime shuts down.
+    /// The error has the kind `Unsupported` if the peer does not know `protocol`.
     pub async fn connect(
         &self,
         endpoint: &Endpoint,
@@ -304,8 +308,14 @@ impl Credentials {
         result
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
             .map_err(|error| {
+                let kind = match error.get_ref().and_then(|error| error.downcast_ref()) {
+                    Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                        io::ErrorKind::Unsupported
+                    }
+                    _ => error.kind(),
+                };
                 io::Error::new(
-                    error.kind(),
+                    kind,
                     format!("cannot open {} to {endpoint}: {error}", protocol.alpn()),
                 )
             })
@@ -360,7 +370,7 @@ impl Credentials {
 /// Fills come in bursts over long paths. CUBIC, the usual default, would begin each burst in slow
 /// start and collapse under loss (journal/pipelines.md). A kernel without BBR keeps its default.
 fn select_congestion_control(socket: &TcpStream, protocol: Protocol) {
-    if protocol == Protocol::Http {
+    if matches!(protocol, Protocol::Http | Protocol::Fill) {
         SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
     }
 }

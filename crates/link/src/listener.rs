@@ -48,11 +48,11 @@ impl NodeListener {
     }
 
     /// Accepts connections until the future is dropped, or until a successor takes over the
-    /// listener. That also closes the HTTP connections, so that peers move to the successor.
+    /// listener. That also closes the connections of `routes`, so that peers move to the successor.
     ///
-    /// `routes` serve [`Protocol::Http`]. `handle_stream` takes [`Protocol::Relay`] streams from
-    /// edges and [`Protocol::Consensus`] streams from origins. `is_revoked` is asked for each
-    /// connection and each request, and periodically for each open HTTP connection.
+    /// `routes` serve [`Protocol::Http`] and [`Protocol::Fill`]. `handle_stream` takes [`Protocol::Relay`]
+    /// streams from edges and [`Protocol::Consensus`] streams from origins. `is_revoked` is asked for each
+    /// connection and each request, and periodically for each open connection of `routes`.
     pub async fn serve(
         self,
         routes: Routes,
@@ -118,7 +118,8 @@ impl Server {
             (Protocol::Relay, Role::Edge) | (Protocol::Consensus, Role::Origin) => {
                 (self.handle_stream)(protocol, peer, stream)
             }
-            (Protocol::Http, _) => self.rpc.serve_connection(peer, stream).await?,
+            (Protocol::Http, _) => self.rpc.serve_http(peer, stream).await?,
+            (Protocol::Fill, Role::Edge) => self.rpc.serve_fill(peer, stream).await?,
             _ => bail!("role {} may not use {}", peer.role, protocol.alpn()),
         }
         Ok(())

@@ -46,7 +46,7 @@ impl Server {
         let permits = responses.clone();
         let handler = async move |_: Bytes| {
             let permit = permits.acquire_owned().await;
-            splitkey_link::fill::hold_until_sent(vec![0; RESPONSE_LENGTH].into(), permit)
+            splitkey_link::rpc::hold_until_sent(vec![0; RESPONSE_LENGTH].into(), permit)
         };
         let route = Route {
             path: "/edge/x",

@@ -171,16 +171,13 @@ impl OriginNode {
                 fill::prefetch(&client, &store, fleet.get_edges(), blobs, timeout).await
             }
         };
-        let edge_routes = fleet
-            .create_routes(admission.clone())
-            .merge(fill::router(
-                store.clone(),
-                admission,
-                catalog.subscribe(),
-                sent_blobs.clone(),
-            ))
-            .map_router(|router| operations::require_revocation_list(router, catalog.clone()));
-        let routes = edge_routes
+        let edge_routes = fleet.create_routes(admission.clone()).merge(fill::router(
+            store.clone(),
+            admission,
+            catalog.subscribe(),
+            sent_blobs.clone(),
+        ));
+        let routes = operations::require_revocation_list(edge_routes, catalog.clone())
             .merge(catalog.router())
             .merge(descriptor_exchange.start(&catalog))
             .merge(sent_blobs.start_exchange(
@@ -210,7 +207,7 @@ impl OriginNode {
                     Protocol::Consensus => stream_revocations
                         .watch_connection(peer, stream_catalog.serve_connection(stream)),
                     // The listener serves HTTP itself.
-                    Protocol::Http => {}
+                    Protocol::Http | Protocol::Fill => {}
                 }
             },
         ));

@@ -52,7 +52,7 @@ impl Segment {
 }
 
 /// A node's seed for rendezvous hashing. The node with the highest score owns a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RendezvousSeed(pub u64);
 
 impl RendezvousSeed {

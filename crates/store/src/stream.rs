@@ -28,7 +28,7 @@ fn get_first_part(blob: BlobRef, range: &Range<u64>) -> Option<Range<u64>> {
 /// Returns the length of the stream of `range`, in time proportional to its number of parts.
 pub fn get_encoded_size(blob: BlobRef, range: Range<u64>) -> u64 {
     list_parts(blob, range)
-        .map(|part| Proof::get_encoded_size(blob, &part) as u64 + part.end - part.start)
+        .map(|part| Proof::get_encoded_size(blob, &part) as u64 + (part.end - part.start))
         .sum()
 }
 

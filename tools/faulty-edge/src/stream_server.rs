@@ -4,18 +4,21 @@ use std::{io, ops::Range};
 
 use axum::{
     Router,
-    body::Body,
+    body::{Body, Bytes},
     extract::{Path, State},
     routing::get,
 };
-use futures::{TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use splitkey_edge::relay::DigestClient;
 use splitkey_link::{
     Credentials,
-    fill::{SEGMENT_ROUTE, SegmentPath},
-    rpc::Routes,
+    fill::{SegmentRequest, SegmentResponse},
+    rpc::{Rejection, Routes},
 };
 use splitkey_store::{BlobHash, BlobRef};
 use tokio::{io::AsyncReadExt, net::TcpStream, sync::mpsc};
@@ -25,7 +28,7 @@ use crate::FaultyCache;
 const RECORD_LENGTH: usize = 16 << 10;
 
 pub fn create_peer_routes(cache: FaultyCache) -> Routes {
-    Routes::default().add_route(SEGMENT_ROUTE, get(serve_segment).with_state(cache))
+    Routes::default().add_segment_handler(move |_, request| serve_segment(cache.clone(), request))
 }
 
 pub fn create_router(cache: FaultyCache) -> Router {
@@ -55,23 +58,37 @@ pub async fn serve_digest_clients(
     }
 }
 
-async fn serve_segment(State(cache): State<FaultyCache>, Path(path): Path<SegmentPath>) -> Body {
-    let segment = path.to_segment().expect("peers request existing segments");
+async fn serve_segment(
+    cache: FaultyCache,
+    request: SegmentRequest,
+) -> Result<SegmentResponse, Rejection> {
+    let segment = request.layout.unit.segment();
     if let Some(withholding) = cache.withholding.get() {
         withholding.request_forever(segment).await;
     }
-    create_body(&cache, segment.blob, segment.range())
+    Ok(SegmentResponse {
+        first_chunk_index: 0,
+        pieces: create_pieces(&cache, segment.blob, request.layout.unit.range()),
+    })
 }
 
 async fn serve_range(
     State(cache): State<FaultyCache>,
     Path((hash, size, offset, length)): Path<(BlobHash, u64, u64, u64)>,
 ) -> Body {
-    create_body(&cache, BlobRef { hash, size }, offset..offset + length)
+    // The body declares no length, so a truncated one is valid HTTP and only verification can reject it.
+    Body::from_stream(create_pieces(
+        &cache,
+        BlobRef { hash, size },
+        offset..offset + length,
+    ))
 }
 
-/// The body declares no length, so a truncated one is valid HTTP and only verification can reject it.
-fn create_body(cache: &FaultyCache, blob: BlobRef, range: Range<u64>) -> Body {
+fn create_pieces(
+    cache: &FaultyCache,
+    blob: BlobRef,
+    range: Range<u64>,
+) -> BoxStream<'static, io::Result<Bytes>> {
     let injection = cache.get_injection();
     let chunks = cache
         .cache
@@ -84,5 +101,5 @@ fn create_body(cache: &FaultyCache, blob: BlobRef, range: Range<u64>) -> Body {
             .map(|record| Ok(chunk.slice_ref(record)));
         stream::iter(records.collect::<Vec<_>>())
     });
-    Body::from_stream(injection.tamper_with_records(records.try_flatten()))
+    injection.tamper_with_records(records.try_flatten()).boxed()
 }

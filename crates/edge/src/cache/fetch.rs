@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use splitkey_link::fill::{FillUnit, Layout};
 use splitkey_store::{Proof, SEGMENT_SIZE, Segment};
@@ -185,7 +186,7 @@ impl Fetch {
     pub(super) fn publish_chunk(
         &self,
         start: u64,
-        data: Vec<u8>,
+        data: impl Into<Bytes>,
         proof: &Arc<Proof>,
         provenance: Provenance,
     ) {

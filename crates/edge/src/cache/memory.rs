@@ -72,7 +72,7 @@ pub(super) struct ChunkUse(Weak<Chunk>);
 impl Chunk {
     pub fn new(
         key: ChunkKey,
-        data: Vec<u8>,
+        data: impl Into<Bytes>,
         proof: Arc<Proof>,
         segment_id: u64,
         provenance: Provenance,

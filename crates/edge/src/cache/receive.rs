@@ -1,10 +1,10 @@
 //! Verifies a fill's stream, and passes its chunks to the fetch.
 
-use std::{fmt::Display, pin::pin, sync::Arc};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use splitkey_link::fill::Layout;
+use splitkey_link::fill::{Layout, SegmentResponse};
 use splitkey_store::{Proof, VerifyError};
 
 use super::{Fetch, memory::Provenance};
@@ -15,24 +15,19 @@ pub enum ReceiveError {
     Corrupt(#[from] VerifyError),
     #[error("stream interrupted: {0}")]
     Interrupted(String),
-    #[error("the response holds another range than the requested one")]
-    UnexpectedRange,
 }
 
 impl Fetch {
-    /// Verifies and publishes a verified stream with `layout`, and calls `report_chunk` after each
-    /// chunk. Calls may overlap.
-    pub async fn receive_stream(
+    /// Verifies and publishes the chunks of `response`, and calls `report_chunk` with the length of
+    /// each. Calls may overlap.
+    pub async fn receive_response(
         &self,
-        stream: impl Stream<Item = Result<Bytes, impl Display>>,
-        layout: Layout,
-        mut report_chunk: impl FnMut(),
+        response: SegmentResponse,
+        mut report_chunk: impl FnMut(usize),
     ) -> Result<(), ReceiveError> {
-        if layout.unit != self.unit() {
-            return Err(ReceiveError::UnexpectedRange);
-        }
+        let layout = Layout::new(self.unit(), response.first_chunk_index);
         let (blob, range) = (self.segment().blob, layout.unit.range());
-        let (mut stream, mut piece) = (pin!(stream), Bytes::new());
+        let (mut stream, mut piece) = (response.pieces, Bytes::new());
         let proof_size = Proof::get_encoded_size(blob, &range);
         let encoded = read_exact(&mut stream, &mut piece, proof_size).await?;
         let proof = Arc::new(Proof::decode(blob, &range, &encoded)?);
@@ -41,7 +36,7 @@ impl Fetch {
             let data = read_exact(&mut stream, &mut piece, length).await?;
             proof.verify_data(chunk_range.start, &data)?;
             self.publish_chunk(chunk_range.start, data, &proof, Provenance::Fill);
-            report_chunk();
+            report_chunk(length);
         }
         Ok(())
     }
@@ -49,10 +44,10 @@ impl Fetch {
 
 /// Takes `length` bytes from `piece` and then `stream`, leaving the unread rest in `piece`.
 async fn read_exact(
-    stream: &mut (impl Stream<Item = Result<Bytes, impl Display>> + Unpin),
+    stream: &mut (impl Stream<Item = Result<Bytes, io::Error>> + Unpin),
     piece: &mut Bytes,
     length: usize,
-) -> Result<Vec<u8>, ReceiveError> {
+) -> Result<Bytes, ReceiveError> {
     let mut data = Vec::new();
     while data.len() < length {
         if piece.is_empty() {
@@ -64,9 +59,12 @@ async fn read_exact(
                 None => return Err(ReceiveError::Interrupted("it ended early".into())),
             };
         }
+        if data.is_empty() && piece.len() == length {
+            return Ok(std::mem::take(piece));
+        }
         let missing_length = length - data.len();
         data.reserve_exact(missing_length);
         data.extend_from_slice(&piece.split_to(piece.len().min(missing_length)));
     }
-    Ok(data)
+    Ok(data.into())
 }

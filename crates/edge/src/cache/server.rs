@@ -1,28 +1,17 @@
 //! The cache's handlers on the link port: segments, offers and padding for peers, and prefetch for origins.
 
-use std::{collections::HashMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, ops::Range, sync::Arc, time::Duration};
 
-use axum::{
-    Extension,
-    body::Body,
-    extract::{Path, State},
-    response::IntoResponse,
-    routing::get,
-};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use http::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
+use http::StatusCode;
 use parking_lot::Mutex;
 use splitkey_link::{
     PeerIdentity,
-    fill::distance::{MAX_PADDING_LENGTH, PADDING_ROUTE},
-    fill::{
-        GATEWAY_HEADER, HOLDER_HEADER, Layout, PrefetchSegments, SEGMENT_ROUTE, SegmentPath,
-        hold_until_sent,
-    },
-    rpc::Routes,
+    fill::{Layout, PrefetchSegments, Purpose, SegmentRequest, SegmentResponse},
+    rpc::{Rejection, Routes},
 };
-use splitkey_store::{RendezvousSeed, Segment, stream::get_encoded_size};
+use splitkey_store::{RendezvousSeed, Segment};
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
@@ -46,11 +35,8 @@ impl Cache {
         let cache = self.clone();
         let state = (self.clone(), PeerBudgets::default());
         Routes::default()
-            .add_route(
-                SEGMENT_ROUTE,
-                get(serve_segment).put(accept_offer).with_state(state),
-            )
-            .add_route(PADDING_ROUTE, get(serve_padding))
+            .add_segment_handler(move |peer, request| serve_segment(state.clone(), peer, request))
+            .allow_padding()
             .add_rpc(PrefetchSegments, async move |_, segments| {
                 let results = stream::iter(segments)
                     .map(|segment| prefetch_segment(cache.clone(), segment))
@@ -76,45 +62,33 @@ impl Cache {
     }
 }
 
-async fn serve_padding(Path(length): Path<usize>) -> Body {
-    static ZEROS: [u8; 64 << 10] = [0; _];
-    let piece_count = length.min(MAX_PADDING_LENGTH).div_ceil(ZEROS.len());
-    Body::from_stream(stream::repeat(Ok::<_, Infallible>(&ZEROS[..])).take(piece_count))
-}
-
-async fn accept_offer(
-    State((cache, _)): State<(Cache, PeerBudgets)>,
-    Extension(peer): Extension<PeerIdentity>,
-    Path(path): Path<SegmentPath>,
-) -> StatusCode {
-    let Some(segment) = path.to_segment() else {
-        return StatusCode::NOT_FOUND;
-    };
-    cache.record_holder(segment.blob.hash, RendezvousSeed::from_name(&peer.name));
-    match prefetch_segment(cache, segment).await {
-        true => StatusCode::OK,
-        false => StatusCode::BAD_GATEWAY,
-    }
-}
-
 async fn serve_segment(
-    State((cache, peer_budgets)): State<(Cache, PeerBudgets)>,
-    Extension(peer): Extension<PeerIdentity>,
-    Path(path): Path<SegmentPath>,
-    headers: HeaderMap,
-) -> Result<impl IntoResponse, (StatusCode, String)> {
-    let segment = path
-        .to_segment()
-        .ok_or_else(|| (StatusCode::NOT_FOUND, "no such segment".to_owned()))?;
-    if let Some(value) = headers.get(HOLDER_HEADER) {
-        if let Ok(edge) = value.to_str().unwrap_or_default().parse() {
-            cache.record_holder(segment.blob.hash, RendezvousSeed(edge));
-        } else if !cache.wait_for_push(segment).await {
+    (cache, peer_budgets): (Cache, PeerBudgets),
+    peer: PeerIdentity,
+    SegmentRequest {
+        layout, purpose, ..
+    }: SegmentRequest,
+) -> Result<SegmentResponse, Rejection> {
+    let segment = layout.unit.segment();
+    let create_response = |pieces| SegmentResponse {
+        first_chunk_index: layout.first_chunk_index,
+        pieces,
+    };
+    match purpose {
+        Purpose::FillFromHolder(holder) => cache.record_holder(segment.blob.hash, holder),
+        Purpose::Holder if !cache.wait_for_push(segment).await => {
             return Err((StatusCode::NOT_FOUND, "the segment is not cached".into()));
         }
+        Purpose::Offer => {
+            cache.record_holder(segment.blob.hash, RendezvousSeed::from_name(&peer.name));
+            return match Box::pin(prefetch_segment(cache, segment)).await {
+                true => Ok(create_response(stream::empty().boxed())),
+                false => Err((StatusCode::BAD_GATEWAY, "cannot fill the segment".into())),
+            };
+        }
+        _ => {}
     }
-    let layout = Layout::from_headers(segment, &headers);
-    let is_for_gateway = headers.contains_key(GATEWAY_HEADER);
+    let is_for_gateway = purpose == Purpose::Gateway;
     let budget = (peer_budgets.lock())
         .entry((
             peer.name,
@@ -124,22 +98,13 @@ async fn serve_segment(
         .or_insert_with(|| Arc::new(Semaphore::new(PEER_BUDGET)))
         .clone();
     let charge = get_charge(layout.unit.size()) as u32;
-    let permit = Arc::new(budget.acquire_many_owned(charge).await);
-    let mut pieces = encode_unit(cache, layout, Requester::Peer { is_for_gateway })
-        .map_ok(move |piece| hold_until_sent(piece, permit.clone()))
-        .boxed();
-    let first_piece = pieces
-        .try_next()
-        .await
-        .map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))?;
-    Ok((
-        [(
-            CONTENT_LENGTH,
-            get_encoded_size(segment.blob, layout.unit.range()),
-        )],
-        layout.to_headers(),
-        Body::from_stream(stream::iter(first_piece.map(Ok)).chain(pieces)),
-    ))
+    let permit = budget.acquire_many_owned(charge).await;
+    let pieces =
+        encode_unit(cache, layout, Requester::Peer { is_for_gateway }).map_err(move |error| {
+            let _permit = &permit;
+            io::Error::other(error)
+        });
+    Ok(create_response(pieces.boxed()))
 }
 
 /// Returns the proof of the layout's unit, and then its content.

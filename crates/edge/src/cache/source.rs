@@ -16,7 +16,7 @@ pub struct FetchError {
 }
 
 pub trait Source: Send + Sync + 'static {
-    /// Passes verified streams of the fetch's unit to [`Fetch::receive_stream`] until one succeeds.
+    /// Passes responses with the fetch's unit to [`Fetch::receive_response`] until one succeeds.
     fn fill_unit(&self, fetch: Arc<Fetch>) -> BoxFuture<'_, Result<(), FetchError>>;
 
     /// Returns the bytes that may be in flight from one next hop, for each of small and bulk fills.

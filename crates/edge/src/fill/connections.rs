@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
-use axum::body::Body;
-use futures::{StreamExt, future::join_all};
-use http::Request;
+use futures::future::join_all;
 use splitkey_link::{
     Credentials, Role,
-    fill::distance::{DISTANCE_MARGIN, DistanceProbe, MAX_PADDING_LENGTH, MeasureDistance},
-    rpc,
+    fill::{
+        Client,
+        distance::{DISTANCE_MARGIN, MAX_PADDING_LENGTH},
+    },
 };
 
 use super::route::{Node, View};
@@ -74,8 +74,8 @@ impl BulkConnections {
 
 /// Each client has one connection per node.
 pub(super) struct Clients {
-    pub small: rpc::Client,
-    bulk: [rpc::Client; MAX_BULK_CONNECTION_COUNT],
+    pub small: Client,
+    bulk: [Client; MAX_BULK_CONNECTION_COUNT],
 }
 
 /// Counts one request on a bulk connection until it is dropped.
@@ -90,16 +90,12 @@ impl Drop for Reservation {
 impl Clients {
     pub fn new(credentials: &Credentials) -> Self {
         Self {
-            small: rpc::Client::new(credentials.clone()),
-            bulk: std::array::from_fn(|_| rpc::Client::new(credentials.clone())),
+            small: Client::new(credentials.clone()),
+            bulk: std::array::from_fn(|_| Client::new(credentials.clone())),
         }
     }
 
-    pub fn choose_client(
-        &self,
-        node: &Arc<Node>,
-        is_bulk: bool,
-    ) -> (&rpc::Client, Option<Reservation>) {
+    pub fn choose_client(&self, node: &Arc<Node>, is_bulk: bool) -> (&Client, Option<Reservation>) {
         if !is_bulk {
             return (&self.small, None);
         }
@@ -127,34 +123,18 @@ impl Clients {
             .enumerate()
             .filter(|(_, (client, node))| !client.is_connected(&node.endpoint, node.role()))
             .map(|(index, (client, node))| {
-                let length = if index < padded_count {
+                // An origin sends no padding, which would count toward its share.
+                let length = if index < padded_count && node.role() == Role::Edge {
                     MAX_PADDING_LENGTH
                 } else {
                     0
                 };
-                tokio::time::timeout(OPEN_TIMEOUT, open_connection(client, node, length))
+                tokio::time::timeout(
+                    OPEN_TIMEOUT,
+                    client.open_connection(&node.endpoint, node.role(), length),
+                )
             });
         join_all(openings).await;
-    }
-}
-
-/// An origin sends no padding, which would count toward its share.
-async fn open_connection(client: &rpc::Client, node: &Node, padding_length: usize) {
-    if node.role() == Role::Origin {
-        let _ = client
-            .invoke(MeasureDistance, &node.endpoint, &DistanceProbe::default())
-            .await;
-        return;
-    }
-    let request = Request::get(format!("/edge/padding/{padding_length}")).body(Body::empty());
-    let request = request.expect("the URI is valid");
-    if let Ok(response) = client.send(&node.endpoint, Role::Edge, request).await {
-        let (mut pieces, mut length) = (response.into_body().into_data_stream(), 0);
-        while length < padding_length
-            && let Some(Ok(piece)) = pieces.next().await
-        {
-            length += piece.len();
-        }
     }
 }
 

@@ -16,15 +16,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::body::Body;
 use bytesize::ByteSize;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream::FuturesUnordered};
-use http::{HeaderValue, Request, StatusCode};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use http::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint,
-    fill::{GATEWAY_HEADER, HOLDER_HEADER, Layout, format_segment_uri},
+    fill::{HOLDER_STATUS, Purpose, SegmentRequest},
     fleet::Member,
     rpc, spawn_supervised,
 };
@@ -141,16 +140,12 @@ enum RequestError {
     Receive(#[from] ReceiveError),
     #[error("incomplete after {REQUEST_TIMEOUT:?}")]
     Timeout,
-    #[error("edge {0} has received the blob with its tags")]
-    Redirected(Arc<str>),
 }
 
 impl RequestError {
     fn classify(&self) -> Failure {
         match self {
-            Self::Receive(ReceiveError::Corrupt(_) | ReceiveError::UnexpectedRange) => {
-                Failure::Corrupt
-            }
+            Self::Receive(ReceiveError::Corrupt(_)) => Failure::Corrupt,
             Self::Rpc(rpc::Error::Connect(_)) => Failure::Unreachable,
             Self::Rpc(rpc::Error::Status {
                 status: StatusCode::TOO_MANY_REQUESTS,
@@ -161,7 +156,6 @@ impl RequestError {
                 ..
             }) => Failure::Missing,
             Self::Rpc(rpc::Error::Status { .. }) => Failure::Refused,
-            Self::Redirected(_) => Failure::Redirected,
             _ => Failure::Interrupted,
         }
     }
@@ -195,7 +189,7 @@ impl Upstream {
         let (locality_sender, locality) = watch::channel(Locality::new());
         let distances = OriginDistances::default();
         spawn_supervised(locality::measure_origins(
-            clients.small.clone(),
+            rpc::Client::new(credentials.clone()),
             origins.clone(),
             distances.clone(),
             locality_sender,
@@ -329,7 +323,14 @@ impl Fill {
     }
 
     fn handle_result(&mut self, attempt: &Attempt, result: Result<(), RequestError>) {
-        if let Err(RequestError::Redirected(name)) = &result {
+        let mut failure = result.as_ref().err().map(RequestError::classify);
+        if let Err(RequestError::Rpc(rpc::Error::Status {
+            status: HOLDER_STATUS,
+            message: name,
+        })) = &result
+            && attempt.step == Step::Origin
+        {
+            failure = Some(Failure::Redirected);
             // A distant holder has offered the blob, and its new connection would take seconds.
             let view = self.upstream.get_view();
             if let Some(holder) = view.find_holder(RendezvousSeed::from_name(name), false) {
@@ -337,10 +338,10 @@ impl Fill {
             }
             self.accepts_holder = false;
         }
-        let result = result.map_err(|error| {
+        if let Err(error) = result {
             self.last_error = Some(format!("{}: {error}", attempt.node.endpoint.name));
-            error.classify()
-        });
+        }
+        let result = failure.map_or(Ok(()), Err);
         let mut hedging = self.hedging.lock();
         let health = &mut self.upstream.0.health.lock();
         hedging.handle_result(attempt.index, result, health, Instant::now());
@@ -355,43 +356,36 @@ impl Fill {
             self.fetch.clone(),
             self.hedging.clone(),
         );
-        let holder = self.holder.filter(|_| attempt.step == Step::RegionalOwner);
-        let allows_redirect = self.accepts_holder && attempt.step == Step::Origin;
+        let purpose = match (attempt.step, self.holder) {
+            (Step::Gateway, _) => Purpose::Gateway,
+            (Step::Holder, _) => Purpose::Holder,
+            (Step::Origin, _) if self.accepts_holder => Purpose::Holder,
+            (Step::RegionalOwner, Some(holder)) => Purpose::FillFromHolder(holder),
+            _ => Purpose::Fill,
+        };
         async move {
-            let (node, layout) = (&attempt.node, fetch.get_layout());
+            let (node, layout, hedge) = (&attempt.node, fetch.get_layout(), attempt.hedge);
             let transfer = async {
-                let uri = format_segment_uri(&fetch.segment(), attempt.hedge);
-                let mut request = Request::get(uri)
-                    .body(Body::empty())
-                    .expect("the URI is valid");
-                *request.headers_mut() = layout.to_headers();
-                if attempt.step == Step::Gateway {
-                    (request.headers_mut()).insert(GATEWAY_HEADER, HeaderValue::from_static("1"));
-                } else if attempt.step == Step::Holder || allows_redirect {
-                    (request.headers_mut()).insert(HOLDER_HEADER, HeaderValue::from_static("?"));
-                } else if let Some(holder) = holder {
-                    request.headers_mut().insert(HOLDER_HEADER, holder.0.into());
-                }
+                let request = SegmentRequest {
+                    layout,
+                    purpose,
+                    hedge,
+                };
                 let (client, _reservation) = upstream
                     .clients
                     .choose_client(node, layout.unit.uses_bulk_connection());
-                let response = client.send(&node.endpoint, node.role(), request).await?;
-                if allows_redirect && let Some(name) = response.headers().get(HOLDER_HEADER) {
-                    let name = String::from_utf8_lossy(name.as_bytes());
-                    return Err(RequestError::Redirected(name.into()));
-                }
-                let layout = Layout::from_headers(fetch.segment(), response.headers());
-                let received_bytes = &METRICS.received_bytes[node.distance as usize];
-                let pieces = (response.into_body().into_data_stream())
-                    .inspect_ok(|piece| received_bytes.inc_by(piece.len() as u64));
-                let report_chunk = || {
+                let response = client
+                    .request_segment(&node.endpoint, node.role(), request)
+                    .await?;
+                let report_chunk = |length| {
+                    METRICS.received_bytes[node.distance as usize].inc_by(length as u64);
                     (hedging.lock()).handle_chunk(
                         attempt.index,
                         &mut upstream.health.lock(),
                         Instant::now(),
                     );
                 };
-                Ok(fetch.receive_stream(pieces, layout, report_chunk).await?)
+                Ok(fetch.receive_response(response, report_chunk).await?)
             };
             let result = tokio::time::timeout(REQUEST_TIMEOUT, transfer).await;
             (attempt, result.unwrap_or(Err(RequestError::Timeout)))
@@ -457,11 +451,9 @@ impl Source for Upstream {
         let view = self.get_view();
         if let Some(owner) = view.find_offer_recipient(self.create_target(fetch)) {
             let (client, owner) = (self.0.clients.small.clone(), owner.clone());
-            let request = Request::put(format_segment_uri(&fetch.segment(), None))
-                .body(Body::empty())
-                .expect("the URI is valid");
+            let request = SegmentRequest::new(fetch.segment(), Purpose::Offer);
             self.0.runtime.spawn(async move {
-                let offer = client.send(&owner.endpoint, owner.role(), request);
+                let offer = client.request_segment(&owner.endpoint, owner.role(), request);
                 let _ = tokio::time::timeout(REQUEST_TIMEOUT, offer).await;
             });
         }

@@ -11,12 +11,6 @@ use std::{
     time::Duration,
 };
 
-use axum::{
-    body::Body,
-    extract::Path,
-    response::{IntoResponse, Response},
-    routing::get,
-};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use http::StatusCode;
@@ -27,7 +21,8 @@ use splitkey_edge::{
 use splitkey_link::{
     Authority, Credentials, Endpoint, NodeListener, Role,
     fill::{
-        CHUNK_SIZE, FillUnit, HOLDER_HEADER, Layout, SEGMENT_ROUTE, SegmentPath, format_segment_uri,
+        CHUNK_SIZE, Client, FillUnit, HOLDER_STATUS, Layout, Purpose, SegmentRequest,
+        SegmentResponse,
     },
     fleet::Member,
     rpc,
@@ -121,16 +116,18 @@ impl Fleet {
         let (_, listener, endpoint) = self.bind_node(role, name);
         let request_count = Arc::new(AtomicU64::new(0));
         let (store, counter) = (self.store.clone(), request_count.clone());
-        let handler = async move |Path(path): Path<SegmentPath>, headers: http::HeaderMap| {
-            if behavior == Behavior::NamingHolder && headers.contains_key(HOLDER_HEADER) {
-                return [(HOLDER_HEADER, "holder")].into_response();
+        let handler = move |_, request: SegmentRequest| {
+            let (store, counter) = (store.clone(), counter.clone());
+            async move {
+                if behavior == Behavior::NamingHolder && request.purpose == Purpose::Holder {
+                    return Err((HOLDER_STATUS, "holder".into()));
+                }
+                counter.fetch_add(1, SeqCst);
+                create_response(store, request.layout, behavior).await
             }
-            counter.fetch_add(1, SeqCst);
-            let layout = Layout::from_headers(path.to_segment().unwrap(), &headers);
-            create_response(store, layout, behavior).await
         };
         tokio::spawn(listener.serve(
-            rpc::Routes::default().add_route(SEGMENT_ROUTE, get(handler)),
+            rpc::Routes::default().add_segment_handler(handler),
             |_| false,
             |_, _, _| (),
         ));
@@ -159,7 +156,11 @@ impl Fleet {
     }
 }
 
-async fn create_response(store: BlobStore, layout: Layout, behavior: Behavior) -> Response {
+async fn create_response(
+    store: BlobStore,
+    layout: Layout,
+    behavior: Behavior,
+) -> Result<SegmentResponse, rpc::Rejection> {
     let segment = layout.unit.segment();
     if behavior == Behavior::Unresponsive
         || behavior == Behavior::UnresponsiveToBulk && FillUnit::from(segment).is_bulk()
@@ -168,23 +169,29 @@ async fn create_response(store: BlobStore, layout: Layout, behavior: Behavior) -
     }
     if behavior == Behavior::SlowToRefuseUnknownBlobs && !store.contains(segment.blob) {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        return StatusCode::NOT_FOUND.into_response();
+        return Err((StatusCode::NOT_FOUND, String::new()));
     }
     let mut encoded = store
         .encode_range(segment.blob, layout.unit.range())
         .map(Result::unwrap)
         .collect::<Vec<_>>()
         .concat();
+    let respond_in_order = |pieces| {
+        Ok(SegmentResponse {
+            first_chunk_index: 0,
+            pieces,
+        })
+    };
     match behavior {
         Behavior::Corrupting => *encoded.last_mut().unwrap() ^= 1,
         Behavior::Truncating => encoded.truncate(encoded.len() / 2),
-        Behavior::Refusing => return StatusCode::BAD_GATEWAY.into_response(),
+        Behavior::Refusing => return Err((StatusCode::BAD_GATEWAY, String::new())),
         Behavior::Trickling => {
             let send_slowly = async |byte| {
                 tokio::time::sleep(Duration::from_millis(10)).await;
                 io::Result::Ok(Bytes::from(vec![byte]))
             };
-            return Body::from_stream(stream::iter(encoded).then(send_slowly)).into_response();
+            return respond_in_order(stream::iter(encoded).then(send_slowly).boxed());
         }
         Behavior::StallingAfterFirstChunk | Behavior::SendingAwaitedChunkLast => {
             let (mut layout, mut delay) = (layout, Duration::from_hours(1));
@@ -200,13 +207,16 @@ async fn create_response(store: BlobStore, layout: Layout, behavior: Behavior) -
                 .enumerate()
                 .then(move |(index, piece)| async move {
                     tokio::time::sleep(delay * u32::from(index > 1)).await;
-                    io::Result::Ok(piece)
+                    Ok(piece.into())
                 });
-            return (layout.to_headers(), Body::from_stream(pieces)).into_response();
+            return Ok(SegmentResponse {
+                first_chunk_index: layout.first_chunk_index,
+                pieces: pieces.boxed(),
+            });
         }
         _ => {}
     }
-    (Layout::in_order(layout.unit).to_headers(), encoded).into_response()
+    respond_in_order(stream::iter([Ok(encoded.into())]).boxed())
 }
 
 /// The metric is the process's, and nextest gives each test its own.
@@ -372,17 +382,17 @@ async fn flooding_peer_does_not_queue_ahead_of_clients() {
     let origin_requests =
         fleet.start_mock(Role::Origin, "origin", Behavior::SlowToRefuseUnknownBlobs);
     let edge = fleet.start_edge("edge", "region", &FillConfig::default());
-    let client = rpc::Client::new(fleet.bind_node(Role::Edge, "flooding").0);
+    let client = Client::new(fleet.bind_node(Role::Edge, "flooding").0);
     let unknown_blob = BlobRef {
         size: 1000 * SEGMENT_SIZE,
         ..BlobRef::from_content(b"unknown")
     };
     for segment in Segment::list(unknown_blob) {
         let (client, endpoint) = (client.clone(), fleet.members.borrow()[0].endpoint.clone());
-        let request = http::Request::get(format_segment_uri(&segment, None)).body(Body::empty());
+        let request = SegmentRequest::new(segment, Purpose::Fill);
         tokio::spawn(async move {
             client
-                .send(&endpoint, Role::Edge, request.unwrap())
+                .request_segment(&endpoint, Role::Edge, request)
                 .await
                 .is_ok()
         });
@@ -503,13 +513,13 @@ async fn owner_fills_an_offered_segment_from_its_sender() {
         .next()
         .unwrap();
     holder.insert_pushed_blob(&content);
-    let client = rpc::Client::new(fleet.bind_node(Role::Edge, "holder").0);
+    let client = Client::new(fleet.bind_node(Role::Edge, "holder").0);
     let endpoint = fleet.members.borrow()[0].endpoint.clone();
     for (index, is_cached) in [(0, true), (1, false), (u64::MAX, false)] {
         let blob = BlobRef::from_content(&content);
         let segment = Segment { blob, index };
-        let request = http::Request::put(format_segment_uri(&segment, None)).body(Body::empty());
-        let offer = client.send(&endpoint, Role::Edge, request.unwrap());
+        let request = SegmentRequest::new(segment, Purpose::Offer);
+        let offer = client.request_segment(&endpoint, Role::Edge, request);
         assert_eq!(offer.await.is_ok(), is_cached);
     }
     assert_serves(&owner, &content).await;

@@ -23,7 +23,7 @@ use rustix::{
     io::{ReadWriteFlags, preadv2},
 };
 use splitkey_edge::cache::{Cache, CacheConfig, CacheError, Fetch, FetchError, Source};
-use splitkey_link::fill::{CHUNK_SIZE, Layout};
+use splitkey_link::fill::{CHUNK_SIZE, SegmentResponse};
 use splitkey_store::{BlobRef, BlobStore, GROUP_SIZE, SEGMENT_SIZE};
 use tokio::sync::Semaphore;
 
@@ -52,13 +52,17 @@ impl Source for CountingSource {
             .0
             .store
             .stream_range(fetch.segment().blob, fetch.unit().range());
-        let pieces = pieces.then(move |piece| async move {
-            self.0.piece_permits.acquire().await.unwrap().forget();
-            piece
+        let fixtures = futures::stream::repeat(self.0.clone());
+        let pieces = pieces.zip(fixtures).then(|(piece, fixture)| async move {
+            fixture.piece_permits.acquire().await.unwrap().forget();
+            piece.map_err(std::io::Error::other)
         });
-        let layout = Layout::in_order(fetch.unit());
+        let response = SegmentResponse {
+            first_chunk_index: 0,
+            pieces: pieces.boxed(),
+        };
         async move {
-            let result = fetch.receive_stream(pieces, layout, || ()).await;
+            let result = fetch.receive_response(response, |_| ()).await;
             result.map_err(|error| FetchError {
                 cause: error.to_string().into(),
                 is_missing: true,

@@ -12,9 +12,9 @@ use crate::{
 /// Round trips that differ by less than this count as equal.
 pub const DISTANCE_MARGIN: Duration = Duration::from_millis(15);
 
-/// `GET` returns `length` zero bytes, which grow the connection's congestion and receive windows.
+/// Declares requests for padding, which exist only on fill connections.
 pub const PADDING_ROUTE: Route = Route {
-    path: "/edge/padding/{length}",
+    path: "/edge/padding",
     roles: &[Role::Edge],
     limits: Limits {
         max_request_size: 0,

@@ -1,22 +1,29 @@
 //! Requests for segments, which origins and edges both answer, and prefetch requests.
 
+mod cipher;
+mod client;
 pub mod distance;
+pub(crate) mod http;
+pub(crate) mod message;
+pub(crate) mod server;
 pub mod takedown;
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
-use splitkey_store::{BlobHash, BlobRef, Segment, align_to_groups};
+use splitkey_store::{Segment, align_to_groups};
 
+pub use self::{
+    client::Client,
+    http::format_segment_uri,
+    message::{HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
+};
 use crate::{
     Role,
     rpc::{Limits, Route, Rpc},
 };
 
-/// `GET` with [`SegmentPath`] and [`SegmentQuery`] returns the segment's verified stream. `PUT` at an
-/// edge *offers* the segment, which the sender has received with its tags: the edge fills it from there.
+/// Declares [`SegmentRequest`]s, on fill connections and over HTTP/2 together.
 pub const SEGMENT_ROUTE: Route = Route {
     path: "/edge/segments/{hash}/{size}/{index}",
     roles: &[Role::Edge],
@@ -25,19 +32,8 @@ pub const SEGMENT_ROUTE: Route = Route {
 /// Unit of content that caches hold and verify, in bytes. A multiple of the record and group sizes.
 pub const CHUNK_SIZE: u64 = 256 << 10;
 
-/// Its presence asks the receiver to act as a gateway: to wait only for origins, and for gateways with
-/// a higher score that it asks in the same way.
-pub const GATEWAY_HEADER: &str = "splitkey-gateway";
-
-/// In a request to an origin, it allows an empty response with this header, which names the edge that
-/// received the blob with its tags. In a request to an edge, `?` forbids a fill, and a number is the
-/// holder's `RendezvousSeed`.
-pub const HOLDER_HEADER: &str = "splitkey-holder";
 /// Most packages are at most this long, and must not queue behind images.
 const MAX_SMALL_SIZE: u64 = 1 << 20;
-
-const FIRST_CHUNK_HEADER: &str = "splitkey-first-block";
-const EXCERPT_HEADER: &str = "splitkey-excerpt";
 
 /// Asks an edge to fill segments. The reply is the number of them that it has cached.
 pub struct PrefetchSegments;
@@ -125,52 +121,51 @@ pub fn is_bulk(segment: &Segment) -> bool {
     FillUnit::from(*segment).is_bulk()
 }
 
-/// The content and order of a segment response. A request states the layout that it prefers, and
-/// the response the one that it has, which without headers is the whole segment in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The content and order of a segment response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "LayoutFields", into = "LayoutFields")]
 pub struct Layout {
     pub unit: FillUnit,
     /// The chunks of `unit` are rotated so that this one comes first.
     pub first_chunk_index: u8,
 }
 
-impl Layout {
-    pub fn in_order(unit: impl Into<FillUnit>) -> Self {
-        Self {
-            unit: unit.into(),
-            first_chunk_index: 0,
-        }
-    }
+/// The segment, the blob offsets of the unit, and `first_chunk_index`.
+type LayoutFields = (Segment, Range<u64>, u8);
 
-    /// Ignores invalid values.
-    pub fn from_headers(segment: Segment, headers: &HeaderMap) -> Self {
-        let get_text = |name| headers.get(name)?.to_str().ok();
-        let parse_range = |text: &str| {
-            let (start, end) = text.split_once('-')?;
-            Some(start.parse().ok()?..end.parse().ok()?)
-        };
-        let range = get_text(EXCERPT_HEADER).and_then(parse_range);
-        let unit = FillUnit::fit_to_range(segment, &range.unwrap_or(0..0));
-        let first_chunk_index = get_text(FIRST_CHUNK_HEADER)
-            .and_then(|text| text.parse::<u8>().ok())
-            .filter(|&index| u64::from(index) * CHUNK_SIZE < unit.size());
+impl From<Layout> for LayoutFields {
+    fn from(layout: Layout) -> Self {
+        (
+            layout.unit.segment,
+            layout.unit.range(),
+            layout.first_chunk_index,
+        )
+    }
+}
+
+impl TryFrom<LayoutFields> for Layout {
+    type Error = &'static str;
+
+    fn try_from((segment, range, first_chunk_index): LayoutFields) -> Result<Self, Self::Error> {
+        let unit = FillUnit::fit_to_range(segment, &range);
+        (unit.size() > 0)
+            .then(|| Self::new(unit, first_chunk_index))
+            .ok_or("no such segment")
+    }
+}
+
+impl Layout {
+    /// An index past the end of `unit` counts as 0.
+    pub fn new(unit: FillUnit, first_chunk_index: u8) -> Self {
+        let is_valid = u64::from(first_chunk_index) * CHUNK_SIZE < unit.size();
         Self {
             unit,
-            first_chunk_index: first_chunk_index.unwrap_or(0),
+            first_chunk_index: if is_valid { first_chunk_index } else { 0 },
         }
     }
 
-    pub fn to_headers(&self) -> HeaderMap {
-        let mut headers = HeaderMap::new();
-        if self.first_chunk_index > 0 {
-            headers.insert(FIRST_CHUNK_HEADER, u16::from(self.first_chunk_index).into());
-        }
-        if self.unit.is_excerpt() {
-            let text = format!("{}-{}", self.unit.start, self.unit.end);
-            let value = HeaderValue::try_from(text).expect("digits are valid in a header");
-            headers.insert(EXCERPT_HEADER, value);
-        }
-        headers
+    pub fn in_order(unit: impl Into<FillUnit>) -> Self {
+        Self::new(unit.into(), 0)
     }
 
     /// Lists the blob offsets of the chunks, in the order in which they are sent.
@@ -184,69 +179,9 @@ impl Layout {
     }
 }
 
-/// Keeps `guard` until `bytes` have been written to the socket or discarded. HTTP/2 drops a body
-/// once it has taken the last piece, which a receiver can then leave unread for ever.
-pub fn hold_until_sent(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
-    struct Guarded<Guard> {
-        bytes: Bytes,
-        _guard: Guard,
-    }
-    impl<Guard> AsRef<[u8]> for Guarded<Guard> {
-        fn as_ref(&self) -> &[u8] {
-            &self.bytes
-        }
-    }
-    Bytes::from_owner(Guarded {
-        bytes,
-        _guard: guard,
-    })
-}
-
-#[derive(Deserialize)]
-pub struct SegmentPath {
-    hash: BlobHash,
-    size: u64,
-    index: u64,
-}
-
-impl SegmentPath {
-    /// Returns `None` if the index is past the end of the blob.
-    pub fn to_segment(&self) -> Option<Segment> {
-        let Self { hash, size, index } = *self;
-        Some(Segment {
-            blob: BlobRef { hash, size },
-            index,
-        })
-        .filter(|segment| segment.size() > 0)
-    }
-}
-
-#[derive(Deserialize)]
-pub struct SegmentQuery {
-    pub hedge: Option<Hedge>,
-}
-
-/// The kind of node that the requester is still waiting on for the same segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Hedge {
-    Peer,
-    Origin,
-}
-
-pub fn format_segment_uri(segment: &Segment, hedge: Option<Hedge>) -> String {
-    let Segment { blob, index } = segment;
-    let query = match hedge {
-        None => "",
-        Some(Hedge::Peer) => "?hedge=peer",
-        Some(Hedge::Origin) => "?hedge=origin",
-    };
-    format!("/edge/segments/{}/{}/{index}{query}", blob.hash, blob.size)
-}
-
 #[cfg(test)]
 mod tests {
-    use splitkey_store::{GROUP_SIZE, SEGMENT_SIZE};
+    use splitkey_store::{BlobRef, GROUP_SIZE, SEGMENT_SIZE};
 
     use super::*;
 
@@ -272,24 +207,7 @@ mod tests {
             let unit = FillUnit::fit_to_range(create_segment(size), &shift(range));
             assert_eq!(unit.range(), shift(expected));
             let layout = Layout::in_order(unit);
-            assert_eq!(
-                Layout::from_headers(unit.segment, &layout.to_headers()),
-                layout
-            );
-        }
-    }
-
-    #[test]
-    fn invalid_headers_select_the_whole_segment_in_order() {
-        let segment = create_segment(600_000);
-        for (excerpt, first_chunk) in [("9-1", "3"), ("0-1", "-1"), ("x", "256"), ("", "")] {
-            let mut headers = HeaderMap::new();
-            headers.insert(EXCERPT_HEADER, HeaderValue::from_static(excerpt));
-            headers.insert(FIRST_CHUNK_HEADER, HeaderValue::from_static(first_chunk));
-            assert_eq!(
-                Layout::from_headers(segment, &headers),
-                Layout::in_order(segment)
-            );
+            assert_eq!(Layout::try_from(LayoutFields::from(layout)), Ok(layout));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Requests between nodes: HTTP/2 over mutual TLS, with postcard or streamed bodies.
 
+mod fill_server;
 mod request_id;
 mod route;
 mod server;
@@ -22,6 +23,7 @@ use tokio::sync::oneshot;
 pub use self::request_id::RequestId;
 pub use self::route::{Limits, Rejection, Route, Routes, Rpc};
 pub(crate) use self::server::RpcServer;
+pub use self::server::hold_until_sent;
 use crate::{Credentials, Endpoint, PeerIdentity, Protocol, Role};
 
 const MAX_FRAME_SIZE: u32 = 256 << 10;

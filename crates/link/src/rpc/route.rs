@@ -1,16 +1,24 @@
 //! Declarations of routes: who may call them, and what a call may cost.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Router,
+    extract::Request,
+    middleware::map_request,
     routing::{MethodRouter, post},
 };
 use http::StatusCode;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::Postcard;
-use crate::{PeerIdentity, Rate, Role};
+use crate::{
+    PeerIdentity, Rate, Role,
+    fill::{
+        self, SEGMENT_ROUTE, SegmentRequest, SegmentResponse, distance::PADDING_ROUTE,
+        message::SegmentHandler,
+    },
+};
 
 /// Stands for the caller's role at the start of a path: `/origin`, `/edge`, `/admin` or `/steering`.
 const ROLE_PLACEHOLDER: &str = "/{role}";
@@ -104,6 +112,7 @@ pub trait Rpc: Send + 'static {
 #[derive(Clone, Default)]
 pub struct Routes {
     pub(super) router: Router,
+    pub(super) segment_handler: Option<SegmentHandler>,
     pub(super) declarations: Vec<Route>,
 }
 
@@ -132,15 +141,57 @@ impl Routes {
         self
     }
 
+    /// Adds the handler of [`SEGMENT_ROUTE`].
+    pub fn add_segment_handler<Handling>(
+        mut self,
+        handle: impl Fn(PeerIdentity, SegmentRequest) -> Handling + Send + Sync + 'static,
+    ) -> Self
+    where
+        Handling: Future<Output = Result<SegmentResponse, Rejection>> + Send + 'static,
+    {
+        let handler: SegmentHandler =
+            Arc::new(move |peer, request| Box::pin(handle(peer, request)));
+        self.segment_handler = Some(handler.clone());
+        self.add_route(SEGMENT_ROUTE, fill::http::create_handler(handler))
+    }
+
+    /// Makes the listener answer [`PADDING_ROUTE`].
+    pub fn allow_padding(mut self) -> Self {
+        self.declarations.push(PADDING_ROUTE);
+        self
+    }
+
     pub fn merge(mut self, other: Self) -> Self {
         self.router = self.router.merge(other.router);
+        self.segment_handler = self.segment_handler.or(other.segment_handler);
         self.declarations.extend(other.declarations);
         self
     }
 
-    /// Lets `wrap` add middleware to the handlers so far.
-    pub fn map_router(mut self, wrap: impl FnOnce(Router) -> Router) -> Self {
-        self.router = wrap(self.router);
+    /// Runs `authorize` before each of the handlers so far.
+    pub fn require_authorization<Authorizing>(
+        mut self,
+        authorize: impl Fn(PeerIdentity) -> Authorizing + Clone + Send + Sync + 'static,
+    ) -> Self
+    where
+        Authorizing: Future<Output = Result<(), Rejection>> + Send + 'static,
+    {
+        if let Some(handle) = self.segment_handler.take() {
+            let authorize = authorize.clone();
+            self.segment_handler = Some(Arc::new(move |peer, request| {
+                let (authorizing, handle) = (authorize(peer.clone()), handle.clone());
+                Box::pin(async move {
+                    authorizing.await?;
+                    handle(peer, request).await
+                })
+            }));
+        }
+        self.router =
+            self.router
+                .route_layer(map_request(move |Extension(peer), request: Request| {
+                    let authorizing = authorize(peer);
+                    async move { authorizing.await.map(|()| request) }
+                }));
         self
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
+    fmt::Debug,
     pin::{Pin, pin},
     sync::{Arc, LazyLock, Weak},
     task::{Context, Poll, ready},
@@ -25,7 +26,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
 use super::{Limits, MAX_FRAME_SIZE, Rejection, Routes, WRITE_BUFFER_SIZE};
-use crate::{PeerIdentity, Rate, RateLimiter, Role, ServerStream, fill::hold_until_sent};
+use crate::{PeerIdentity, Rate, RateLimiter, Role, ServerStream, fill::message::SegmentHandler};
 
 /// An edge needs a few to each node. Each can buffer one flow-control window of requests.
 const MAX_CONNECTIONS_PER_EDGE: usize = 64;
@@ -66,7 +67,7 @@ struct Entry {
 
 /// What one credential is spending, over all its connections.
 struct Account {
-    connections: Semaphore,
+    connections: Arc<Semaphore>,
     refusals: Mutex<RateLimiter>,
     /// Indexed like `RpcServer::entries`.
     routes: Vec<(Mutex<RateLimiter>, Arc<Semaphore>)>,
@@ -90,13 +91,18 @@ impl Exchange {
     }
 }
 
-struct Connection {
-    peer: PeerIdentity,
+pub(super) struct Connection {
+    pub peer: PeerIdentity,
     account: Arc<Account>,
     exchanges: Mutex<Vec<Weak<Exchange>>>,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
+    pub fn charge_refusal(&self) {
+        self.account.refusals.lock().record_event(Instant::now());
+    }
+
     fn has_stalled_response(&self) -> bool {
         let mut exchanges = self.exchanges.lock();
         exchanges.retain(|exchange| exchange.strong_count() > 0);
@@ -106,6 +112,7 @@ impl Connection {
 
 pub(crate) struct RpcServer {
     router: Router,
+    pub(super) segment_handler: Option<SegmentHandler>,
     /// Gives an index of `entries`.
     paths: matchit::Router<usize>,
     entries: Vec<Entry>,
@@ -137,6 +144,7 @@ impl RpcServer {
         }
         Self {
             router: routes.router.with_state(()),
+            segment_handler: routes.segment_handler,
             paths,
             entries,
             is_revoked: Box::new(is_revoked),
@@ -161,7 +169,8 @@ impl RpcServer {
                 connections: Semaphore::new(match peer.role {
                     Role::Origin | Role::Admin | Role::Publisher => Semaphore::MAX_PERMITS,
                     Role::Edge | Role::Steering => MAX_CONNECTIONS_PER_EDGE,
-                }),
+                })
+                .into(),
                 refusals: Mutex::new(RateLimiter::new(REFUSAL_RATE, now)),
                 routes: routes.collect(),
             })
@@ -171,39 +180,54 @@ impl RpcServer {
         entry.or_insert_with(create_account).clone()
     }
 
+    pub(super) fn admit_connection(&self, peer: PeerIdentity) -> anyhow::Result<Connection> {
+        let account = self.get_account(&peer);
+        let Ok(permit) = account.connections.clone().try_acquire_owned() else {
+            let (role, name) = (peer.role, &peer.name);
+            anyhow::bail!("{role} {name} already has {MAX_CONNECTIONS_PER_EDGE} connections");
+        };
+        Ok(Connection {
+            peer,
+            account,
+            exchanges: Mutex::default(),
+            _permit: permit,
+        })
+    }
+
     /// Ending the connection ends its handlers, and frees all that they hold.
-    pub async fn serve_connection(
+    pub async fn serve_http(
         self: &Arc<Self>,
         peer: PeerIdentity,
         mut stream: ServerStream,
     ) -> anyhow::Result<()> {
-        let account = self.get_account(&peer);
-        let Ok(_permit) = account.connections.try_acquire() else {
-            let (role, name) = (peer.role, &peer.name);
-            anyhow::bail!("{role} {name} already has {MAX_CONNECTIONS_PER_EDGE} connections");
-        };
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
         let window = match peer.role {
             Role::Origin | Role::Admin | Role::Publisher => 16 << 20,
             Role::Edge | Role::Steering => 256 << 10,
         };
-        let connection = Arc::new(Connection {
-            peer,
-            account: account.clone(),
-            exchanges: Mutex::default(),
-        });
+        let connection = Arc::new(self.admit_connection(peer)?);
         let service = hyper::service::service_fn(|request| {
             self.clone().answer_request(connection.clone(), request)
         });
-        let mut serving = pin!(
-            hyper::server::conn::http2::Builder::new(TokioExecutor::new())
-                .auto_date_header(false)
-                .initial_connection_window_size(window)
-                .initial_stream_window_size(window / 2)
-                .max_frame_size(MAX_FRAME_SIZE)
-                .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
-                .serve_connection(TokioIo::new(stream), service)
-        );
+        let serving = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+            .auto_date_header(false)
+            .initial_connection_window_size(window)
+            .initial_stream_window_size(window / 2)
+            .max_frame_size(MAX_FRAME_SIZE)
+            .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
+            .serve_connection(TokioIo::new(stream), service);
+        self.supervise_connection(&connection, serving, || connection.has_stalled_response())
+            .await
+    }
+
+    /// Polls `serving` until it ends, its peer is revoked, or `is_stalled`.
+    pub(super) async fn supervise_connection(
+        &self,
+        Connection { peer, account, .. }: &Connection,
+        serving: impl Future<Output = impl Debug>,
+        is_stalled: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        let mut serving = pin!(serving);
         loop {
             // A paused connection is polled again after the next check.
             let paced_serving = std::future::poll_fn(|context| {
@@ -213,7 +237,6 @@ impl RpcServer {
                     Poll::Pending
                 }
             });
-            let peer = &connection.peer;
             if let Ok(result) = tokio::time::timeout_at(get_next_check_time(), paced_serving).await
             {
                 tracing::debug!(peer = %peer.name, ?result, "link connection closed");
@@ -221,7 +244,7 @@ impl RpcServer {
             }
             self.check_revocation(peer)?;
             anyhow::ensure!(
-                !connection.has_stalled_response(),
+                !is_stalled(),
                 "a response to {} {} made no progress within its route's timeout",
                 peer.role,
                 peer.name
@@ -234,13 +257,20 @@ impl RpcServer {
         connection: Arc<Connection>,
         request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
-        let index = self
-            .paths
-            .at(request.uri().path())
-            .map(|route| *route.value);
-        let (result, label) = match index {
+        let result = self.run_handler(&connection, request).await;
+        Ok(result.unwrap_or_else(IntoResponse::into_response))
+    }
+
+    /// The request is in progress until the permit is dropped.
+    pub(super) fn admit_request(
+        &self,
+        connection: &Connection,
+        path: &str,
+        body_length: u64,
+    ) -> Result<(&Limits, OwnedSemaphorePermit), Rejection> {
+        let (result, label) = match self.paths.at(path).map(|route| *route.value) {
             Ok(index) => (
-                self.run_handler(&connection, index, request).await,
+                self.check_limits(connection, index, body_length),
                 &*self.entries[index].label,
             ),
             Err(_) => (
@@ -248,24 +278,19 @@ impl RpcServer {
                 UNDECLARED_LABEL,
             ),
         };
-        Ok(result.unwrap_or_else(|rejection| {
+        result.inspect_err(|_| {
             let labels = [connection.peer.role.as_str(), label];
             REFUSALS.with_label_values(&labels).inc();
-            connection
-                .account
-                .refusals
-                .lock()
-                .record_event(Instant::now());
-            rejection.into_response()
-        }))
+            connection.charge_refusal();
+        })
     }
 
-    async fn run_handler(
+    fn check_limits(
         &self,
         connection: &Connection,
         index: usize,
-        request: Request<Incoming>,
-    ) -> Result<Response, Rejection> {
+        body_length: u64,
+    ) -> Result<(&Limits, OwnedSemaphorePermit), Rejection> {
         let (peer, Entry { roles, limits, .. }) = (&connection.peer, &self.entries[index]);
         let (limiter, permits) = &connection.account.routes[index];
         (self.check_revocation(peer))
@@ -274,7 +299,7 @@ impl RpcServer {
             let message = format!("role {} may only request its own routes", peer.role);
             return Err((StatusCode::FORBIDDEN, message));
         }
-        if request.body().size_hint().lower() > limits.max_request_size as u64 {
+        if body_length > limits.max_request_size as u64 {
             let message = format!("the body exceeds {} bytes", limits.max_request_size);
             return Err((StatusCode::PAYLOAD_TOO_LARGE, message));
         }
@@ -286,6 +311,16 @@ impl RpcServer {
             let message = format!("over {} requests per second", limits.rate.per_second);
             return Err((StatusCode::TOO_MANY_REQUESTS, message));
         }
+        Ok((limits, permit))
+    }
+
+    async fn run_handler(
+        &self,
+        connection: &Connection,
+        request: Request<Incoming>,
+    ) -> Result<Response, Rejection> {
+        let body_length = request.body().size_hint().lower();
+        let (limits, permit) = self.admit_request(connection, request.uri().path(), body_length)?;
         let exchange = Arc::new(Exchange {
             timeout: limits.timeout,
             progressed_at: Mutex::new(None),
@@ -293,7 +328,7 @@ impl RpcServer {
         });
         connection.exchanges.lock().push(Arc::downgrade(&exchange));
         let mut request = request.map(|body| Limited::new(body, limits.max_request_size));
-        request.extensions_mut().insert(peer.clone());
+        request.extensions_mut().insert(connection.peer.clone());
         let handling = tokio::time::timeout(limits.timeout, self.router.clone().oneshot(request));
         let Ok(response) = handling.await.map_err(|_| {
             let message = format!("no response within {:?}", limits.timeout);
@@ -302,6 +337,24 @@ impl RpcServer {
         exchange.record_progress();
         Ok(response.map(|body| Body::new(ResponseBody { body, exchange })))
     }
+}
+
+/// Keeps `guard` until `bytes` have been written to the socket or discarded. HTTP/2 drops a body
+/// once it has taken the last piece, which a receiver can then leave unread for ever.
+pub fn hold_until_sent(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct Guarded<Guard> {
+        bytes: Bytes,
+        _guard: Guard,
+    }
+    impl<Guard> AsRef<[u8]> for Guarded<Guard> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(Guarded {
+        bytes,
+        _guard: guard,
+    })
 }
 
 struct ResponseBody {

@@ -7,6 +7,7 @@ mod sent;
 
 use std::{
     collections::HashMap,
+    io,
     pin::pin,
     sync::{
         Arc,
@@ -15,26 +16,16 @@ use std::{
     time::Instant,
 };
 
-use axum::{
-    Extension,
-    body::Body,
-    extract::{Path, Query, State},
-    response::IntoResponse,
-    routing::get,
-};
 use futures::{StreamExt, TryStreamExt, stream};
-use http::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
+use http::StatusCode;
 use parking_lot::Mutex;
 use splitkey_catalog::state::CatalogState;
 use splitkey_link::{
     PeerIdentity,
-    fill::{
-        CHUNK_SIZE, FillUnit, HOLDER_HEADER, Hedge, Layout, SEGMENT_ROUTE, SegmentPath,
-        SegmentQuery, hold_until_sent,
-    },
-    rpc::Routes,
+    fill::{CHUNK_SIZE, FillUnit, HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
+    rpc::{Rejection, Routes},
 };
-use splitkey_store::{BlobStore, ReadError, stream::get_encoded_size};
+use splitkey_store::{BlobStore, ReadError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 pub use self::{prefetch::prefetch, sent::SentBlobs};
@@ -47,7 +38,7 @@ use crate::{
 /// Concurrent small and bulk transfers to one edge. Each holds about 512 KiB at most, and ends when
 /// its bytes are in the socket, so the limits need not grow with the round-trip time.
 const TRANSFER_LIMITS: [usize; 2] = [8, 4];
-/// Approximate size of a response's HTTP/2 HEADERS frame and first DATA frame header.
+/// Approximate size of a refusal, or of the framing of a response's first chunk.
 const RESPONSE_OVERHEAD: usize = 48;
 /// A hedge is refused at most until the edge that it would bypass has received this many more
 /// bytes. A malicious edge could otherwise keep a transfer of the segment queued for ever.
@@ -65,7 +56,7 @@ pub fn router(
     let server = Server::new(store.clone(), admission.clone(), states, sent_blobs);
     crate::lease::create_routes(store, server.published.clone())
         .merge(gateways::create_routes(admission))
-        .add_route(SEGMENT_ROUTE, get(serve_segment).with_state(server))
+        .add_segment_handler(move |peer, request| serve_segment(server.clone(), peer, request))
 }
 
 struct Server {
@@ -229,46 +220,48 @@ impl Drop for Transfer {
 }
 
 async fn serve_segment(
-    State(server): State<Arc<Server>>,
-    Extension(peer): Extension<PeerIdentity>,
-    Path(path): Path<SegmentPath>,
-    Query(query): Query<SegmentQuery>,
-    headers: HeaderMap,
-) -> Result<impl IntoResponse, StatusCode> {
+    server: Arc<Server>,
+    peer: PeerIdentity,
+    request: SegmentRequest,
+) -> Result<SegmentResponse, Rejection> {
     let edge = server.get_edge(&peer.name);
     edge.share
         .acquire_uplink(RESPONSE_OVERHEAD, false, Instant::now())
         .await;
     count_sent_bytes(SentKind::Fill, RESPONSE_OVERHEAD);
-    let segment = path.to_segment().ok_or(StatusCode::NOT_FOUND)?;
-    let unit = Layout::from_headers(segment, &headers).unit;
-    let (blob, range) = (segment.blob, unit.range());
+    let unit = request.layout.unit;
+    let blob = unit.segment().blob;
     if !server.store.is_pinned(blob) && !server.published.contains(blob).await {
-        return Err(StatusCode::NOT_FOUND);
+        return Err((StatusCode::NOT_FOUND, "the blob is not published".into()));
     }
     if is_pushable(blob) {
-        if headers.contains_key(HOLDER_HEADER)
+        if request.purpose == Purpose::Holder
             && let Some(holder) = server.sent_blobs.find_holder(blob).await
             && holder != peer.name
         {
-            return Ok([(HOLDER_HEADER, &*holder)].into_response());
+            return Err((HOLDER_STATUS, holder.to_string()));
         }
         server.sent_blobs.record_fill(blob);
     }
-    if query
+    if request
         .hedge
         .is_some_and(|hedge| server.is_redundant(&edge, unit, hedge))
     {
-        return Err(StatusCode::TOO_MANY_REQUESTS);
+        return Err((StatusCode::TOO_MANY_REQUESTS, "the uplink is full".into()));
     }
-    let mut chunks = server.store.stream_range(blob, range.clone()).boxed();
+    let mut chunks = server.store.stream_range(blob, unit.range()).boxed();
     let transfer = Transfer::start(server, &peer.name, unit).await;
     let first_chunk = chunks.try_next().await.map_err(|error| match error {
-        ReadError::Missing(_) | ReadError::Corrupt(_) => StatusCode::NOT_FOUND,
-        ReadError::Io(_) => StatusCode::SERVICE_UNAVAILABLE,
+        ReadError::Missing(_) | ReadError::Corrupt(_) => {
+            (StatusCode::NOT_FOUND, "the blob is missing".into())
+        }
+        ReadError::Io(_) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "cannot read the blob".into(),
+        ),
     })?;
     let max_length = transfer.edge.share.get_max_fill_length();
-    let body = stream::iter(first_chunk.map(Ok))
+    let pieces = stream::iter(first_chunk.map(Ok))
         .chain(chunks)
         .map_ok(move |mut chunk| {
             let piece_indexes = 0..chunk.len().div_ceil(max_length);
@@ -282,24 +275,23 @@ async fn serve_segment(
             let transfer = transfer.clone();
             async move {
                 transfer.charge_uplink(chunk.len()).await;
-                Ok(hold_until_sent(chunk, transfer))
+                Ok(chunk)
             }
         });
-    Ok((
-        [(CONTENT_LENGTH, get_encoded_size(blob, range))],
-        Layout::in_order(unit).to_headers(),
-        Body::from_stream(body),
-    )
-        .into_response())
+    Ok(SegmentResponse {
+        first_chunk_index: 0,
+        pieces: pieces
+            .map_err(|_| io::Error::other("cannot read the blob"))
+            .boxed(),
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::SystemTime;
 
-    use axum::response::Response;
     use splitkey_link::Role;
-    use splitkey_store::BlobRef;
+    use splitkey_store::{BlobRef, Segment};
 
     use super::*;
     use crate::admission::AdmissionConfig;
@@ -323,7 +315,7 @@ mod tests {
         edge_name: &str,
         blob: BlobRef,
         hedge: Option<Hedge>,
-    ) -> Response {
+    ) -> Result<SegmentResponse, Rejection> {
         let now = SystemTime::now();
         let peer = PeerIdentity {
             role: Role::Edge,
@@ -334,18 +326,12 @@ mod tests {
             grant: Default::default(),
             issuer: None,
         };
-        let path = serde_json::from_value(
-            serde_json::json!({"hash": blob.hash, "size": blob.size, "index": 0}),
-        );
-        serve_segment(
-            State(server.clone()),
-            Extension(peer),
-            Path(path.unwrap()),
-            Query(SegmentQuery { hedge }),
-            HeaderMap::new(),
-        )
-        .await
-        .into_response()
+        let request = SegmentRequest::new(Segment { blob, index: 0 }, Purpose::Fill);
+        serve_segment(server.clone(), peer, SegmentRequest { hedge, ..request }).await
+    }
+
+    fn get_status(result: Result<SegmentResponse, Rejection>) -> StatusCode {
+        result.map_or_else(|(status, _)| status, |_| StatusCode::OK)
     }
 
     #[tokio::test]
@@ -354,17 +340,17 @@ mod tests {
         let server = create_server(&directory);
         let blob = server.store.insert(b"uploaded").unwrap();
         assert_eq!(
-            request_segment(&server, "edge", blob, None).await.status(),
+            get_status(request_segment(&server, "edge", blob, None).await),
             404
         );
         let pin = server.store.pin(blob);
         assert_eq!(
-            request_segment(&server, "edge", blob, None).await.status(),
+            get_status(request_segment(&server, "edge", blob, None).await),
             200
         );
         drop(pin);
         assert_eq!(
-            request_segment(&server, "edge", blob, None).await.status(),
+            get_status(request_segment(&server, "edge", blob, None).await),
             404
         );
     }
@@ -379,14 +365,12 @@ mod tests {
                 .pin(server.store.insert(&vec![byte; 1 << 20]).unwrap())
         });
         let get_status = async |index: usize, hedge| {
-            request_segment(&server, "other", pins[index].blob(), hedge)
-                .await
-                .status()
+            get_status(request_segment(&server, "other", pins[index].blob(), hedge).await)
         };
         let mut body = request_segment(&server, "owner", pins[0].blob(), None)
             .await
-            .into_body()
-            .into_data_stream();
+            .unwrap()
+            .pieces;
         assert_eq!(
             get_status(0, Some(Hedge::Peer)).await,
             200,

@@ -12,11 +12,6 @@ use std::{
 };
 
 use anyhow::Context;
-use axum::{
-    Extension, Router,
-    extract::{Request, State},
-    middleware::map_request_with_state,
-};
 use http::StatusCode;
 use splitkey_admin_api::credentials::RevokeCredential;
 use splitkey_catalog::{
@@ -163,22 +158,22 @@ async fn revoke_credential(
     })
 }
 
-/// Makes `router` refuse edges until a read barrier has succeeded, because a restarted origin's
+/// Makes `routes` refuse edges until a read barrier has succeeded, because a restarted origin's
 /// list may be old. A later loss of the quorum refuses nothing, so that responses can finish.
-pub fn require_revocation_list(router: Router, catalog: Catalog) -> Router {
-    router.route_layer(map_request_with_state(
-        (catalog, Arc::default()),
-        authorize_edge,
-    ))
+pub fn require_revocation_list(routes: Routes, catalog: Catalog) -> Routes {
+    let has_caught_up = Arc::<AtomicBool>::default();
+    routes.require_authorization(move |peer| {
+        authorize_edge(catalog.clone(), has_caught_up.clone(), peer)
+    })
 }
 
 async fn authorize_edge(
-    State((catalog, has_caught_up)): State<(Catalog, Arc<AtomicBool>)>,
-    Extension(peer): Extension<PeerIdentity>,
-    request: Request,
-) -> Result<Request, Rejection> {
+    catalog: Catalog,
+    has_caught_up: Arc<AtomicBool>,
+    peer: PeerIdentity,
+) -> Result<(), Rejection> {
     if peer.role != Role::Edge {
-        return Ok(request);
+        return Ok(());
     }
     if !has_caught_up.load(Ordering::Acquire) {
         (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
@@ -189,5 +184,5 @@ async fn authorize_edge(
         let message = format!("edge {} is revoked", peer.name);
         return Err((StatusCode::FORBIDDEN, message));
     }
-    Ok(request)
+    Ok(())
 }

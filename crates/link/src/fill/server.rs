@@ -1,0 +1,205 @@
+//! The serving end of a fill connection. TCP is its flow control: a response waits with its next
+//! piece until the socket has taken the earlier ones.
+
+use std::{
+    collections::HashMap,
+    future::poll_fn,
+    io,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use http::StatusCode;
+use parking_lot::Mutex;
+
+use tokio::{
+    io::AsyncWrite,
+    sync::{OwnedSemaphorePermit, mpsc},
+    time::Instant,
+};
+use tokio_util::{
+    codec::{FramedRead, LengthDelimitedCodec},
+    task::AbortOnDropHandle,
+};
+
+use super::{
+    CHUNK_SIZE,
+    cipher::{FrameCipher, FrameKind, MAX_PAYLOAD_LENGTH},
+    message::{Message, PendingResponse, Request, encode_status},
+};
+use crate::{ServerStream, rpc::Rejection};
+
+/// A proof and its first chunk, which then share a write.
+pub(super) const QUEUED_FRAME_COUNT: usize = 2;
+/// Only refusals can make the output this long. No request is read until it has been written.
+const MAX_OUTPUT_LENGTH: usize = 2 * MAX_PAYLOAD_LENGTH;
+
+struct Frame {
+    request_id: u32,
+    kind: FrameKind,
+    payload: Bytes,
+    is_last: bool,
+}
+
+struct Connection {
+    messages: FramedRead<ServerStream, LengthDelimitedCodec>,
+    cipher: FrameCipher,
+    /// Each is a task, so that a peer that does not read cannot suspend it inside a shared queue.
+    responses: HashMap<u32, AbortOnDropHandle<()>>,
+    frame_sender: mpsc::Sender<Frame>,
+    frames: mpsc::Receiver<Frame>,
+    /// Holds no memory while the connection is idle.
+    output: Vec<u8>,
+    written_length: usize,
+}
+
+/// Returns when the peer closes the connection. Sets `blocked_at` while the socket takes nothing.
+pub(crate) async fn serve_connection(
+    stream: ServerStream,
+    blocked_at: &Mutex<Option<Instant>>,
+    admit_request: impl Fn(Request) -> Result<(PendingResponse, OwnedSemaphorePermit), Rejection>,
+) -> io::Result<()> {
+    let (frame_sender, frames) = mpsc::channel(QUEUED_FRAME_COUNT);
+    let mut connection = Connection {
+        cipher: FrameCipher::from_session(stream.get_ref().1)?,
+        messages: (LengthDelimitedCodec::builder().length_field_length(1)).new_read(stream),
+        responses: HashMap::default(),
+        frame_sender,
+        frames,
+        output: Vec::new(),
+        written_length: 0,
+    };
+    poll_fn(|context| {
+        loop {
+            if connection
+                .poll_requests(context, &admit_request)?
+                .is_ready()
+            {
+                return Poll::Ready(Ok(()));
+            }
+            ready!(connection.poll_output(context));
+            let result = connection.poll_write(context);
+            let mut blocked_at = blocked_at.lock();
+            *blocked_at = (result.is_pending()).then(|| blocked_at.unwrap_or_else(Instant::now));
+            ready!(result)?;
+        }
+    })
+    .await
+}
+
+impl Connection {
+    /// Is ready at the end of the stream.
+    fn poll_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        admit_request: impl Fn(Request) -> Result<(PendingResponse, OwnedSemaphorePermit), Rejection>,
+    ) -> Poll<io::Result<()>> {
+        while self.output.len() < MAX_OUTPUT_LENGTH {
+            // Each message uses tokio's budget, so the caller can pause a flood after at most 128.
+            let budget = ready!(tokio::task::coop::poll_proceed(context));
+            let Some(encoded) = ready!(self.messages.poll_next_unpin(context)) else {
+                return Poll::Ready(Ok(()));
+            };
+            budget.made_progress();
+            let Message {
+                request_id,
+                request,
+            } = postcard::from_bytes_exact(&encoded?)
+                .map_err(|error| io::Error::other(format!("malformed fill request: {error:?}")))?;
+            let Some(request) = request else {
+                self.responses.remove(&request_id);
+                continue;
+            };
+            match admit_request(request) {
+                Ok(response) => {
+                    let (length, frames) = (request.get_response_length(), &self.frame_sender);
+                    let task =
+                        tokio::spawn(send_response(request_id, response, length, frames.clone()));
+                    (self.responses).insert(request_id, AbortOnDropHandle::new(task));
+                }
+                Err(rejection) => {
+                    let payload = encode_status(&rejection);
+                    (self.cipher).seal_frame(
+                        request_id,
+                        FrameKind::End,
+                        &payload,
+                        &mut self.output,
+                    );
+                }
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Is ready when there is something to write.
+    fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while self.output.len() < CHUNK_SIZE as usize
+            && let Poll::Ready(Some(frame)) = self.frames.poll_recv(context)
+        {
+            (self.cipher).seal_frame(
+                frame.request_id,
+                frame.kind,
+                &frame.payload,
+                &mut self.output,
+            );
+            if frame.is_last {
+                self.responses.remove(&frame.request_id);
+            }
+        }
+        match self.output.is_empty() {
+            true => Poll::Pending,
+            false => Poll::Ready(()),
+        }
+    }
+
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let socket = Pin::new(self.messages.get_mut().get_mut().0);
+        self.written_length +=
+            ready!(socket.poll_write(context, &self.output[self.written_length..]))?;
+        if self.written_length == self.output.len() {
+            (self.output, self.written_length) = (Vec::new(), 0);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// The queue is fair, so the responses of a connection take turns.
+async fn send_response(
+    request_id: u32,
+    (response, _permit): (PendingResponse, OwnedSemaphorePermit),
+    mut remaining_length: usize,
+    frames: mpsc::Sender<Frame>,
+) {
+    let send_frame = |kind, payload, is_last| {
+        frames.send(Frame {
+            request_id,
+            kind,
+            payload,
+            is_last,
+        })
+    };
+    let status = match response.await {
+        Err(rejection) => rejection,
+        Ok(mut response) => loop {
+            let mut piece = match response.pieces.try_next().await {
+                Ok(Some(piece)) => piece,
+                Ok(None) => break (StatusCode::OK, String::new()),
+                Err(error) => break (StatusCode::BAD_GATEWAY, error.to_string()),
+            };
+            let first_chunk_index = response.first_chunk_index;
+            piece.truncate(remaining_length);
+            while !piece.is_empty() {
+                let payload = piece.split_to(piece.len().min(MAX_PAYLOAD_LENGTH));
+                remaining_length -= payload.len();
+                let kind = FrameKind::Data { first_chunk_index };
+                let is_last = remaining_length == 0;
+                if send_frame(kind, payload, is_last).await.is_err() || is_last {
+                    return;
+                }
+            }
+        },
+    };
+    let _ = send_frame(FrameKind::End, encode_status(&status), true).await;
+}

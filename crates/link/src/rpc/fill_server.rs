@@ -1,0 +1,63 @@
+//! Applies the routes' limits to fill connections, and passes their requests to the handler.
+
+use bytes::Bytes;
+use futures::{StreamExt, future, stream};
+use http::StatusCode;
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Rejection, RpcServer, server::Connection};
+use crate::{
+    PeerIdentity, ServerStream,
+    fill::{
+        SEGMENT_ROUTE, SegmentResponse,
+        distance::PADDING_ROUTE,
+        message::{PendingResponse, Request},
+        server::serve_connection,
+    },
+};
+
+impl RpcServer {
+    /// Ending the connection ends its handlers, and frees all that they hold.
+    pub async fn serve_fill(&self, peer: PeerIdentity, stream: ServerStream) -> anyhow::Result<()> {
+        let (connection, blocked_at) = (self.admit_connection(peer)?, Mutex::default());
+        let serving = serve_connection(stream, &blocked_at, |request| {
+            self.start_response(&connection, request)
+        });
+        let is_stalled = || {
+            (blocked_at.lock()).is_some_and(|time| time.elapsed() > SEGMENT_ROUTE.limits.timeout)
+        };
+        self.supervise_connection(&connection, serving, is_stalled)
+            .await
+    }
+
+    fn start_response(
+        &self,
+        connection: &Connection,
+        request: Request,
+    ) -> Result<(PendingResponse, OwnedSemaphorePermit), Rejection> {
+        let (path, response): (_, PendingResponse) = match (request, &self.segment_handler) {
+            (Request::Segment(request), Some(handle)) => {
+                (SEGMENT_ROUTE.path, handle(connection.peer.clone(), request))
+            }
+            (Request::Padding { .. }, _) => {
+                (PADDING_ROUTE.path, Box::pin(future::ok(create_padding())))
+            }
+            (Request::Ping | Request::Segment(_), _) => {
+                connection.charge_refusal();
+                return Err((StatusCode::NO_CONTENT, String::new()));
+            }
+        };
+        let (_, permit) = self.admit_request(connection, path, 0)?;
+        Ok((response, permit))
+    }
+}
+
+/// The connection ends it at the requested length.
+fn create_padding() -> SegmentResponse {
+    static ZEROS: [u8; 64 << 10] = [0; _];
+    SegmentResponse {
+        first_chunk_index: 0,
+        pieces: stream::repeat(Bytes::from_static(&ZEROS)).map(Ok).boxed(),
+    }
+}
