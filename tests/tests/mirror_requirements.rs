@@ -11,7 +11,7 @@ use splitkey_harness::{
     write_file,
 };
 use splitkey_load::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
 };
 
@@ -387,7 +387,7 @@ fn a_thousand_clients_of_an_uncached_image_cause_one_fill() -> Result<()> {
     let options: LoadOptions =
         "--packages 0 --indexes 0 --image-size 5MB --clients 1000 --downloads 1000 --duration 1h --timeout 2m".parse()?;
     cluster.publish_corpus(&options.corpus, 1)?;
-    let report = Load::start(&cluster.get_target(), &options)?.wait_for_report()?;
+    let report = LoadGenerator::start(&cluster.get_target(), &options)?.wait_for_report()?;
     assert_eq!(report.count_downloads(Outcome::Complete), 1000, "{report}");
     let copy_count = cluster.read_metrics()?.sum(FILL_BYTES) / options.corpus.image_size as f64;
     assert!((1.0..1.05).contains(&copy_count), "{copy_count} copies");

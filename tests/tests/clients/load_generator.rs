@@ -7,7 +7,7 @@ use splitkey_harness::{Cluster, Content, RunCommand, find_binary, wait_until};
 use splitkey_load::history::read_history;
 use splitkey_load::report::Report;
 use splitkey_load::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
 };
 
@@ -56,7 +56,7 @@ fn one_wrong_bit_is_reported() -> Result<()> {
     let mut content = Content::new(&file.path, 1).generate_bytes(0, file.size as usize);
     content[777_777] ^= 1;
     cluster.publish_files(&[(&file.path, content)])?;
-    let report = Load::start(&cluster.get_target(), &options)?.wait_for_report()?;
+    let report = LoadGenerator::start(&cluster.get_target(), &options)?.wait_for_report()?;
     assert!(
         report
             .ensure_correct()
@@ -72,7 +72,7 @@ fn a_lower_version_is_reported_as_stale() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     let options: LoadOptions = "--packages 1 --indexes 0 --images 0 --rate 100 --max-in-flight 1 --threads 1 --duration 1h".parse()?;
     cluster.publish_corpus(&options.corpus, 2)?;
-    let load = Load::start(&cluster.get_target(), &options)?;
+    let load = LoadGenerator::start(&cluster.get_target(), &options)?;
     wait_until("version 2 is downloaded", || {
         load.count_complete_downloads() > 0
     })?;
@@ -97,7 +97,7 @@ fn paced_downloads_resume_at_another_edge() -> Result<()> {
         .insert(cluster.create_directory()?.join("history.jsonl"))
         .clone();
     cluster.publish_corpus(&options.corpus, 1)?;
-    let load = Load::start(&cluster.get_target(), &options)?;
+    let load = LoadGenerator::start(&cluster.get_target(), &options)?;
     wait_until("every download has begun", || {
         load.count_active_responses() == 8
     })?;

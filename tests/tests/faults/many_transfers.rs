@@ -7,7 +7,7 @@ use anyhow::Result;
 use splitkey_harness::{Cluster, Mode, identify_version, wait_until};
 use splitkey_load::history::{HistoryEntry, get_unix_microseconds, read_history};
 use splitkey_load::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
 };
 
@@ -16,7 +16,7 @@ const PATH: &str = "/images/image-0.iso";
 
 /// Downloads of version 1 that have received their first bytes from edge 0, and stopped reading.
 struct HeldTransfers {
-    load: Load,
+    load: LoadGenerator,
     history_path: PathBuf,
     file_size: u64,
 }
@@ -34,7 +34,7 @@ impl HeldTransfers {
         )
         .parse()?;
         options.history = Some(history_path.clone());
-        let load = Load::start(&cluster.get_target(), &options)?;
+        let load = LoadGenerator::start(&cluster.get_target(), &options)?;
         wait_until("every transfer has begun", || {
             load.count_active_responses() == TRANSFER_COUNT as u64
         })?;

@@ -16,7 +16,7 @@ use splitkey_harness::{
     identify_version, wait_until,
 };
 use splitkey_load::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
 };
 
@@ -70,7 +70,7 @@ fn restarts_in_place_under_load_refuse_no_connection_and_lose_no_download() -> R
         --clients 32 --slow 0.9 --slow-rate 8MB --modes sha1=4,sha256=4,tls13=1 --new-connections 1 --retries 0 --duration 1h --threads 2"
         .parse()?;
     cluster.publish_corpus(&options.corpus, 1)?;
-    let load = Load::start(&cluster.get_target(), &options)?;
+    let load = LoadGenerator::start(&cluster.get_target(), &options)?;
     let wait_for_downloads = || wait_for_load(&load, 100, 0);
     for node in (cluster.edges.iter().chain(&cluster.origins)).chain(&cluster.edges) {
         wait_for_downloads()?;

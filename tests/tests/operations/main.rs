@@ -14,7 +14,7 @@ use std::{path::Path, process::Command};
 
 use anyhow::Result;
 use splitkey_harness::{RunCommand, find_binary, programs::create_isolated_command, wait_until};
-use splitkey_load::generator::Load;
+use splitkey_load::generator::LoadGenerator;
 use tempfile::TempDir;
 
 /// Returns `splitkey ARGUMENTS`, to run in `directory`.
@@ -60,7 +60,7 @@ fn assert_contains(text: &str, expected_texts: &[&str]) {
 }
 
 /// Waits until `download_count` more downloads are complete and `min_active_count` responses are in progress.
-fn wait_for_load(load: &Load, download_count: u64, min_active_count: u64) -> Result<()> {
+fn wait_for_load(load: &LoadGenerator, download_count: u64, min_active_count: u64) -> Result<()> {
     let expected_count = load.count_complete_downloads() + download_count;
     wait_until("downloads complete", || {
         load.count_complete_downloads() >= expected_count

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use rcgen::{CertificateParams, Issuer, KeyPair};
 use splitkey_harness::{Cluster, ClusterOptions, Mode, Signal, TIMEOUT, wait_until};
 use splitkey_load::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
 };
 
@@ -47,7 +47,7 @@ fn certificate_rotation_and_a_rolling_restart_interrupt_no_download() -> Result<
         --clients 48 --slow 0.9 --slow-rate 8MB --modes sha1=4,sha256=4,tls13=1 --duration 1h --threads 2"
         .parse()?;
     cluster.publish_corpus(&options.corpus, 1)?;
-    let load = Load::start(&cluster.get_target(), &options)?;
+    let load = LoadGenerator::start(&cluster.get_target(), &options)?;
     let wait_for_downloads = || wait_for_load(&load, 200, 16);
 
     wait_for_downloads()?;

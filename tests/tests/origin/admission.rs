@@ -7,7 +7,7 @@ use std::{
 use anyhow::Result;
 use splitkey_harness::{Client, Cluster, Direction, Mode, identify_version, wait_until};
 use splitkey_load::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
 };
 
@@ -228,7 +228,7 @@ fn overloaded_uplink_leaves_no_backlog() -> Result<()> {
                 .is_ok_and(|response| response.status == 200)
         })?;
     }
-    let report = Load::start(&cluster.get_target(), &options)?.wait_for_report()?;
+    let report = LoadGenerator::start(&cluster.get_target(), &options)?.wait_for_report()?;
     report.ensure_correct()?;
     assert!(report.count_downloads(Outcome::Failed) > 0, "{report}");
     assert_eq!(report.count_downloads(Outcome::Unfinished), 0, "{report}");

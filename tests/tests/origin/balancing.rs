@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use anyhow::Result;
 use splitkey_harness::{Cluster, ClusterOptions, Mode, Node, wait_until};
-use splitkey_load::generator::Load;
+use splitkey_load::generator::LoadGenerator;
 use splitkey_store::{BlobRef, BlobStore};
 
 const DOWNLOAD_COUNT: u64 = 48;
@@ -41,7 +41,7 @@ fn running_downloads_leave_a_dead_or_paused_origin_and_move_to_it_when_it_return
         "--clients {DOWNLOAD_COUNT} --downloads {DOWNLOAD_COUNT} --mix image --image-size 256MiB \
          --slow 1 --slow-rate 2MB --duration 1h --drain 0s --threads 2 --retries 0"
     );
-    let load = Load::start(&cluster.get_target(), &options.parse()?)?;
+    let load = LoadGenerator::start(&cluster.get_target(), &options.parse()?)?;
     let origins = &cluster.origins;
     wait_for_balance(origins)?;
     wait_until("every origin holds every descriptor", || {

@@ -10,7 +10,7 @@ use splitkey_link::{
     Authority, CredentialFiles, Credentials, Endpoint, Grant, Protocol, Role, read_pem, rpc,
 };
 use splitkey_load::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
 };
 
@@ -86,7 +86,7 @@ fn run_under_load(
     cluster.publish_corpus(&options.corpus, 1)?;
     let mut target = cluster.get_target();
     target.addresses.truncate(2);
-    let load = Load::start(&target, &options)?;
+    let load = LoadGenerator::start(&target, &options)?;
     let wait_for_downloads = || wait_for_load(&load, 200, 8);
     wait_for_downloads()?;
     steps(&wait_for_downloads)?;

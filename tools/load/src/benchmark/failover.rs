@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::generator::{Load, LoadOptions};
+use crate::generator::{LoadGenerator, LoadOptions};
 use anyhow::{Context, Result, ensure};
 use splitkey_harness::{Cluster, ClusterOptions, Direction, Mode, Proxy, wait_until, write_file};
 
@@ -224,7 +224,7 @@ pub fn run_trials(options: &FailoverOptions) -> Result<()> {
     cluster.publish_corpus(&load.corpus, 1)?;
     let proxies = cluster.delay_paths_to_origins(&cluster.origins, options.round_trip)?;
     let publisher_proxies = insert_publisher_proxies(&cluster)?;
-    let load = Load::start(&cluster.get_target(), &load)?;
+    let load = LoadGenerator::start(&cluster.get_target(), &load)?;
     for fault in options.faults.iter().cycle().take(options.trials) {
         run_trial(&cluster, &proxies, &publisher_proxies, *fault, options)?;
     }

@@ -11,7 +11,7 @@ use splitkey_harness::{
 };
 
 use super::nginx::Nginx;
-use crate::generator::{Load, LoadOptions, LoadProcesses};
+use crate::generator::{LoadGenerator, LoadOptions, LoadProcesses};
 use crate::history::Outcome;
 use crate::report::Report;
 
@@ -83,7 +83,7 @@ impl Server {
             ..arguments.parse()?
         };
         for address in target.addresses.iter().filter(|_| !is_cold) {
-            let report = Load::start(
+            let report = LoadGenerator::start(
                 &Target {
                     addresses: vec![*address],
                     ..target.clone()

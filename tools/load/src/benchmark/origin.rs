@@ -9,7 +9,7 @@ use std::{
 };
 
 use crate::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::read_history,
     refusals::{RefusalTimes, classify_refusal},
     report::{Histogram, Report},
@@ -61,8 +61,8 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
     }
 }
 
-fn start_load(cluster: &Cluster, arguments: &str) -> Result<Load> {
-    Load::start(
+fn start_load(cluster: &Cluster, arguments: &str) -> Result<LoadGenerator> {
+    LoadGenerator::start(
         &cluster.get_target(),
         &format!("{PACKAGES} {arguments}").parse()?,
     )
@@ -207,8 +207,8 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
         seed: !options.seed,
         ..options.clone()
     };
-    let loads =
-        [&options, &probe_options].map(|options| Load::start(&cluster.get_target(), options));
+    let loads = [&options, &probe_options]
+        .map(|options| LoadGenerator::start(&cluster.get_target(), options));
     let mut samples = Vec::new();
     for _ in 0..10 * (options.warmup + options.duration).as_secs() {
         samples.push((
@@ -226,6 +226,24 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
     let reports = loads.into_iter().map(|load| load?.wait_for_report());
     let report = reports.collect::<Result<Report>>()?;
     report.ensure_correct()?;
+    let histories = [
+        ("load", read_history(&directory.join("load"))?),
+        ("probe", read_history(&directory.join("probe"))?),
+    ];
+    // A download's time counts from its scheduled arrival, so it would measure the generator's queue.
+    let [load_end, probe_end] = (histories.each_ref()).map(|(_, entries)| {
+        entries
+            .iter()
+            .map(|entry| entry.start_time)
+            .max()
+            .unwrap_or(0)
+    });
+    let lag = Duration::from_micros(load_end.saturating_sub(probe_end));
+    ensure!(
+        lag < options.duration / 4,
+        "the generator fell {lag:.1?} behind its schedule of {} downloads/s; give it more CPUs",
+        options.rate
+    );
     let byte_capacity = capacity * options.corpus.get_file(FileKind::Package, 0).size as f64;
     let percent_by_second: Vec<_> = (report.timeline.values())
         .map(|totals| (totals.verified_bytes as f64 / byte_capacity * 100.0) as u64)
@@ -247,9 +265,9 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
                 .unwrap_or_default()
         ),
     );
-    for generator in ["load", "probe"] {
+    for (generator, entries) in histories {
         let mut refusal_times = RefusalTimes::default();
-        for entry in read_history(&directory.join(generator))? {
+        for entry in entries {
             if let Some(kind) = classify_refusal(&entry) {
                 refusal_times.record_entry(kind, &entry);
             }

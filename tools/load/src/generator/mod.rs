@@ -58,12 +58,12 @@ impl Run {
 }
 
 /// Load from threads of this process; dropping it ends them. [`LoadProcesses`] uses several processes.
-pub struct Load {
+pub struct LoadGenerator {
     run: Arc<Run>,
     threads: Vec<JoinHandle<Result<Report>>>,
 }
 
-impl Load {
+impl LoadGenerator {
     pub fn start(target: &Target, options: &LoadOptions) -> Result<Self> {
         Self::start_shard(
             target,
@@ -147,7 +147,7 @@ impl Load {
     }
 }
 
-impl Drop for Load {
+impl Drop for LoadGenerator {
     fn drop(&mut self) {
         self.run.drain_end.cancel();
     }

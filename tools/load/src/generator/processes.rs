@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitkey_harness::Target;
 
-use super::{Load, LoadOptions, Shard, raise_descriptor_limit};
+use super::{LoadGenerator, LoadOptions, Shard, raise_descriptor_limit};
 use crate::report::Report;
 
 /// Lets every child load its certificates before the first client is due.
@@ -98,7 +98,7 @@ pub fn run_child_process() -> Result<()> {
             .next()
             .context("no job on standard input")??,
     )?;
-    let load = Load::start_shard(&job.target, &job.options, job.shard, job.start_time)?;
+    let load = LoadGenerator::start_shard(&job.target, &job.options, job.shard, job.start_time)?;
     let run = load.run.clone();
     std::thread::spawn(move || {
         stdin()

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::generator::{Load, LoadOptions};
+use crate::generator::{LoadGenerator, LoadOptions};
 use crate::report::Report;
 use anyhow::Result;
 use splitkey_harness::{Cluster, Metrics, write_file};
@@ -31,7 +31,7 @@ pub fn run_cold_image(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
     let loads = cluster.addresses[paused_edges.len()..]
         .iter()
         .map(|address| {
-            Load::start(
+            LoadGenerator::start(
                 &Target {
                     addresses: vec![*address],
                     ..cluster.get_target()
@@ -42,7 +42,7 @@ pub fn run_cold_image(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
         .collect::<Result<Vec<_>>>()?;
     let report = loads
         .into_iter()
-        .map(Load::wait_for_report)
+        .map(LoadGenerator::wait_for_report)
         .collect::<Result<Report>>()?;
     let elapsed = started_at.elapsed();
     paused_edges.iter().for_each(|edge| edge.resume());
@@ -71,7 +71,7 @@ pub fn run_zipf(cluster: &Cluster, options: &LoadOptions) -> Result<()> {
         });
         for (phase, seed) in ["cold", "warm"].into_iter().zip(2 * options.seed..) {
             let before = cluster.read_metrics()?;
-            let report = Load::start(
+            let report = LoadGenerator::start(
                 &cluster.get_target(),
                 &LoadOptions {
                     seed,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use crate::{
-    generator::{Load, LoadOptions},
+    generator::{LoadGenerator, LoadOptions},
     history::Outcome,
     refusals::{RefusalTimes, classify_refusal},
 };
@@ -64,7 +64,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
     let start_second = now.as_secs() + 1;
     thread::sleep(Duration::from_secs(start_second) - now);
-    let load = Load::start(
+    let load = LoadGenerator::start(
         &cluster.get_target(),
         &LoadOptions {
             duration: 3 * phase_duration,
@@ -94,7 +94,7 @@ pub fn run_scenario(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
                     seed: !options.seed,
                     ..options.clone()
                 };
-                report = Load::start(&cluster.get_target(), &excess)?.wait_for_report()?;
+                report = LoadGenerator::start(&cluster.get_target(), &excess)?.wait_for_report()?;
             }
             _ => thread::sleep(phase_duration),
         }
@@ -150,7 +150,7 @@ fn warm_caches_and_cap_uplink(cluster: &Cluster, arguments: &Arguments) -> Resul
             addresses: vec![*address],
             ..cluster.get_target()
         };
-        Load::start(&target, &options)?.wait_for_report()?;
+        LoadGenerator::start(&target, &options)?.wait_for_report()?;
     }
     for origin in &cluster.origins {
         origin.set_config("admission.uplink_megabits_per_second", arguments.uplink_cap)?;
