@@ -161,7 +161,7 @@ impl Counts {
         self.handshake_seconds += duration.as_secs_f64();
     }
 
-    pub fn get_bytes(&self, kind: ByteKind) -> u64 {
+    pub(crate) fn get_bytes(&self, kind: ByteKind) -> u64 {
         self.bytes[kind as usize]
     }
 
@@ -179,7 +179,7 @@ impl Counts {
     }
 
     /// Interpolates within a bucket, as Prometheus does.
-    pub fn estimate_handshake_seconds(&self, quantile: f64) -> Option<f64> {
+    pub(crate) fn estimate_handshake_seconds(&self, quantile: f64) -> Option<f64> {
         let total_count = Some(self.handshakes.iter().sum::<u64>()).filter(|count| *count > 0)?;
         let (mut rank, mut lower_bound) = (total_count as f64 * quantile, 0.0);
         for (count, bound) in self.handshakes.iter().zip(HANDSHAKE_BOUNDS_MILLISECONDS) {

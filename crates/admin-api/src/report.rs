@@ -25,7 +25,7 @@ impl Rpc for GetReport {
 pub struct OriginReport {
     pub version: String,
     /// Read after a barrier; the error says why there is no quorum.
-    pub catalog: Result<CatalogSummary, String>,
+    pub catalog: Result<CatalogSummary, splitkey_catalog::Unavailable>,
     pub cluster: ClusterView,
     pub rates: TrafficRates,
     pub certificates: Vec<CertificateSummary>,

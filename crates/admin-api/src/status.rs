@@ -420,7 +420,7 @@ fn describe_origin(reply: &Reply, history: &RateHistory) -> OriginStatus {
         Ok(OriginReport {
             catalog: Err(error),
             ..
-        }) => ("unavailable", Some(error)),
+        }) => ("unavailable", Some(&error.0)),
         Ok(report) if report.cluster.leader.as_ref() == Some(&origin.name) => ("leader", None),
         Ok(report)
             if (report.cluster.members.iter())

@@ -5,6 +5,8 @@ use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 
 pub(super) const HEARTBEATS_PER_TIMEOUT: u32 = 5;
+/// How long a request waits for a leader that has accepted it.
+pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Timing of replication between origins. Only `read_group_lease` affects correctness.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,10 @@
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, thiserror::Error)]
+/// Why an origin cannot prove that its state is current.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 #[error("{0}")]
-pub struct Unavailable(pub(super) String);
+#[serde(transparent)]
+pub struct Unavailable(pub String);
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum ProposeError {

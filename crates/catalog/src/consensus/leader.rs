@@ -8,6 +8,7 @@ use splitkey_link::{Endpoint, rpc::RequestId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    config::COMMIT_TIMEOUT,
     errors::ProposeError,
     membership::Admission,
     messages::{LeaderRequest, MemberChange, Request},
@@ -20,8 +21,6 @@ use crate::state::{Command, OrderedCommand, Outcome};
 
 /// How long a request waits for a leader to be elected.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a request waits for a leader that has accepted it.
-pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the leader changed")]

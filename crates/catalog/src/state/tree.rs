@@ -412,7 +412,7 @@ impl Tree {
     }
 
     /// Visits the blob of every file that is absent from `old` or differs there.
-    pub fn visit_added_blobs(&self, old: &Self, mut visit: impl FnMut(BlobRef)) {
+    pub(crate) fn visit_added_blobs(&self, old: &Self, mut visit: impl FnMut(BlobRef)) {
         let _ = self
             .0
             .visit_differences(&old.0, &mut Vec::new(), &[], &mut |_, _, node| {

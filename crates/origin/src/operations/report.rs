@@ -251,7 +251,7 @@ impl Reporter {
             });
         OriginReport {
             version: env!("CARGO_PKG_VERSION").into(),
-            catalog: catalog.map_err(|error| error.to_string()),
+            catalog,
             edges: self.list_edges(),
             cluster: self.catalog.subscribe_cluster().borrow().clone(),
             rates: last_minute.traffic.lock().get_rates(),

@@ -91,7 +91,7 @@ impl Revocations {
     /// Aborts the task that serves a connection once its peer is revoked, or its CA is dropped.
     pub fn watch_connection(&self, peer: PeerIdentity, task: JoinHandle<impl Send + 'static>) {
         let revocations = self.clone();
-        tokio::spawn(async move {
+        splitkey_link::spawn_supervised(async move {
             while !task.is_finished()
                 && !revocations.is_revoked(&peer)
                 && revocations.credentials.trusts_issuer(&peer)

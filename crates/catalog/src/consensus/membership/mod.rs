@@ -13,8 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::plan::{Health, plan_admission, plan_voter_change};
 use super::{
-    config::HEARTBEATS_PER_TIMEOUT,
-    leader::COMMIT_TIMEOUT,
+    config::{COMMIT_TIMEOUT, HEARTBEATS_PER_TIMEOUT},
     messages::{IncarnationRequest, Request},
     node::{Node, Raft},
     recovery::report::describe_divergence,

@@ -50,7 +50,7 @@ impl From<ReadGroupCommand> for Command {
 
 impl Command {
     /// Returns whether a regional barrier must see this command once any origin has applied it.
-    pub fn needs_prepare(&self) -> bool {
+    pub(crate) fn needs_prepare(&self) -> bool {
         match self {
             Self::Commit { .. } | Self::CommitWithLimits(_) => true,
             Self::Extension(command) => command.changes_responses(),

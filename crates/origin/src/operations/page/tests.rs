@@ -339,7 +339,9 @@ fn origin_failures_are_judged_by_voters_read_groups_and_content() {
     assert_problems(Degraded, &[NoQuorum, OriginFailed], |replies| {
         add_read_group(replies);
         disconnect_origins(&mut replies[..6]);
-        update_reports(replies, |report| report.catalog = Err("no majority".into()));
+        update_reports(replies, |report| {
+            report.catalog = Err(splitkey_catalog::Unavailable("no majority".into()))
+        });
     });
     let page = assert_problems(Warning, &[NoRedundancy, CatchingUp], |replies| {
         update_health(&mut replies[1..], |health| {
