@@ -10,8 +10,6 @@ use splitkey_catalog::state::{Listing, ListingEntry};
 
 use super::{conditions::to_http_date, target::URL_ESCAPES};
 
-/// A slice ends with the first entry that reaches this length.
-const SLICE_LENGTH: usize = 60 * 1024;
 /// As long as the name column is wide.
 const SPACES: &str = "                                                            ";
 const SIZE_COLUMN_WIDTH: usize = 14;
@@ -34,6 +32,9 @@ pub struct ListingBody {
 }
 
 impl ListingBody {
+    /// A slice ends with the first entry that reaches this length.
+    pub const SLICE_LENGTH: usize = 60 * 1024;
+
     pub(super) fn new(root: &str, path: Vec<u8>, listing: Listing) -> Self {
         Self {
             root: root.into(),
@@ -81,8 +82,9 @@ impl ListingBody {
     }
 
     pub fn render_slice(&mut self) -> Vec<u8> {
-        let mut slice =
-            String::with_capacity((self.listing.get_entry_count() * 160).min(SLICE_LENGTH) + 512);
+        let mut slice = String::with_capacity(
+            (self.listing.get_entry_count() * 160).min(Self::SLICE_LENGTH) + 512,
+        );
         self.cursor = self.write_slice(&mut slice);
         slice.into()
     }
@@ -103,7 +105,7 @@ impl ListingBody {
                 date = (Some(entry.last_modified), format_date(entry.last_modified));
             }
             write_entry(&entry, &date.1, output);
-            if output.len() >= SLICE_LENGTH {
+            if output.len() >= Self::SLICE_LENGTH {
                 return Cursor::After(entry.name.to_vec());
             }
         }

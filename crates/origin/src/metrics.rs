@@ -12,8 +12,7 @@ use splitkey_tls::Mode;
 
 use crate::admission::Refusal;
 
-/// Largest payload of a link's TLS 1.3 record, and the bytes that each record adds.
-const LINK_RECORD_LENGTH: usize = 16_384;
+/// The bytes that each TLS 1.3 record of a link adds.
 const LINK_RECORD_OVERHEAD: usize = 22;
 
 /// The `kind` label of `splitkey_origin_sent_bytes_total`.
@@ -154,7 +153,8 @@ impl ResponseCounts {
 
 /// Returns the size of `payload_length` bytes inside a link's TLS records.
 pub(crate) fn add_link_overhead(payload_length: usize) -> usize {
-    payload_length + payload_length.div_ceil(LINK_RECORD_LENGTH) * LINK_RECORD_OVERHEAD
+    payload_length
+        + payload_length.div_ceil(splitkey_record::MAX_PLAINTEXT_LENGTH) * LINK_RECORD_OVERHEAD
 }
 
 /// Counts `payload_length` bytes that are written to an edge at once, and their TLS overhead.

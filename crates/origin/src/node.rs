@@ -3,7 +3,6 @@
 use std::{
     fs::File,
     sync::{Arc, OnceLock},
-    time::Duration,
 };
 
 use anyhow::Context;
@@ -30,9 +29,6 @@ use crate::{
     restart_intent,
     saved_pins::SavedPins,
 };
-
-/// Lets the edges learn of a handover, and requests on their open connections get an answer.
-const HANDOVER_DELAY: Duration = Duration::from_secs(2);
 
 /// A running origin. It serves until the process exits.
 pub struct OriginNode {
@@ -257,7 +253,7 @@ impl OriginNode {
         // A draining connection drops its pin once the edge has every tag.
         self.saved_pins.add_current_pins();
         self.relay.announce_successor();
-        tokio::time::sleep(HANDOVER_DELAY).await;
+        tokio::time::sleep(relay::DRAIN_NOTICE_PERIOD).await;
         self.leave_quorum().await;
         self.catalog.stop().await;
         self.descriptor_exchange.add_successor();

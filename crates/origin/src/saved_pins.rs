@@ -14,8 +14,6 @@ use std::{
 use parking_lot::Mutex;
 use splitkey_store::{BlobPin, BlobRef, BlobStore};
 
-const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
 pub struct SavedPins {
     store: BlobStore,
     path: PathBuf,
@@ -43,13 +41,18 @@ impl SavedPins {
         });
         let expiring = saved_pins.clone();
         splitkey_link::spawn_supervised(async move {
-            while !expiring.pins.lock().is_empty() {
+            while let Some(expiry) = expiring.find_first_expiry() {
+                tokio::time::sleep(expiry.duration_since(SystemTime::now()).unwrap_or_default())
+                    .await;
                 let now = SystemTime::now();
                 expiring.pins.lock().retain(|_, (_, expiry)| now < *expiry);
-                tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
             }
         });
         saved_pins
+    }
+
+    fn find_first_expiry(&self) -> Option<SystemTime> {
+        self.pins.lock().values().map(|(_, expiry)| *expiry).min()
     }
 
     /// Adds the blobs that anything else has pinned, so a restored pin does not extend itself.

@@ -74,7 +74,7 @@ impl From<Rejection> for PublishError {
 }
 
 impl PublishError {
-    pub fn from_local(error: impl Into<anyhow::Error>) -> Self {
+    pub(crate) fn from_local(error: impl Into<anyhow::Error>) -> Self {
         Self::Local(error.into())
     }
 

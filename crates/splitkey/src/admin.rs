@@ -83,7 +83,7 @@ impl Admin {
         })
     }
 
-    pub async fn open_session(&self) -> Session {
+    pub(crate) async fn open_session(&self) -> Session {
         Session::connect(
             self.origins.clone(),
             self.credentials.clone(),
@@ -94,7 +94,7 @@ impl Admin {
 
     /// Sends `request` to one origin after another, under one ID. An attempt that arrives late thus
     /// neither takes effect again nor undoes a later command.
-    pub async fn submit_change<R: rpc::Rpc>(
+    pub(crate) async fn submit_change<R: rpc::Rpc>(
         &self,
         request: &R::Request,
     ) -> anyhow::Result<R::Reply> {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use splitkey_link::frame::Attach;
 
-use super::TaggingConfig;
+use super::{GUARANTEED_RATE, TaggingConfig};
 
 /// Lookahead of a new connection. Each drained byte adds one byte, which bounds the work that an
 /// abort wastes by the work that was useful.
@@ -19,9 +19,6 @@ const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
 const MIN_RESERVE: u64 = 512 << 10;
 
-/// A connection's age counts from the credit that reaches this length. A head can precede its content
-/// by seconds.
-const MIN_CONTENT_LENGTH: u64 = 16 << 10;
 /// Until this age, credits report what socket buffers took, not the client's rate. Tags cannot be
 /// taken back, so one overestimate would last. Most aborts happen earlier too.
 const BUFFER_FILL_TIME: Duration = Duration::from_millis(500);
@@ -39,10 +36,6 @@ pub(super) const OUTAGE_RESERVE_FACTOR: u64 = 32;
 /// The time constant of the rate that sizes the outage reserve. It spans the pauses of clients that
 /// read in bursts.
 const MEAN_RATE_PERIOD: Duration = Duration::from_secs(20);
-
-/// This origin cannot check credits for tags that the edge claims to have from another. They count as
-/// drained only at this rate in bytes per second (100 Mbit/s).
-const MAX_INHERITED_RATE: f64 = 12.5e6;
 
 /// One stream's part of the budget for outage reserves. Lengths count bytes of content.
 pub trait ReservePermit: Send {
@@ -113,7 +106,8 @@ pub(super) struct DrainMeter {
     drained: u64,
     /// The part of `drained` that earns lookahead and outage reserve.
     earned_length: u64,
-    /// The length that the edge claimed to hold when it attached, and that time.
+    /// The length that the edge claimed to hold when it attached, and that time. This origin cannot
+    /// check credits for it, so they count as drained only at [`GUARANTEED_RATE`].
     inherited_queue: Option<(u64, Instant)>,
     /// What the client may drain before a credit can tell. The reserve and the lookahead include it.
     pub burst_length: u64,
@@ -135,7 +129,7 @@ impl DrainMeter {
             inherited_queue: Some((request.queued_length, now)),
             updated_at: Some(now),
             age: BUFFER_FILL_TIME,
-            mean_rate: (request.bytes_per_second as f64).min(MAX_INHERITED_RATE),
+            mean_rate: (request.bytes_per_second as f64).min(GUARANTEED_RATE),
             ..Self::default()
         }
     }
@@ -149,14 +143,15 @@ impl DrainMeter {
         self.update_mean_rate(new_bytes, elapsed);
         self.drained += new_bytes;
         let unearned_length = self.inherited_queue.map_or(0, |(length, attached_at)| {
-            let plausible_length = MAX_INHERITED_RATE * (now - attached_at).as_secs_f64();
+            let plausible_length = GUARANTEED_RATE * (now - attached_at).as_secs_f64();
             (self.drained.min(length)).saturating_sub(plausible_length as u64)
         });
         self.earned_length = self.drained - unearned_length;
     }
 
     fn update_mean_rate(&mut self, new_bytes: u64, elapsed: Duration) {
-        if self.drained < MIN_CONTENT_LENGTH {
+        // The age counts from the first full record, because a head can precede its content by seconds.
+        if self.drained < splitkey_record::MAX_PLAINTEXT_LENGTH as u64 {
             return;
         }
         if self.age >= BUFFER_FILL_TIME && !elapsed.is_zero() {

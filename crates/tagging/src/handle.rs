@@ -23,10 +23,10 @@ use splitkey_store::{BlobPin, BlobRef};
 use super::{
     CHUNK_SIZE, Capacity, Commitment, ContentError, DescriptorTable, DescriptorUse, ReservePermit,
     ResponseSummary, Tagging,
-    load_queue::LoadQueue,
     mailbox::{Mailbox, Message, StreamEvent},
+    read_queue::ReadQueue,
     stream::{Context, Fragment, Output, SequenceSource, Stream},
-    task::{LoadTask, Requester},
+    task::{ReadTask, Requester},
 };
 
 /// One call of [`TagHandle::run`] takes no more fragments once it has this many bytes: about 0.2 ms.
@@ -101,7 +101,7 @@ struct Link {
 pub struct TagHandle {
     tagging: Tagging,
     mailbox: Arc<Mailbox>,
-    load_queue: LoadQueue,
+    read_queue: ReadQueue,
     links: SlotMap<LinkId, Link>,
     /// The links with ready streams, which take turns so that no edge can delay the others.
     ready_links: VecDeque<LinkId>,
@@ -118,7 +118,7 @@ impl TagHandle {
         Self {
             tagging,
             mailbox: Arc::new(Mailbox::new(waker)),
-            load_queue: LoadQueue::default(),
+            read_queue: ReadQueue::default(),
             links: SlotMap::with_key(),
             ready_links: VecDeque::new(),
             needs_messages: false,
@@ -363,7 +363,7 @@ impl TagHandle {
         );
         let content = self.tagging.shared.cache.get_content(pin.blob(), offset);
         if content.is_none() {
-            self.tagging.shared.submit_load(LoadTask {
+            self.tagging.shared.submit_read(ReadTask {
                 pin: pin.clone(),
                 offset,
                 mailbox: Arc::clone(&self.mailbox),
@@ -400,7 +400,7 @@ impl TagHandle {
                 .into_iter()
                 .for_each(|token| sink.on_idle(token));
         }
-        self.load_queue.submit_tasks(&self.tagging.shared);
+        self.read_queue.submit_tasks(&self.tagging.shared);
         if tagged_length > 0 {
             TAGGED_BYTES.inc_by(tagged_length);
         }
@@ -459,7 +459,7 @@ impl TagHandle {
             let context = Context {
                 shared: &self.tagging.shared,
                 mailbox: &self.mailbox,
-                load_queue: &self.load_queue,
+                read_queue: &self.read_queue,
                 link_index: link.scheduler_index,
                 now,
             };

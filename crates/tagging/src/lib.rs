@@ -13,8 +13,8 @@ mod demand;
 mod descriptor;
 mod executor;
 mod handle;
-mod load_queue;
 mod mailbox;
+mod read_queue;
 mod scheduler;
 mod stream;
 mod task;
@@ -43,7 +43,7 @@ use self::{
     commitment::CapacityMeter,
     executor::BulkExecutor,
     scheduler::{PerQueue, Queue, Scheduler},
-    task::{BulkTask, LoadTask},
+    task::{BulkTask, ReadTask},
 };
 pub use cache::ChunkCache;
 pub use commitment::{Capacity, Commitment, LONG_DOWNLOAD_LENGTH};
@@ -57,6 +57,9 @@ pub use splitkey_store::ReadError as ContentError;
 
 /// The longest blob range that a worker tags itself, without waiting for the scheduler.
 pub const INLINE_LIMIT: u64 = 2 << 20;
+
+/// In bytes per second (100 Mbit/s). Faster downloads slow down to it before any is refused.
+const GUARANTEED_RATE: f64 = 12.5e6;
 
 /// The unit of caching and of shared tagging: 16 records at an aligned blob offset.
 const CHUNK_SIZE: u64 = splitkey_record::CHUNK_LENGTH as u64;
@@ -119,8 +122,8 @@ struct TaggingState {
     capacity_meter: Mutex<CapacityMeter>,
     bulk_task_ready: PerQueue<Condvar>,
     /// `None` ends one loader thread.
-    load_sender: Sender<Option<LoadTask>>,
-    load_receiver: Receiver<Option<LoadTask>>,
+    read_sender: Sender<Option<ReadTask>>,
+    read_receiver: Receiver<Option<ReadTask>>,
     is_stopped: AtomicBool,
 }
 
@@ -133,7 +136,7 @@ impl Tagging {
     }
 
     fn create(config: &TaggingConfig, store: BlobStore, has_inline_loads: bool) -> Self {
-        let (load_sender, load_receiver) = crossbeam_channel::unbounded();
+        let (read_sender, read_receiver) = crossbeam_channel::unbounded();
         let shared = Arc::new(TaggingState {
             descriptors: DescriptorTable::new(store.clone()),
             cache: ChunkCache::new(store, config.memory_cache_size.as_u64()),
@@ -142,8 +145,8 @@ impl Tagging {
             scheduler: Mutex::default(),
             capacity_meter: Mutex::new(CapacityMeter::new(1)),
             bulk_task_ready: PerQueue::default(),
-            load_sender,
-            load_receiver,
+            read_sender,
+            read_receiver,
             is_stopped: AtomicBool::new(false),
         });
         Self {
@@ -201,8 +204,8 @@ impl Tagging {
     /// Runs at most one load and one task of each queue on the calling thread. Returns false if there was none.
     pub fn run_background_work(&self, now: Instant) -> bool {
         let cache = &self.shared.cache;
-        let load_task = self.shared.load_receiver.try_recv().ok().flatten();
-        let mut had_work = load_task.map(|task| task.execute(cache)).is_some();
+        let read_task = self.shared.read_receiver.try_recv().ok().flatten();
+        let mut had_work = read_task.map(|task| task.execute(cache)).is_some();
         let mut executor = BulkExecutor::default();
         for queue in Queue::ALL {
             let task = self
@@ -254,9 +257,9 @@ impl TaggingState {
         task
     }
 
-    fn submit_load(&self, task: LoadTask) {
+    fn submit_read(&self, task: ReadTask) {
         // This holds a receiver too, so the channel is connected.
-        let _ = self.load_sender.send(Some(task));
+        let _ = self.read_sender.send(Some(task));
     }
 
     fn run_bulk_thread(&self, queue: Queue) {
@@ -295,7 +298,7 @@ impl TaggingState {
     }
 
     fn run_loader_thread(&self) {
-        while let Ok(Some(task)) = self.load_receiver.recv() {
+        while let Ok(Some(task)) = self.read_receiver.recv() {
             task.execute(&self.cache);
         }
     }
@@ -310,7 +313,7 @@ impl Drop for StopGuard {
             task_ready.notify_all();
         }
         for _ in 0..LOADER_THREAD_COUNT {
-            let _ = self.0.load_sender.send(None);
+            let _ = self.0.read_sender.send(None);
         }
     }
 }

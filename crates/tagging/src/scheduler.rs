@@ -37,7 +37,7 @@ use splitkey_record::{Reservation, count_records};
 use splitkey_store::BlobRef;
 
 use super::{
-    CHUNK_SIZE,
+    CHUNK_SIZE, GUARANTEED_RATE,
     demand::Demand,
     mailbox::Recipient,
     task::{BulkTask, TaskMember},
@@ -61,10 +61,8 @@ const FAIRNESS_TOLERANCE: u64 = 4 << 30;
 /// sweeps. Without the latter, an edge whose downloads get its whole share by following others
 /// would never run a sweep, and those that no sweep passes would starve.
 const FAIR_TURN_FACTOR: u64 = 3;
-/// A sweep's virtual finish time is its deadline plus the duration of its refill at this rate in
-/// bytes per second (100 Mbit/s). Faster downloads slow down to it before any is refused.
-const GUARANTEED_RATE: f64 = 12.5e6;
-/// Bounds the duration above, which is how long slower downloads can delay a fast one.
+/// A sweep's virtual finish time is its deadline plus the duration of its refill at
+/// [`GUARANTEED_RATE`], up to this. It is how long slower downloads can delay a fast one.
 const MAX_REFILL_DURATION: Duration = Duration::from_secs(5);
 /// A sweep that is this far past its virtual finish time tags only what is due. It must exceed
 /// admission's limit for `Queue::BulkTags`, or a saturated origin would keep admitting downloads.

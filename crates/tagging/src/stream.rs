@@ -18,10 +18,10 @@ use super::{
     CHUNK_SIZE, Commitment, INLINE_LIMIT, StreamId, TagSink, TaggingState,
     demand::{Demand, DrainMeter, ReservePermit},
     descriptor::{CLOSE_NOTIFY, Descriptor, Part, ResponseSummary, count_all_records},
-    load_queue::LoadQueue,
     mailbox::{Mailbox, Recipient, TaggedRange},
+    read_queue::ReadQueue,
     scheduler::Download,
-    task::{LoadTask, Requester},
+    task::{ReadTask, Requester},
 };
 
 /// With this many undrained blob ranges, a stream waits for a credit before it starts another.
@@ -83,7 +83,7 @@ pub(super) struct Fragment {
 pub(super) struct Context<'a> {
     pub shared: &'a TaggingState,
     pub mailbox: &'a Arc<Mailbox>,
-    pub load_queue: &'a LoadQueue,
+    pub read_queue: &'a ReadQueue,
     pub link_index: usize,
     pub now: Instant,
 }
@@ -305,7 +305,7 @@ impl Stream {
                     .take()
                     .or_else(|| context.shared.try_get_content(blob, offset));
                 let Some(mut plaintext) = content else {
-                    context.load_queue.push_task(LoadTask {
+                    context.read_queue.push_task(ReadTask {
                         pin: pin.clone(),
                         offset,
                         mailbox: Arc::clone(context.mailbox),

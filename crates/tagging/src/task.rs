@@ -9,8 +9,8 @@ use super::{
     StreamId,
     cache::ChunkCache,
     commitment::get_cost,
-    load_queue::LoadPermit,
     mailbox::{Mailbox, Message, Recipient, StreamEvent},
+    read_queue::ReadPermit,
 };
 
 /// Tags a few whole chunks of one blob for several connections, whose streams pin the blob.
@@ -30,12 +30,12 @@ pub(super) struct TaskMember {
 }
 
 /// Loads the chunk that a worker did not find in the cache.
-pub(super) struct LoadTask {
+pub(super) struct ReadTask {
     pub pin: BlobPin,
     pub offset: u64,
     pub mailbox: Arc<Mailbox>,
     pub requester: Requester,
-    pub permit: Option<LoadPermit>,
+    pub permit: Option<ReadPermit>,
 }
 
 pub(super) enum Requester {
@@ -43,7 +43,7 @@ pub(super) enum Requester {
     Passthrough { token: u64 },
 }
 
-impl LoadTask {
+impl ReadTask {
     /// The content travels in the message, so that an eviction cannot cause another load.
     pub fn execute(self, cache: &ChunkCache) {
         let offset = self.offset;

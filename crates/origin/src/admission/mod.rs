@@ -24,6 +24,7 @@ use std::{
 use parking_lot::Mutex;
 use splitkey_admin_api::report::EdgeStatistics;
 
+pub use self::config::AdmissionConfig;
 use self::{
     budget::{Budget, Usage},
     edge::EdgeAccount,
@@ -33,13 +34,13 @@ use self::{
 pub(crate) use self::{
     client::{ClientPrefix, ClientShare, ConnectionPermit, Reservation},
     controller::{Controller, Queue, Stage, Work},
-    edge::{EdgeIndex, MAX_LINKS_PER_EDGE},
+    edge::{EdgeIndex, EdgeShare, MAX_LINKS_PER_EDGE},
     fairness::count_items_ahead,
     outage_reserve::OutageReservePermit,
     passthrough::BodyPermit,
-    tag_demand::LinkCommitment,
+    tag_demand::{LinkCommitment, TagDemand},
+    uplink::MIN_GRANT_LENGTH,
 };
-pub use self::{config::AdmissionConfig, edge::EdgeShare, tag_demand::TagDemand};
 use crate::metrics::{SentKind, count_sent_bytes};
 
 /// The capacity of [`Resource::UnreadResponses`]: this part of `connection_memory`, or the minimum.

@@ -32,7 +32,7 @@ const BODY_BURST_FRACTION: f64 = 0.008;
 
 /// The shortest part of a longer write that is granted. Each write pays for a TLS record, so links
 /// that took the tokens as they accrued would spend them all on overhead.
-const MIN_GRANT_LENGTH: f64 = 1024.0;
+pub(crate) const MIN_GRANT_LENGTH: f64 = 1024.0;
 
 /// Each edge may send one short write of refusals with priority in this interval.
 const URGENT_WRITE_INTERVAL: Duration = Duration::from_millis(2);

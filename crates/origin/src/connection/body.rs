@@ -13,10 +13,9 @@ use super::{
     established::Phase,
     transport::{Alert, Transport},
 };
-use crate::admission::BodyPermit;
+use crate::admission::{BodyPermit, MIN_GRANT_LENGTH};
 
 /// Under a low uplink cap, a slice is as short as a piece of fill.
-const MIN_SLICE_LENGTH: u64 = 1024;
 const MAX_SLICE_LENGTH: u64 = 64 * 1024;
 
 /// The undrained bytes that an edge may have to buffer. The window grows with the client's progress.
@@ -140,7 +139,7 @@ impl Established {
         let allowance =
             (body.permit.as_mut()).map_or(u64::MAX, |permit| permit.get_allowance(context.now));
         let slice_length = (context.peer.share.get_max_fill_length() as u64)
-            .clamp(MIN_SLICE_LENGTH, MAX_SLICE_LENGTH);
+            .clamp(MIN_GRANT_LENGTH as u64, MAX_SLICE_LENGTH);
         let mut length = 0;
         if allowance == 0 {
             body.is_waiting_for_budget = true;

@@ -19,18 +19,12 @@ use super::{
     established::Phase,
     push::{MAX_HOLDER_FRAME_COUNT, add_pipelined_lookups},
     transport::Alert,
-    unread::{HEAD_COST, estimate_cost},
+    unread::{HEAD_COST, SMALL_LISTING_LENGTH, estimate_cost},
 };
 use crate::admission::{BodyPermit, Queue, Refusal, Stage, Work};
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;
-
-/// A listing up to this length is not charged to the passthrough budget.
-const SMALL_LISTING_LENGTH: u64 = 16 * 1024;
-
-/// About what one call of `measure_slice` renders.
-const MEASURED_SLICE_LENGTH: u64 = 60 * 1024;
 
 /// Unless its response has started, a request stays in the input.
 enum StartResult {
@@ -196,8 +190,8 @@ impl Established {
         listing.measure_slice();
         if !listing.is_measured() {
             self.client
-                .charge_rendering(MEASURED_SLICE_LENGTH, context.now)?;
-        } else if listing.get_length() > MEASURED_SLICE_LENGTH {
+                .charge_rendering(ListingBody::SLICE_LENGTH as u64, context.now)?;
+        } else if listing.get_length() > ListingBody::SLICE_LENGTH as u64 {
             lengths.insert(key, listing.get_length());
         }
         Ok(())

@@ -5,12 +5,12 @@ use std::{collections::HashSet, sync::Arc};
 use aws_lc_rs::digest;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use parking_lot::Mutex;
+use splitkey_record::CHUNK_LENGTH;
 use splitkey_store::{BlobRef, BlobStore, ReadError};
 use tokio::sync::mpsc;
 
 const MAX_COMPUTATION_COUNT: usize = 4;
 const MAX_HASH_COUNT: usize = 100_000;
-const READ_LENGTH: usize = 1 << 20;
 
 struct Hashes {
     completed: quick_cache::sync::Cache<BlobRef, String>,
@@ -66,9 +66,9 @@ impl Sha256Cache {
 
 fn compute_hash(blob: BlobRef, store: &BlobStore) -> Result<String, ReadError> {
     let mut context = digest::Context::new(&digest::SHA256);
-    let mut buffer = vec![0; READ_LENGTH];
-    for offset in (0..blob.size).step_by(READ_LENGTH) {
-        buffer.truncate((blob.size - offset).min(READ_LENGTH as u64) as usize);
+    let mut buffer = vec![0; CHUNK_LENGTH];
+    for offset in (0..blob.size).step_by(CHUNK_LENGTH) {
+        buffer.truncate((blob.size - offset).min(CHUNK_LENGTH as u64) as usize);
         store.read_verified(blob, offset, &mut buffer)?;
         context.update(&buffer);
     }

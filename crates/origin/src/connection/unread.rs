@@ -12,7 +12,7 @@ pub(super) const HEAD_COST: u64 = 512;
 /// The queue entries, the pin and the tag of one part of a body, or its entry in a manifest.
 const PART_COST: u64 = 192;
 /// A longer listing is sent in slices, within a window and the passthrough budget.
-const MAX_LISTING_COST: u64 = 16 << 10;
+pub(super) const SMALL_LISTING_LENGTH: u64 = 16 << 10;
 
 /// A client may leave one byte unread for each this many that it has read, before its responses
 /// count as [`Resource::UnreadResponses`] too. Credits lag by up to a second.
@@ -41,7 +41,7 @@ pub(super) fn estimate_cost(body: &Body) -> u64 {
     HEAD_COST
         + match body {
             Body::Blob(_, parts) => parts.iter().map(get_part_cost).sum(),
-            body => body.get_length().min(MAX_LISTING_COST),
+            body => body.get_length().min(SMALL_LISTING_LENGTH),
         }
 }
 

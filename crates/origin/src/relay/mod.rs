@@ -25,12 +25,12 @@ use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
 use tokio::sync::oneshot;
 
+pub(crate) use self::load::LoadConfig;
 use self::worker::{Command, Worker};
 pub use self::{
     engine::{Engine, LinkIndex},
     epoch::{BarrierBatch, FinishedBarrier, InputClock, InputEpoch, PendingBarrier},
     link::LinkError,
-    load::LoadConfig,
     lookup::{LookupBatch, LookupResults},
 };
 pub use crate::connection::Sha256Cache;
@@ -39,6 +39,9 @@ use crate::{
     admission::{Admission, MAX_LINKS_PER_EDGE},
     evidence::Evidence,
 };
+
+/// The time in which the edges learn of a drain, and the requests that they have sent get an answer.
+pub(crate) const DRAIN_NOTICE_PERIOD: Duration = Duration::from_secs(2);
 
 /// What every worker uses.
 #[derive(Clone)]
@@ -57,7 +60,7 @@ pub struct Dependencies {
 
 /// The handle of the workers, which end when its last clone is dropped.
 #[derive(Clone)]
-pub struct Relay(Arc<Workers>);
+pub(crate) struct Relay(Arc<Workers>);
 
 struct Workers {
     mailboxes: Vec<(mpsc::Sender<Command>, Waker)>,
@@ -66,7 +69,7 @@ struct Workers {
 }
 
 /// Starts `worker_count` threads. Must be called on a tokio runtime.
-pub fn start(
+pub(crate) fn start(
     dependencies: Dependencies,
     catalog: Catalog,
     worker_count: usize,

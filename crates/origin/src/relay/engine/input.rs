@@ -1,10 +1,6 @@
 //! Dispatches an edge's frames, and admits the connections that they open or attach.
 
-use std::{
-    mem,
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::{mem, net::SocketAddr, time::Instant};
 
 use slotmap::Key;
 use splitkey_link::frame::{
@@ -17,12 +13,8 @@ use crate::{
     admission::Work,
     connection::{Connection, Ending},
     metrics::{METRICS, SentKind},
-    relay::{epoch::InputEpoch, link::LinkError},
+    relay::{DRAIN_NOTICE_PERIOD, epoch::InputEpoch, link::LinkError},
 };
-
-/// A drain admits connections for this long, until the edges know of it. An edge that has no other
-/// origin would go on sending them, and the drain would never end.
-const DRAIN_ADMISSION_PERIOD: Duration = Duration::from_secs(2);
 
 impl Engine {
     /// Whether the link may be read. It may not while its edge leaves a large backlog unread.
@@ -114,8 +106,9 @@ impl Engine {
     ) -> Result<(), LinkError> {
         let link = &mut self.links[index];
         link.register_id(id)?;
+        // An edge that has no other origin would go on opening connections, and the drain would never end.
         if self.environment.is_draining
-            && now >= *(self.last_admission_time).get_or_insert(now + DRAIN_ADMISSION_PERIOD)
+            && now >= *(self.last_admission_time).get_or_insert(now + DRAIN_NOTICE_PERIOD)
         {
             link.peer.output.push_refusal(id);
             return Ok(());

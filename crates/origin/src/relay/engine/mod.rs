@@ -195,7 +195,7 @@ impl Engine {
         METRICS.open_links.dec();
     }
 
-    pub fn get_edge_name(&self, index: LinkIndex) -> &str {
+    pub(crate) fn get_edge_name(&self, index: LinkIndex) -> &str {
         &self.links[index].peer.identity.name
     }
 
@@ -319,14 +319,14 @@ impl Engine {
     }
 
     /// Tells the edges whether this origin can answer requests.
-    pub fn set_has_quorum(&mut self, has_quorum: bool) {
+    pub(crate) fn set_has_quorum(&mut self, has_quorum: bool) {
         if mem::replace(&mut self.has_quorum, has_quorum) != has_quorum {
             self.broadcast_status();
         }
     }
 
     /// Sets what edges are told with the next answer on each link.
-    pub fn set_load(&mut self, load: OriginLoad) {
+    pub(crate) fn set_load(&mut self, load: OriginLoad) {
         self.load = load;
     }
 
@@ -350,7 +350,7 @@ impl Engine {
     }
 
     /// Starts a drain, and has the edges open new links, which another process will accept.
-    pub fn announce_successor(&mut self) {
+    pub(crate) fn announce_successor(&mut self) {
         for (_, link) in &mut self.links {
             let frame = OriginFrame::Pong(SUCCESSOR_PONG);
             link.peer.output.push(SentKind::Control, LINK_ID, frame);
@@ -581,7 +581,7 @@ impl Engine {
     }
 
     /// Whether [`Self::run`] or [`Self::take_barrier_batch`] has work that needs no outside event.
-    pub fn has_ready_work(&self) -> bool {
+    pub(crate) fn has_ready_work(&self) -> bool {
         self.scheduler.has_runnable_link() || !self.next_batch.is_empty()
     }
 }

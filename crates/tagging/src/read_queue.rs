@@ -4,22 +4,22 @@ use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
-use super::{TaggingState, task::LoadTask};
+use super::{TaggingState, task::ReadTask};
 
 /// 16 MiB. Loaders that run further ahead of the handle only move chunks out of the CPU's cache.
 const MAX_CHUNK_COUNT: usize = 64;
 
 /// Counts one chunk against [`MAX_CHUNK_COUNT`] until it is dropped.
-pub(super) struct LoadPermit {
+pub(super) struct ReadPermit {
     _reference: Arc<()>,
 }
 
-impl LoadPermit {
+impl ReadPermit {
     /// Returns `content` as bytes that hold this permit.
     pub fn attach_to(self, content: Bytes) -> Bytes {
         struct Owner {
             content: Bytes,
-            _permit: LoadPermit,
+            _permit: ReadPermit,
         }
         impl AsRef<[u8]> for Owner {
             fn as_ref(&self) -> &[u8] {
@@ -34,13 +34,13 @@ impl LoadPermit {
 }
 
 #[derive(Default)]
-pub(super) struct LoadQueue {
-    tasks: RefCell<VecDeque<LoadTask>>,
+pub(super) struct ReadQueue {
+    tasks: RefCell<VecDeque<ReadTask>>,
     permits: Arc<()>,
 }
 
-impl LoadQueue {
-    pub fn push_task(&self, task: LoadTask) {
+impl ReadQueue {
+    pub fn push_task(&self, task: ReadTask) {
         self.tasks.borrow_mut().push_back(task);
     }
 
@@ -49,10 +49,10 @@ impl LoadQueue {
         while Arc::strong_count(&self.permits) <= MAX_CHUNK_COUNT
             && let Some(mut task) = self.tasks.get_mut().pop_front()
         {
-            task.permit = Some(LoadPermit {
+            task.permit = Some(ReadPermit {
                 _reference: Arc::clone(&self.permits),
             });
-            shared.submit_load(task);
+            shared.submit_read(task);
         }
     }
 }
