@@ -2,7 +2,7 @@
 
 mod real_clients;
 
-use std::{fs, process::Command};
+use std::{fs, ops::Range, process::Command};
 
 use anyhow::{Context, Result};
 use splitkey_harness::{
@@ -83,8 +83,28 @@ fn has_blob(origin: &Node, blob: BlobRef) -> bool {
     files.any(|file| file.file_name().to_string_lossy().contains(&hash[8..]))
 }
 
+fn generate_image_range(range: Range<u64>) -> Vec<u8> {
+    Content::new("/image", 1).generate_bytes(range.start, (range.end - range.start) as usize)
+}
+
 fn get_image_blob() -> BlobRef {
-    BlobRef::from_content(&Content::new("/image", 1).generate_bytes(0, IMAGE_SIZE as usize))
+    BlobRef::from_content(&generate_image_range(0..IMAGE_SIZE))
+}
+
+fn create_multipart_body(ranges: [Range<u64>; 3]) -> Vec<u8> {
+    let (boundary, mut body) = (hex::encode(&get_image_blob().hash.0[..16]), Vec::new());
+    for range in ranges {
+        let head = format!(
+            "\r\n--{boundary}\r\nContent-Type: application/octet-stream\r\n\
+             Content-Range: bytes {}-{}/{IMAGE_SIZE}\r\n\r\n",
+            range.start,
+            range.end - 1
+        );
+        body.extend(head.bytes());
+        body.extend(generate_image_range(range));
+    }
+    body.extend(format!("\r\n--{boundary}--\r\n").bytes());
+    body
 }
 
 #[test]
@@ -96,17 +116,29 @@ fn short_and_multipart_ranges_of_an_image_survive_a_crash_of_each_origin_in_turn
         OFFSET + MIB,
         OFFSET + 5 * MIB
     );
-    let (mut cases, mut downloads) = (Vec::new(), Vec::new());
-    for (mode, range) in [
-        (Mode::Sha1, format!("bytes={OFFSET}-")),
-        (Mode::Sha256, multipart_range),
-    ] {
-        let headers = [("Range", &*range)];
-        let expected_body = cluster.connect(0, mode)?.get("/image", &headers)?.body;
-        cases.push((mode, range, expected_body));
+    let multipart_body = create_multipart_body([
+        5..OFFSET + 1,
+        OFFSET + MIB..OFFSET + 5 * MIB + 1,
+        IMAGE_SIZE - 70_000..IMAGE_SIZE,
+    ]);
+    let cases = [
+        (
+            Mode::Sha1,
+            format!("bytes={OFFSET}-"),
+            generate_image_range(OFFSET..IMAGE_SIZE),
+        ),
+        (Mode::Sha256, multipart_range, multipart_body),
+    ];
+    for (mode, range, expected_body) in &cases {
+        let response = cluster
+            .connect(0, *mode)?
+            .get("/image", &[("Range", range)])?;
+        assert_eq!(response.status, 206);
+        assert!(response.body == *expected_body);
     }
     // Those downloads may have had descriptors too.
     wait_for_descriptors(&cluster.origins, 0)?;
+    let mut downloads = Vec::new();
     for (mode, range, expected_body) in cases {
         let headers = [("Range", &*range)];
         let mut client = cluster.connect(0, mode)?;
