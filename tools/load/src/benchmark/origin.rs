@@ -230,7 +230,7 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
         ("load", read_history(&directory.join("load"))?),
         ("probe", read_history(&directory.join("probe"))?),
     ];
-    // A download's time counts from its scheduled arrival, so it would measure the generator's queue.
+    // A download's time counts from its scheduled arrival.
     let [load_end, probe_end] = (histories.each_ref()).map(|(_, entries)| {
         entries
             .iter()
@@ -239,11 +239,13 @@ fn offer_load(cluster: &Cluster, name: &str, capacity: f64, arguments: &str) -> 
             .unwrap_or(0)
     });
     let lag = Duration::from_micros(load_end.saturating_sub(probe_end));
-    ensure!(
-        lag < options.duration / 4,
-        "the generator fell {lag:.1?} behind its schedule of {} downloads/s; give it more CPUs",
-        options.rate
-    );
+    if lag > Duration::from_secs(1) {
+        println!(
+            "WARNING: the generator fell {lag:.1?} behind its schedule of {} downloads/s, so it offered \
+             less, and the download times below are its own queue. Give it more CPUs.",
+            options.rate
+        );
+    }
     let byte_capacity = capacity * options.corpus.get_file(FileKind::Package, 0).size as f64;
     let percent_by_second: Vec<_> = (report.timeline.values())
         .map(|totals| (totals.verified_bytes as f64 / byte_capacity * 100.0) as u64)
