@@ -58,7 +58,7 @@ Not covered there: backup and restore, lost or full disks, `recover`, membership
 |---|---|---|
 | `date_of_an_index_file_does_not_validate_the_listing_that_replaces_it` | Requires a later date, not just another | Stricter. Equal dates have a unit test |
 | `a_5_gib_image_has_exact_lengths_offsets_and_bytes` | Reconnects for each response | As strict: the close is documented |
-| `fast_client_has_every_queued_response_filled_while_the_first_one_waits` | Nine medium files replace a mix with large ones | Weaker: it no longer covers responses behind a large one |
+| `fast_client_has_every_queued_response_filled_while_the_first_one_waits` | Nine medium files replace a mix with large ones | Weaker: it no longer covers responses behind a large one. A [second test](pipelines.md#removing-the-4-s-and-the-early-tags) now does |
 | `busy_archive_expires_only_its_own_generations_and_is_never_locked_out` | Replaces a test that expected a lockout | Stricter: the other archive's rollback is checked after generations did expire |
 | `recovered_origins_are_not_ready_while_a_blob_has_one_copy` | A file size limit replaces `min_free_space`, which is capped at a tenth of the disk and stopped no copy | The check's own change. The test had passed by timing |
 | Random trees, and the fixtures of earlier releases | A listing's `<head>` may change without a new date. Any change of a body now needs a new `ETag` | The check's own change |

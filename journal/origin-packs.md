@@ -41,3 +41,9 @@ Blobs never move, so there is no compaction, no migration of existing files, and
 
 Disk reads per cold request fell from 1.66 to 1.05, but that is the gain of [pushes](push.md): this run left inodes cached.
 With inodes dropped too, 200,000 files took 0.997 reads per request on an idle Zen 3 machine.
+
+## A pack whose table stays unreadable
+
+Such a pack is kept, because the error may be transient and it may hold a last copy. But nothing knew its content, so a takedown never reached it.
+Deleting it at any takedown would bring the loss of data back. An audit now deletes it when the origin has another copy of every retained and reserved blob,
+by a state that was read after the pack failed. While a blob is lost on all origins, the pack stays and each audit logs its name.

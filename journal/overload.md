@@ -161,3 +161,18 @@ patch, and 21.1 s in the last row. The simulation assumed one scheduler that see
 the cap. The likely reasons for the difference: each origin sees about two of the seven downloads, which is little more than the
 minimum weight, and it can only reorder the few segments that read-ahead has requested. The last row still misses 90%, and gives
 up equal shares for edges.
+
+## A median of 26 s in `handshake-overload`
+
+A run on 8 CPUs reported this median, and a regression was suspected. `splitkey-load bench-origin handshake-overload`, alternating release builds with LTO:
+
+| CPUs | Build | Median download | Goodput | Median refusal: generator; probe |
+|---|---|---|---|---|
+| 8 | 8e5b3ee | 15.5, 26.2 s | 171, 146% | 631, 958 ms; 6, 24 ms |
+| 8 | 641a6ea | 27.5, 21.2 s | 124, 144% | 934, 885 ms; 6, 5 ms |
+| 16 | 8e5b3ee | 6.2, 6.6, 6.9 s | 83, 99, 87% | 418-459 ms; 2 ms |
+| 16 | 641a6ea | 4.3, 1.9, 4.8 s | 103, 107, 93% | 303-422 ms; 1-2 ms |
+
+It is no regression, and no time in a server. The generator cannot start 20,000 to 33,000 handshakes a second on these CPUs, so its 17 s of arrivals took
+20 s to over 50 s, and a download's time counts from its scheduled arrival. The probe, which has a thread of its own, is refused in milliseconds. On 8 CPUs
+the closed loop did not saturate the origin either, hence a goodput above 100%. The benchmark now warns when its generator falls behind.

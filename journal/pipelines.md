@@ -52,6 +52,9 @@ The early tags and the second estimator are in experiments/pipelines. The warm f
 so the window is twice the remaining estimator's 1.5 s. In three more rounds that gave 3.89 s (3.86-3.96) warm against
 3.95 (3.90-4.00), and 7.63 (7.50-12.0) cold against 7.22 (7.14-10.5); the cold path differed between those builds too.
 
+Without early tags, the responses behind one of over 2 MiB reach the edge with that one's first credits, not while its first fill waits. In the
+simulation of the original mix of five files, the four later fills have started after 0 to 0.9 MB of the first 6 MB (8 seeds).
+
 ## Congestion control
 
 All first figures were from hosts with BBR, but most distributions default to CUBIC. The emulator's namespaces may only choose Reno, which shares the two behaviours that matter. Seconds, 3 origins in eu, one run each on a busy machine:

@@ -151,3 +151,11 @@ If no running incarnation could win an election, the origin with the most up-to-
 It then *fences* each origin, which stops its incarnation, stores a higher *epoch* and reports its final log. If the coordinator's log is
 still the best, it appends a membership of the new incarnations, and an election follows. Terms of epoch N start at N × 10⁹. Origins
 serve at once, and are ready after the same check of the blobs. Bootstrap and `recover` use the same steps.
+
+## Over 100,000 blobs lost on every origin
+
+The blob check disregards a blob that every origin reports as missing, but a report lists at most 100,000. With more lost everywhere, no report had a list,
+so `/ready` stayed 503 after a recovery and no voter could change. A test with 101,000 files showed it.
+
+Without the limit, an empty origin of a full mirror would examine and send 5 million names at each check during its catch-up. So only when every
+report is too long does the check go through the blobs in 64 parts, on a new route, and it stops at the first part that fails.

@@ -72,3 +72,11 @@ without limits, while the listener refuses an edge any path that it does not kno
 Each log statement has one rate limit, instead of a check wherever a peer can cause a message. rustls's own log is off,
 because it prints what the client sent. A limit on metrics connections alone would let idle ones lock the scraper out, so the
 oldest connection of the busiest address is closed instead.
+
+## Responses of many ranges
+
+A response was charged until it had drained, but its connection kept the capacity of its queues. After one response of 512 ranges, each of 1,000 idle
+connections held 231 kB at the origin, for a charge of 32 KiB. The queues now shrink to twice their length when they are under a quarter full, at
+the edge too, and the same connections hold 10 kB. Raising the charge for a part would have left idle connections uncharged.
+
+An attach copies its descriptor's parts into a stream, and was charged only as a connection. It now pays for the parts as the home does.
