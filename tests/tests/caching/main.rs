@@ -199,3 +199,54 @@ fn edges_next_to_the_origin_fill_for_distant_ones_until_they_die() -> Result<()>
     assert!(copy_count < 2.3, "{copy_count}");
     Ok(())
 }
+
+#[test]
+fn each_site_fills_from_its_own_origins_what_no_other_site_has() -> Result<()> {
+    let mut options = ClusterOptions::new(4, 2)
+        .with_regions(2)
+        .with_edge_setting("fill.hedge_delay=10m")
+        .with_edge_setting("fill.nearest_site_limit=1MiB");
+    options.origin_regions = Some(2);
+    let cluster = Cluster::start_with(options)?;
+    let paths = cluster.delay_paths_to_origins(&cluster.edges, Duration::from_millis(150))?;
+    let read_region =
+        |index: usize| cluster.origins[index].read_config().unwrap()["region"].clone();
+    for (index, path) in paths.iter().enumerate() {
+        if (read_region(index % 4) == read_region(0)) == (index < 4) {
+            path.set_delay(Duration::ZERO);
+        }
+    }
+    let read_metric = |index: usize, name| cluster.edges[index].read_metrics().unwrap().sum(name);
+    wait_until("each edge knows the gateways of both sites", || {
+        (0..2).all(|index| read_metric(index, "splitkey_edge_fill_gateways") == 2.0)
+    })?;
+    for (version, edge_indexes, expected_copy_counts) in [(1, [0, 1], [1, 0]), (2, [1, 0], [1, 1])]
+    {
+        cluster.publish_seeded_file(IMAGE_PATH, version, IMAGE_SIZE)?;
+        for edge_index in edge_indexes {
+            let body = cluster.get(edge_index, IMAGE_PATH)?.body;
+            assert_eq!(identify_version(IMAGE_PATH, 0, &body)?, version);
+        }
+        let origin_bytes = r#"splitkey_edge_fill_received_bytes_total{source="origin"}"#;
+        assert_eq!(
+            [0, 1].map(|index| read_metric(index, origin_bytes) as u64),
+            expected_copy_counts.map(|count| count * IMAGE_SIZE)
+        );
+    }
+    Ok(())
+}
+
+/// Their peers take over their segments, and they later serve requests that are no longer awaited.
+#[test]
+fn owners_that_were_bypassed_for_lack_of_cpu_take_no_second_copy() -> Result<()> {
+    let cluster = Cluster::start_with(ClusterOptions::new(3, 6).with_regions(2))?;
+    cluster.publish_seeded_file(IMAGE_PATH, 1, IMAGE_SIZE)?;
+    let starved_edges = [1, 2, 3, 4].map(|index| &cluster.edges[index]);
+    starved_edges.into_iter().for_each(Node::pause);
+    download_image(&cluster, 0)?;
+    starved_edges.into_iter().for_each(Node::resume);
+    (1..6).try_for_each(|edge_index| download_image(&cluster, edge_index))?;
+    let copy_count = count_origin_copies(&cluster)?;
+    assert!(copy_count <= 1.15, "{copy_count}");
+    Ok(())
+}

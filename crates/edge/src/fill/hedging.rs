@@ -315,10 +315,15 @@ impl Hedging {
                 },
             };
         };
-        let was_deferred =
-            (self.attempts.last()).filter(|last| last.state == AttemptState::Deferred);
-        let is_repetition = was_deferred.is_some() && self.list_open_attempts().next().is_some();
-        if let Some(distance) = awaited_distance.or(is_repetition.then_some(Distance::Origin)) {
+        let awaited_distance = match self.attempts.last().map(|last| last.state) {
+            // The wait before the redirected request is not repeated.
+            Some(AttemptState::Redirected) => None,
+            Some(AttemptState::Deferred) if self.list_open_attempts().next().is_some() => {
+                awaited_distance.or(Some(Distance::Origin))
+            }
+            _ => awaited_distance,
+        };
+        if let Some(distance) = awaited_distance {
             let timer_lag = timer_at.map_or(Duration::ZERO, |time| now - (time + TIMER_RESOLUTION));
             if timer_lag * WAKE_UPS_PER_ROUND_TRIP > MAX_TIMEOUT {
                 health.starved_at = Some(now);
@@ -358,16 +363,19 @@ impl Hedging {
             + u32::from(next_node.distance == Distance::Origin)
             + 2 * u32::from(has_begun && wait_start.is_none());
         let wait = (round_trip.get_timeout() * (1 << level)).min(MAX_WAIT);
-        // A peer chooses the order of its chunks, so only the awaited one is progress.
-        let progress_at = match (self.attempts.last(), wait_start) {
-            // Any peer can claim to be a holder, so it gets one timeout for the whole blob.
-            (Some(last), Some(_)) if last.step == Step::Holder => last.asked_at,
-            (Some(last), Some(time)) if last.step != Step::Origin => {
-                time.clamp(last.asked_at, self.progress_at)
-            }
-            _ => self.progress_at,
+        let wait = wait.max(self.min_timeout * (1 << level));
+        let Some((last, wait_start)) =
+            (self.attempts.last().zip(wait_start)).filter(|(last, _)| last.step != Step::Origin)
+        else {
+            return self.progress_at + wait;
         };
-        progress_at + wait.max(self.min_timeout * (1 << level))
+        // A peer chooses the order of its chunks, so only the awaited one is progress.
+        let deadline = wait_start.clamp(last.asked_at, self.progress_at) + wait;
+        match last.step {
+            // Any peer can become a holder, so it gets one wait per MiB, not per chunk.
+            Step::Holder => deadline.min(last.asked_at + wait * (1 + u32::from(self.is_bulk))),
+            _ => deadline,
+        }
     }
 
     fn start_attempt(&mut self, node: Arc<Node>, step: Step, now: Instant) -> Action {

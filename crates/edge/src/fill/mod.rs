@@ -27,7 +27,7 @@ use splitkey_link::{
     fleet::Member,
     rpc, spawn_supervised,
 };
-use splitkey_store::{BlobHash, RendezvousSeed, SEGMENT_SIZE, Segment};
+use splitkey_store::{BlobHash, RendezvousSeed, SEGMENT_SIZE};
 use tokio::sync::watch;
 
 use self::{
@@ -47,13 +47,6 @@ use crate::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Connections that have closed are opened again at this interval.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
-/// The start of a large file comes from the nearest origins, which hides the first round trips to
-/// distant ones. It is at most this long, and this fraction of the file.
-const MAX_HEAD_SIZE: u64 = 16 << 20;
-const HEAD_FRACTION_DIVISOR: u64 = 16;
-/// All edges own the rest of an image. Sending every region its copy would saturate the gateways, and
-/// delay packages by seconds (journal/fill-scheduler.md).
-const MAX_GATEWAY_OFFSET: u64 = 256 << 20;
 /// A holder is needed only from its frame until its fill starts.
 const HOLDER_COUNT: usize = 1 << 16;
 
@@ -67,9 +60,9 @@ pub struct FillConfig {
     pub hedge_delay: Duration,
     /// Bytes in flight from one peer or origin, in units of 2 MiB.
     pub concurrency: std::num::NonZeroU16,
-    /// Files up to this size are filled from the nearest origins, so that each site of origins may
-    /// send a copy. Larger ones leave the origins once, except for their start unless this is 0. Must be the same on every edge.
-    pub nearest_site_limit: ByteSize,
+    /// A key of release 0.2.0, which only causes a warning.
+    #[serde(skip_serializing)]
+    pub nearest_site_limit: Option<ByteSize>,
 }
 
 impl Default for FillConfig {
@@ -78,21 +71,7 @@ impl Default for FillConfig {
             topology: Topology::Rendezvous,
             hedge_delay: Duration::from_millis(300),
             concurrency: const { std::num::NonZeroU16::new(16).unwrap() },
-            nearest_site_limit: ByteSize::mib(1),
-        }
-    }
-}
-
-impl FillConfig {
-    fn choose_owners(&self, segment: &Segment) -> OwnerSet {
-        let (size, limit) = (segment.blob.size, self.nearest_site_limit.0);
-        let is_in_head = segment.range().end <= MAX_HEAD_SIZE.min(size / HEAD_FRACTION_DIVISOR);
-        if size <= limit || limit > 0 && is_in_head {
-            OwnerSet::NearestGateways
-        } else if segment.range().end <= MAX_GATEWAY_OFFSET {
-            OwnerSet::AllGateways
-        } else {
-            OwnerSet::AllEdges
+            nearest_site_limit: None,
         }
     }
 }
@@ -185,6 +164,11 @@ impl Upstream {
         origins: watch::Receiver<Vec<Endpoint>>,
     ) -> Self {
         LazyLock::force(&METRICS);
+        if config.nearest_site_limit.is_some() {
+            tracing::warn!(
+                "key `fill.nearest_site_limit` has no effect and should be removed: files of any size are filled through the nearest origins"
+            );
+        }
         let clients = Clients::new(credentials);
         let (locality_sender, locality) = watch::channel(Locality::new());
         let distances = OriginDistances::default();
@@ -255,8 +239,13 @@ impl Upstream {
         let health = self.0.health.lock();
         let is_avoided = |node: &Node| health.is_avoided(&node.endpoint, now);
         let (node, step) = view.choose_node(target, &[], is_avoided)?;
+        let peers = if is_prefetch {
+            OwnerSet::AllEdges
+        } else {
+            OwnerSet::NearestGateways
+        };
         let holder = (self.0.holders.peek(&fetch.segment().blob.hash))
-            .and_then(|seed| view.find_holder(seed, is_prefetch))
+            .and_then(|seed| view.find_holder(seed, peers))
             .filter(|holder| fetch.segment().blob.size <= SEGMENT_SIZE && !is_avoided(holder))
             .filter(|holder| {
                 holder.distance == Distance::Region || step != Step::RegionalOwner || is_prefetch
@@ -269,7 +258,7 @@ impl Upstream {
     fn create_target(&self, fetch: &Fetch) -> Target {
         Target {
             segment_id: fetch.segment_id(),
-            owners: self.0.config.choose_owners(&fetch.segment()),
+            owners: OwnerSet::choose_owners(fetch.segment()),
             is_for_gateway: fetch.is_for_gateway(),
         }
     }
@@ -331,9 +320,11 @@ impl Fill {
             && attempt.step == Step::Origin
         {
             failure = Some(Failure::Redirected);
-            // A distant holder has offered the blob, and its new connection would take seconds.
-            let view = self.upstream.get_view();
-            if let Some(holder) = view.find_holder(RendezvousSeed::from_name(name), false) {
+            let (view, peers) = (
+                self.upstream.get_view(),
+                OwnerSet::choose_holders(self.fetch.segment()),
+            );
+            if let Some(holder) = view.find_holder(RendezvousSeed::from_name(name), peers) {
                 self.hedging.lock().set_holder(holder.clone());
             }
             self.accepts_holder = false;
@@ -412,7 +403,7 @@ impl Source for Upstream {
             holder: holder.map(|(_, edge)| edge),
             upstream: self.clone(),
             hedging: Arc::new(Mutex::new(hedging)),
-            accepts_holder: fetch.segment().blob.size <= SEGMENT_SIZE && !fetch.is_prefetch(),
+            accepts_holder: fetch.unit().uses_bulk_connection() || !fetch.is_prefetch(),
             fetch,
             requests: FuturesUnordered::new(),
             last_error: None,

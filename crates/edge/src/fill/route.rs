@@ -1,7 +1,8 @@
 //! Choice of the nodes to ask for a segment, by rendezvous hashing. Does no I/O.
 //!
 //! A miss goes to the segment's regional owner, then to its owner among the *gateways*, which are
-//! the edges next to origins, and then to the nearest origin.
+//! the edges next to the nearest origins, and then to one of those origins. That may name a *holder*, which
+//! answers only from its cache.
 //!
 //! Views differ, but requests cannot form a loop. Every request goes to a higher score than the
 //! sender's, except the first *gateway request* (one with `GATEWAY_HEADER`), which causes only
@@ -13,8 +14,10 @@ use std::{
     time::Duration,
 };
 
-use splitkey_link::{Endpoint, Role, fill::distance::DISTANCE_MARGIN, fleet::Member};
-use splitkey_store::RendezvousSeed;
+use splitkey_link::{
+    Endpoint, Role, fill::distance::DISTANCE_MARGIN, fleet::Member, frame::MAX_ORIGIN_PAYLOAD,
+};
+use splitkey_store::{RendezvousSeed, Segment};
 
 use super::{
     Topology,
@@ -26,6 +29,9 @@ use super::{
 const MAX_PEER_COUNT: usize = 8;
 /// The owner among the gateways, and the one that replaces it.
 const GATEWAY_CANDIDATE_COUNT: usize = 2;
+/// All edges own the rest of an image. Sending every region its copy would saturate the gateways, and
+/// delay packages by seconds (journal/fill-scheduler.md).
+const MAX_GATEWAY_OFFSET: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Distance {
@@ -62,6 +68,25 @@ pub(super) enum OwnerSet {
     NearestGateways,
     AllGateways,
     AllEdges,
+}
+
+impl OwnerSet {
+    pub fn choose_owners(segment: Segment) -> Self {
+        match segment.range().end {
+            ..=MAX_GATEWAY_OFFSET => Self::NearestGateways,
+            _ => Self::AllEdges,
+        }
+    }
+
+    /// Returns the edges of other regions that are asked for `segment` if an origin names them as its holder.
+    pub fn choose_holders(segment: Segment) -> Self {
+        match Self::choose_owners(segment) {
+            Self::NearestGateways if segment.blob.size > MAX_ORIGIN_PAYLOAD as u64 => {
+                Self::AllGateways
+            }
+            owners => owners,
+        }
+    }
 }
 
 /// What a fill fetches, and for whom.
@@ -133,10 +158,15 @@ impl View {
             (site.round_trip - min_round_trip).div_duration_f32(DISTANCE_MARGIN) as u32
         };
         let nearest_count = list_sites().filter(|site| get_rank(site) == 0).count();
+        // A download's segments are spread over all pairs of an edge of this region and a source.
+        let regional_count = (members.iter())
+            .filter(|member| topology == Topology::Rendezvous && member.region == region)
+            .count()
+            .max(1);
         let origins = origins.iter().map(|endpoint| {
             let site = locality.get(&endpoint.name);
             let round_trip = site.map_or(Duration::ZERO, |site| site.round_trip);
-            let connections = BulkConnections::new(round_trip, nearest_count);
+            let connections = BulkConnections::new(round_trip, nearest_count * regional_count);
             (
                 create_node(endpoint, Distance::Origin, connections),
                 site.map_or(0, get_rank),
@@ -178,7 +208,7 @@ impl View {
                 .get(&*endpoint.name)
                 .filter(|_| distance == Distance::Remote);
             let connections = site.map_or_else(BulkConnections::default, |site| {
-                BulkConnections::new(site.round_trip, site.gateway_names.len())
+                BulkConnections::new(site.round_trip, site.gateway_names.len() * regional_count)
             });
             let node = create_node(endpoint, distance, connections);
             for (set, is_member) in gateway_sets.iter_mut().zip(get_memberships(&endpoint.name)) {
@@ -199,10 +229,15 @@ impl View {
         !(self.regional_peers.iter()).any(|peer| self.outranks_self(peer, segment_id))
     }
 
-    /// Returns the peer `seed`, if it is in this region or next to the nearest origins, or `may_be_distant`.
-    pub fn find_holder(&self, seed: RendezvousSeed, may_be_distant: bool) -> Option<&Arc<Node>> {
-        let is_any_peer = may_be_distant || self.count_gateways() == 0;
-        let peers = &self.gateway_sets[if is_any_peer { 2 } else { 0 }].peers;
+    /// Returns the peer `seed`, if it is in this region or in `set`. A new connection to another distant
+    /// peer would take seconds.
+    pub fn find_holder(&self, seed: RendezvousSeed, set: OwnerSet) -> Option<&Arc<Node>> {
+        let set = if self.count_gateways() == 0 {
+            OwnerSet::AllEdges
+        } else {
+            set
+        };
+        let peers = &self.gateway_sets[set as usize].peers;
         (self.regional_peers.iter().chain(peers)).find(|peer| peer.seed == seed)
     }
 
@@ -222,9 +257,14 @@ impl View {
         self.gateway_sets[1].peers.len() + usize::from(self.gateway_sets[1].includes_self)
     }
 
-    /// Lists the gateways, and the nearest origins if this edge is expected to ask them.
+    /// Lists the nearest gateways. A gateway also asks the other gateways and the nearest origins.
     pub fn list_regular_sources(&self) -> impl Iterator<Item = &Arc<Node>> {
-        let gateways = &self.gateway_sets[1];
+        let [nearest, all, _] = &self.gateway_sets;
+        let gateways = if all.includes_self || nearest.peers.is_empty() {
+            all
+        } else {
+            nearest
+        };
         let asks_origins = gateways.includes_self || gateways.peers.is_empty();
         let origins = self
             .origins

@@ -8,6 +8,7 @@ use std::{
 
 use rand::prelude::*;
 use splitkey_link::{Endpoint, fleet::Member};
+use splitkey_store::RendezvousSeed;
 
 use super::{
     FillConfig, Topology,
@@ -303,8 +304,9 @@ fn faulty_peer_is_bypassed_in_time_and_costs_no_extra_copy() {
     }
 }
 
-/// Returns the time until the origin is asked, while a peer sends a chunk at each of `chunk_seconds`.
-fn measure_hedge_delay(has_waiter: bool, chunk_seconds: &[u64]) -> Duration {
+/// Returns the time until the origin is asked for the content, while a peer that was asked as `step` sends a
+/// chunk at each of `chunk_seconds`. The origin first names that peer as the holder.
+fn measure_hedge_delay(step: Step, has_waiter: bool, chunk_seconds: &[u64]) -> Duration {
     let create_endpoint = |name: &str| Endpoint {
         name: name.into(),
         address: String::new(),
@@ -328,7 +330,14 @@ fn measure_hedge_delay(has_waiter: bool, chunk_seconds: &[u64]) -> Duration {
         is_for_gateway: false,
     };
     let (start, mut health) = (Instant::now(), Health::default());
+    let peer = (view
+        .find_holder(RendezvousSeed::from_name("peer"), target.owners)
+        .cloned())
+    .unwrap();
     let mut hedging = Hedging::new(view.into(), target, true, Duration::from_secs(1), start);
+    if step == Step::Holder {
+        hedging.set_holder(peer.clone());
+    }
     let mut delays = (0..).map(Duration::from_millis);
     let is_hedged = |delay: &Duration| {
         let now = start + *delay;
@@ -336,7 +345,18 @@ fn measure_hedge_delay(has_waiter: bool, chunk_seconds: &[u64]) -> Duration {
         if (chunk_seconds.iter()).any(|&seconds| Duration::from_secs(seconds) == *delay) {
             hedging.handle_chunk(0, &mut health, now);
         }
-        matches!(action, Action::Request(attempt) if attempt.step == Step::Origin)
+        let Action::Request(attempt) = action else {
+            return false;
+        };
+        assert_eq!(
+            attempt.step,
+            [step, Step::Origin, Step::Origin][attempt.index]
+        );
+        if attempt.index == 1 {
+            hedging.set_holder(peer.clone());
+            hedging.handle_result(1, Err(Failure::Redirected), &mut health, now);
+        }
+        attempt.index == 2
     };
     delays.find(is_hedged).unwrap()
 }
@@ -349,7 +369,14 @@ fn other_chunks_than_the_awaited_one_defer_a_hedge_only_if_nobody_waits() {
         (false, &[0], 8),
         (false, &[0, 1, 2, 3, 4, 5, 6], 14),
     ] {
-        let delay = measure_hedge_delay(has_waiter, chunk_seconds);
+        let delay = measure_hedge_delay(Step::RegionalOwner, has_waiter, chunk_seconds);
         assert_eq!(delay.as_secs(), expected_seconds);
+    }
+}
+
+#[test]
+fn silent_holder_is_bypassed_as_soon_as_a_silent_owner() {
+    for step in [Step::RegionalOwner, Step::Holder] {
+        assert_eq!(measure_hedge_delay(step, true, &[]).as_millis(), 2001);
     }
 }

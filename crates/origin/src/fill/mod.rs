@@ -234,14 +234,11 @@ async fn serve_segment(
     if !server.store.is_pinned(blob) && !server.published.contains(blob).await {
         return Err((StatusCode::NOT_FOUND, "the blob is not published".into()));
     }
-    if is_pushable(blob) {
-        if request.purpose == Purpose::Holder
-            && let Some(holder) = server.sent_blobs.find_holder(blob).await
-            && holder != peer.name
-        {
-            return Err((HOLDER_STATUS, holder.to_string()));
-        }
-        server.sent_blobs.record_fill(blob);
+    if request.purpose == Purpose::Holder
+        && let Some(holder) = server.sent_blobs.find_holder(unit.segment()).await
+        && holder != peer.name
+    {
+        return Err((HOLDER_STATUS, holder.to_string()));
     }
     if request
         .hedge
@@ -260,6 +257,7 @@ async fn serve_segment(
             "cannot read the blob".into(),
         ),
     })?;
+    transfer.server.sent_blobs.record_fill(unit, &peer.name);
     let max_length = transfer.edge.share.get_max_fill_length();
     let pieces = stream::iter(first_chunk.map(Ok))
         .chain(chunks)

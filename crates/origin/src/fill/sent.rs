@@ -1,7 +1,8 @@
-//! The small blobs that have left this origin's site, so that each is pushed to an edge only once,
-//! and the *holder* of each: the edge that it was pushed to.
+//! What has left the origins, and its *holder*: the edge that a small blob was pushed to, or that last
+//! received a segment of a larger one. Other edges are sent to the holder, so that a small blob leaves each
+//! site of origins once, and any other segment leaves all origins once.
 //!
-//! The origins of a site tell each other asynchronously. A late or lost message costs one more copy.
+//! The origins tell each other asynchronously. A late or lost message costs one more copy.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -11,13 +12,15 @@ use std::{
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use splitkey_catalog::ClusterView;
 use splitkey_link::{
     Endpoint, Role,
+    fill::FillUnit,
     frame::MAX_ORIGIN_PAYLOAD,
     rpc::{self, Limits, Route, Routes, Rpc},
 };
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, Segment};
 use tokio::{
     sync::{Notify, broadcast, broadcast::error::TryRecvError, watch},
     time::{sleep, timeout},
@@ -38,13 +41,40 @@ pub(crate) fn is_pushable(blob: BlobRef) -> bool {
     (1..=MAX_ORIGIN_PAYLOAD as u64).contains(&blob.size)
 }
 
-/// An index of `Holders::names`. Index 0 stands for a blob that left by fill.
-type HolderIndex = u32;
-/// A blob's fingerprint and its holder.
-type SentBlob = (u64, HolderIndex);
+/// Names a segment. It is packed so that an entry with its holder takes 16 bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[repr(C, packed(4))]
+struct Key {
+    /// Of the blob.
+    fingerprint: u64,
+    /// 0 for a pushable blob, and otherwise the segment's index plus 1.
+    segment_number: u32,
+}
 
-/// Takes the sender's region, and fingerprints by the name of their holder, which may be empty.
-/// Returns whether the receiver is in that region.
+impl Key {
+    fn from_segment(Segment { blob, index }: Segment) -> Self {
+        Self {
+            fingerprint: compute_fingerprint(blob),
+            segment_number: index as u32 + u32::from(!is_pushable(blob)),
+        }
+    }
+
+    fn from_blob(blob: BlobRef) -> Self {
+        Self::from_segment(Segment { blob, index: 0 })
+    }
+
+    fn is_pushable(self) -> bool {
+        self.segment_number == 0
+    }
+}
+
+/// An index of `Holders::names`. Index 0 stands for a pushable blob that left by fill.
+type HolderIndex = u32;
+type SentSegment = (Key, HolderIndex);
+/// Keys by the name of their holder, which may be empty.
+type Report = Vec<(String, Vec<Key>)>;
+
+/// Takes the sender's region, and returns whether the receiver is in that region.
 struct ReportSentBlobs;
 
 impl Rpc for ReportSentBlobs {
@@ -53,7 +83,7 @@ impl Rpc for ReportSentBlobs {
         roles: &[Role::Origin],
         limits: Limits::TRUSTED,
     };
-    type Request = (Option<String>, Vec<(String, Vec<u64>)>);
+    type Request = (Option<String>, Report);
     type Reply = bool;
 }
 
@@ -63,11 +93,11 @@ pub struct SentBlobs(Arc<State>);
 struct State {
     shards: [Mutex<Shard>; SHARD_COUNT],
     holders: Mutex<Holders>,
-    own_blobs: broadcast::Sender<SentBlob>,
+    additions: broadcast::Sender<SentSegment>,
     report_signal: Notify,
 }
 
-type Shard = FxHashMap<u64, HolderIndex>;
+type Shard = FxHashMap<Key, HolderIndex>;
 
 struct Holders {
     names: Vec<Arc<str>>,
@@ -82,7 +112,7 @@ impl Default for SentBlobs {
                 names: vec!["".into()],
                 indexes: [("".into(), 0)].into(),
             }),
-            own_blobs: broadcast::Sender::new(MAX_REPORT_LENGTH),
+            additions: broadcast::Sender::new(MAX_REPORT_LENGTH),
             report_signal: Notify::new(),
         }))
     }
@@ -90,10 +120,8 @@ impl Default for SentBlobs {
 
 impl SentBlobs {
     pub(crate) fn contains(&self, blob: BlobRef) -> bool {
-        let fingerprint = compute_fingerprint(blob);
-        self.get_shard(fingerprint)
-            .lock()
-            .contains_key(&fingerprint)
+        let key = Key::from_blob(blob);
+        self.get_shard(key).lock().contains_key(&key)
     }
 
     /// Records that edge `edge_name` is about to get `blob`. If no edge has yet, returns the result of
@@ -104,63 +132,99 @@ impl SentBlobs {
         edge_name: &str,
         try_push: impl FnOnce() -> bool,
     ) -> bool {
-        let fingerprint = compute_fingerprint(blob);
+        let key = Key::from_blob(blob);
         let get_holder = || self.intern_name(if try_push() { edge_name } else { "" });
-        let Some(holder) = self.insert_fingerprint(fingerprint, get_holder) else {
+        let Some(holder) = self.insert_key(key, get_holder) else {
             return false;
         };
-        let _ = self.0.own_blobs.send((fingerprint, holder));
+        let _ = self.0.additions.send((key, holder));
         holder != 0
     }
 
-    fn insert_fingerprint(
+    /// A pushable blob keeps its first holder, and returns `None` if it has one.
+    fn insert_key(
         &self,
-        fingerprint: u64,
+        key: Key,
         get_holder: impl FnOnce() -> HolderIndex,
     ) -> Option<HolderIndex> {
-        let mut shard = self.get_shard(fingerprint).lock();
-        let Entry::Vacant(entry) = shard.entry(fingerprint) else {
-            return None;
-        };
-        METRICS.sent_blobs.inc();
-        Some(*entry.insert(get_holder()))
+        let mut shard = self.get_shard(key).lock();
+        let entry = shard.entry(key);
+        if key.is_pushable() {
+            if let Entry::Occupied(_) = entry {
+                return None;
+            }
+            METRICS.sent_blobs.inc();
+        }
+        Some(*entry.insert_entry(get_holder()).get())
     }
 
-    /// Returns the edge that `blob` was pushed to, unless this origin has since filled it.
-    pub(super) async fn find_holder(&self, blob: BlobRef) -> Option<Arc<str>> {
-        // Except for a prefetch, an edge asks for a blob only after an origin has recorded it.
+    /// A pushable blob has no holder once this origin has filled it.
+    pub(super) async fn find_holder(&self, segment: Segment) -> Option<Arc<str>> {
+        // Except for a prefetch, an edge asks for a pushable blob only after an origin has recorded it.
         let wait_for_report = async {
             while let report = self.0.report_signal.notified()
-                && !self.contains(blob)
+                && !self.contains(segment.blob)
             {
                 report.await;
             }
         };
-        if self.0.own_blobs.receiver_count() > 0 {
+        if is_pushable(segment.blob) && self.0.additions.receiver_count() > 0 {
             let _ = timeout(2 * REPORT_INTERVAL, wait_for_report).await;
         }
-        self.get_holder(blob)
+        self.get_holder_of_key(Key::from_segment(segment))
     }
 
-    /// [`Self::find_holder`] without the wait for other origins' reports.
+    /// [`Self::find_holder`] of a pushable blob, without the wait for other origins' reports.
     pub(crate) fn get_holder(&self, blob: BlobRef) -> Option<Arc<str>> {
-        let fingerprint = compute_fingerprint(blob);
-        let holder = *self.get_shard(fingerprint).lock().get(&fingerprint)?;
+        self.get_holder_of_key(Key::from_blob(blob))
+    }
+
+    fn get_holder_of_key(&self, key: Key) -> Option<Arc<str>> {
+        let holder = *self.get_shard(key).lock().get(&key)?;
         (holder != 0).then(|| self.get_name(holder))
     }
 
-    pub(super) fn record_fill(&self, blob: BlobRef) {
-        self.record_blob(blob, "", || false);
-        let fingerprint = compute_fingerprint(blob);
-        (self.get_shard(fingerprint).lock().entry(fingerprint)).and_modify(|holder| *holder = 0);
+    /// Records that `unit` is on its way to edge `edge_name`.
+    pub(super) fn record_fill(&self, unit: FillUnit, edge_name: &str) {
+        let key = Key::from_segment(unit.segment());
+        if key.is_pushable() {
+            self.record_blob(unit.segment().blob, "", || false);
+            (self.get_shard(key).lock().entry(key)).and_modify(|holder| *holder = 0);
+        } else if !unit.is_excerpt() {
+            let holder = self.intern_name(edge_name);
+            if self.get_shard(key).lock().insert(key, holder) != Some(holder) {
+                let _ = self.0.additions.send((key, holder));
+            }
+        }
     }
 
     pub(super) fn retain_fingerprints(&self, is_retained: impl Fn(u64) -> bool) {
         for shard in &self.0.shards {
             let mut shard = shard.lock();
-            let expired = shard.extract_if(|fingerprint, _| !is_retained(*fingerprint));
-            METRICS.sent_blobs.sub(expired.count() as i64);
+            let expired = shard.extract_if(|key, _| !is_retained(key.fingerprint));
+            let blob_count = expired.filter(|(key, _)| key.is_pushable()).count();
+            METRICS.sent_blobs.sub(blob_count as i64);
         }
+    }
+
+    fn encode_report(&self, segments: impl Iterator<Item = SentSegment>) -> Report {
+        let mut groups = FxHashMap::<_, Vec<_>>::default();
+        for (key, holder) in segments {
+            groups.entry(holder).or_default().push(key);
+        }
+        (groups.into_iter())
+            .map(|(holder, keys)| (self.get_name(holder).to_string(), keys))
+            .collect()
+    }
+
+    fn apply_report(&self, report: Report) {
+        for (name, keys) in report {
+            let holder = self.intern_name(&name);
+            for key in keys {
+                self.insert_key(key, || holder);
+            }
+        }
+        self.0.report_signal.notify_waiters();
     }
 
     fn intern_name(&self, name: &str) -> HolderIndex {
@@ -177,11 +241,11 @@ impl SentBlobs {
         self.0.holders.lock().names[holder as usize].clone()
     }
 
-    fn get_shard(&self, fingerprint: u64) -> &Mutex<Shard> {
-        &self.0.shards[get_shard_index(fingerprint)]
+    fn get_shard(&self, key: Key) -> &Mutex<Shard> {
+        &self.0.shards[get_shard_index(key.fingerprint)]
     }
 
-    /// Starts reporting to the other origins of `region`, and returns the route for their reports.
+    /// Starts reporting to the other origins, and returns the route for their reports.
     pub(crate) fn start_exchange(
         &self,
         own_name: String,
@@ -202,7 +266,7 @@ impl SentBlobs {
                 let peers = members.filter(|member| member.endpoint.name != own_name);
                 tasks = HashMap::from_iter(peers.map(|peer| {
                     let task = tasks.remove(&peer.node_id).unwrap_or_else(|| {
-                        AbortOnDropHandle::new(tokio::spawn(
+                        AbortOnDropHandle::new(splitkey_link::spawn_supervised(
                             reporter.clone().serve_peer(peer.endpoint),
                         ))
                     });
@@ -215,17 +279,8 @@ impl SentBlobs {
         });
         let blobs = self.clone();
         Routes::default().add_rpc(ReportSentBlobs, async move |_, (peer_region, report)| {
-            if peer_region != region {
-                return Ok(false);
-            }
-            for (name, fingerprints) in report {
-                let holder = blobs.intern_name(&name);
-                for fingerprint in fingerprints {
-                    blobs.insert_fingerprint(fingerprint, || holder);
-                }
-            }
-            blobs.0.report_signal.notify_waiters();
-            Ok(true)
+            blobs.apply_report(report);
+            Ok(peer_region == region)
         })
     }
 }
@@ -244,44 +299,45 @@ impl Reporter {
         }
     }
 
-    /// Sends the whole set and then each addition. Succeeds if `peer` is in another region.
+    /// Sends the whole set and then each addition, until it fails. Pushable blobs stay in their region.
     async fn send_reports(&self, peer: &Endpoint) -> anyhow::Result<()> {
-        if !self.send_report(peer, Vec::new()).await? {
-            return Ok(());
-        }
-        let mut additions = self.blobs.0.own_blobs.subscribe();
+        let is_in_region = self.send_report(peer, Vec::new()).await?;
+        let send_segments = async |segments: Vec<SentSegment>| {
+            let segments =
+                (segments.into_iter()).filter(|(key, _)| is_in_region || !key.is_pushable());
+            let report = self.blobs.encode_report(segments);
+            if !report.is_empty() {
+                self.send_report(peer, report).await?;
+            }
+            anyhow::Ok(())
+        };
+        let mut additions = self.blobs.0.additions.subscribe();
         let mut report = Vec::new();
         for shard in &self.blobs.0.shards {
             report.extend(shard.lock().clone());
             if report.len() >= MAX_REPORT_LENGTH {
                 take_additions(&mut additions, &mut report)?;
-                self.send_report(peer, std::mem::take(&mut report)).await?;
+                send_segments(std::mem::take(&mut report)).await?;
             }
         }
         loop {
             take_additions(&mut additions, &mut report)?;
-            let (result, ()) = tokio::join!(self.send_report(peer, report), sleep(REPORT_INTERVAL));
+            let (result, ()) = tokio::join!(send_segments(report), sleep(REPORT_INTERVAL));
             result?;
             report = vec![additions.recv().await?];
         }
     }
 
-    async fn send_report(&self, peer: &Endpoint, report: Vec<SentBlob>) -> anyhow::Result<bool> {
-        let mut groups = FxHashMap::<_, Vec<_>>::default();
-        for (fingerprint, holder) in report {
-            groups.entry(holder).or_default().push(fingerprint);
-        }
-        let groups = (groups.into_iter())
-            .map(|(holder, fingerprints)| (self.blobs.get_name(holder).to_string(), fingerprints));
-        let request = (self.region.clone(), groups.collect());
+    async fn send_report(&self, peer: &Endpoint, report: Report) -> anyhow::Result<bool> {
+        let request = (self.region.clone(), report);
         let reply = self.client.invoke(ReportSentBlobs, peer, &request);
         Ok(timeout(REPORT_TIMEOUT, reply).await??)
     }
 }
 
 fn take_additions(
-    additions: &mut broadcast::Receiver<SentBlob>,
-    report: &mut Vec<SentBlob>,
+    additions: &mut broadcast::Receiver<SentSegment>,
+    report: &mut Vec<SentSegment>,
 ) -> Result<(), TryRecvError> {
     for _ in 0..additions.len() {
         report.push(additions.try_recv()?);
