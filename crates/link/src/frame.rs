@@ -221,6 +221,8 @@ pub enum OriginFrame<'a> {
         hash: BlobHash,
         edge: RendezvousSeed,
     },
+    /// Version 2, link frame: a response with all of this blob has started, so the edge may start its fill.
+    FillHint(BlobRef),
     /// Version 2. The connection's later records, close_notify included, are those of descriptor
     /// `id` from index 0.
     Descriptor {
@@ -330,6 +332,11 @@ impl<'a> OriginFrame<'a> {
                     payload.put_u64(edge.0);
                     0x92
                 }
+                Self::FillHint(blob) => {
+                    payload.put_slice(&blob.hash.0);
+                    payload.put_u64(blob.size);
+                    0x93
+                }
                 Self::KeyGrant { key, tag_length } => {
                     payload.put_slice(key);
                     payload.put_u8(tag_length);
@@ -404,6 +411,10 @@ impl<'a> OriginFrame<'a> {
                     hash: BlobHash(*take_array(payload)?),
                     edge: RendezvousSeed(payload.try_get_u64()?),
                 },
+                0x93 => Self::FillHint(BlobRef {
+                    hash: BlobHash(*take_array(payload)?),
+                    size: payload.try_get_u64()?,
+                }),
                 0x82 => Self::KeyGrant {
                     key: take_array(payload)?,
                     tag_length: payload.try_get_u8()?,

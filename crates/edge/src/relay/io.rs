@@ -42,6 +42,11 @@ pub trait ContentSource {
     /// Starts loading the beginning of the range, which will be read after other ranges.
     fn prefetch(_reader: &mut Self::Reader) {}
 
+    /// Starts the first fills of `blob` for which the next hop has budget now.
+    fn start_fill(&self, blob: BlobRef) {
+        Self::prefetch(&mut self.open_reader(blob, 0..blob.size));
+    }
+
     /// Returns the bytes from `offset` to a later multiple of 16 KiB, or to the end of the blob.
     fn poll_read(
         reader: &mut Self::Reader,

@@ -3,14 +3,20 @@
 //! Liveness is probed on demand, so that an idle fleet costs the origins one ping per link every
 //! [`IDLE_PING_DELAY`].
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use splitkey_link::frame::{
     ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, PADDING_PING_FLAG, SUCCESSOR_PONG,
     VERSION_PING_FLAG,
 };
 
-use super::{RelayConfig, selection::Candidate};
+use super::{
+    RelayConfig,
+    selection::{Candidate, is_equally_near},
+};
 
 /// Silence after a request that triggers a ping.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(100);
@@ -22,6 +28,9 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Beyond this round trip, slow start would noticeably delay a pushed blob.
 const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(15);
+/// These pings of a new link ask for its five `Padding` frames. Earlier round trips may include the wait
+/// for a busy origin that has just started.
+const PADDING_PING_NUMBERS: Range<u32> = 4..9;
 
 /// A frame that arrives alone costs the origin a wake-up, which is more than serving a request.
 const MAX_FRAME_DELAY: Duration = Duration::from_millis(20);
@@ -60,6 +69,8 @@ pub(super) struct Link {
     /// The origin has refused a connection, and is offered no other before this time.
     pub backoff_end_time: Instant,
     pub candidate: Candidate,
+    /// The origin is one of the nearest, and yet across the wide area.
+    needs_padding: bool,
     is_accepting: Option<bool>,
     pub liveness: Liveness,
     /// When the latest byte arrived.
@@ -91,6 +102,7 @@ impl Link {
             flush_time: None,
             backoff_end_time: now,
             candidate: Candidate::default(),
+            needs_padding: false,
             is_accepting: None,
             liveness: Liveness::Responsive,
             input_time: now,
@@ -190,12 +202,19 @@ impl Link {
         self.is_accepting = Some(is_accepting);
     }
 
-    pub fn handle_pong(&mut self, value: u64, now: Instant) {
+    /// `least_latency` is that of the worker's nearest origin.
+    pub fn handle_pong(&mut self, value: u64, least_latency: Option<Duration>, now: Instant) {
         self.has_successor |= value == SUCCESSOR_PONG;
         let (expected_value, sent_at) = self.last_ping;
         if value == expected_value {
             self.candidate.record_round_trip(now - sent_at, now);
-            if self.candidate.needs_samples() {
+            self.needs_padding = self.candidate.round_trip.get_estimate()
+                > Some(WIDE_AREA_ROUND_TRIP)
+                && (self.candidate.get_latency().zip(least_latency))
+                    .is_some_and(|(latency, least)| is_equally_near(latency, least));
+            let is_padding =
+                self.needs_padding && PADDING_PING_NUMBERS.contains(&((value + 1) as u32));
+            if self.candidate.needs_samples() || is_padding {
                 self.send_ping(now);
             }
         }
@@ -239,10 +258,12 @@ impl Link {
     }
 
     fn send_ping(&mut self, now: Instant) {
-        // The first samples may include the wait for a busy origin that has just started.
-        let is_wide_area = self.last_ping.0 as u32 > 2
-            && self.candidate.round_trip.get_estimate() > Some(WIDE_AREA_ROUND_TRIP);
-        let flag = if is_wide_area { PADDING_PING_FLAG } else { 0 };
+        let is_measured = (self.last_ping.0 + 1) as u32 >= PADDING_PING_NUMBERS.start;
+        let flag = if self.needs_padding && is_measured {
+            PADDING_PING_FLAG
+        } else {
+            0
+        };
         self.last_ping = ((self.last_ping.0 + 1) & !PADDING_PING_FLAG | flag, now);
         self.probe = Probe::PendingSince(now);
         self.has_unconfirmed_data = false;

@@ -1,6 +1,6 @@
 //! A link's unsent frames, and the accounting of their bytes.
 
-use splitkey_link::frame::{CloseReason, ConnectionId, OriginFrame};
+use splitkey_link::frame::{CloseReason, ConnectionId, LINK_ID, OriginFrame};
 
 use crate::metrics::{METRICS, SentKind, add_link_overhead};
 
@@ -33,6 +33,15 @@ impl FrameQueue {
         let start = self.buffer.len();
         frame.encode(id, &mut self.buffer);
         self.unsent_lengths[kind as usize] += self.buffer.len() - start;
+    }
+
+    /// Queues a link frame before all frames that have not begun, and after earlier such frames.
+    pub fn push_ahead(&mut self, frame: OriginFrame) {
+        let end = self.buffer.len();
+        self.push(SentKind::Control, LINK_ID, frame);
+        let length = self.buffer.len() - end;
+        self.buffer[self.sent_length + self.committed_length..].rotate_right(length);
+        self.committed_length += length;
     }
 
     /// Refuses a connection that has no other frame. [`Self::insert_refusals`] must follow.
@@ -107,6 +116,27 @@ impl FrameQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frames_pushed_ahead_keep_their_order_and_split_no_frame() {
+        let frames = [
+            OriginFrame::Blob(&[1; 100]),
+            OriginFrame::Pong(1),
+            OriginFrame::Pong(2),
+            OriginFrame::Blob(&[2; 100]),
+        ];
+        let mut expected_bytes = Vec::new();
+        for frame in &frames {
+            frame.encode(LINK_ID, &mut expected_bytes);
+        }
+        let ([begun, first, second, passed], mut queue) = (frames, FrameQueue::default());
+        queue.push(SentKind::Fill, LINK_ID, begun);
+        queue.push(SentKind::Fill, LINK_ID, passed);
+        queue.consume(10);
+        queue.push_ahead(first);
+        queue.push_ahead(second);
+        assert_eq!(queue.get_unsent(), &expected_bytes[10..]);
+    }
 
     #[test]
     fn refusal_does_not_move_a_long_backlog() {

@@ -117,6 +117,13 @@ impl Peer {
         }
     }
 
+    /// Starts the fill of a blob that is too long to push. Its tags follow the pushes of the whole pipeline.
+    pub(super) fn send_fill_hint(&mut self, blob: BlobRef) {
+        if !is_pushable(blob) && self.link_version >= 2 {
+            self.output.push_ahead(OriginFrame::FillHint(blob));
+        }
+    }
+
     fn has_room_for_push(&self) -> bool {
         self.link_version >= 2
             && !self.output.is_congested

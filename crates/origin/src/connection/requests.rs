@@ -368,6 +368,9 @@ impl Established {
                 Some(lookup) if !is_sent_by_origin => peer.offer_blob(lookup, environment, *now),
                 Some(_) => {}
             }
+            if mode == Mode::Split && length >= blob.size {
+                peer.send_fill_hint(blob);
+            }
             environment.served_blobs.insert(blob, 1.into());
         }
         let permit = is_sent_by_origin

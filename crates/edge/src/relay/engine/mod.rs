@@ -201,7 +201,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     self.links[link_index].handle_status(accepting);
                     self.download_deadline = Some(now);
                 }
-                OriginFrame::Pong(value) => self.links[link_index].handle_pong(value, now),
+                OriginFrame::Pong(value) => {
+                    let least_latency = (self.links.iter())
+                        .filter_map(|(index, _)| self.get_link_latency(index))
+                        .min();
+                    self.links[link_index].handle_pong(value, least_latency, now);
+                }
                 OriginFrame::Load(load) => self.links[link_index].candidate.load = load,
                 OriginFrame::Demand(demand) => {
                     let previous = self.links[link_index].candidate.demand.replace(demand);
@@ -211,6 +216,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 }
                 OriginFrame::Blob(content) => self.source.insert_pushed_blob(content),
                 OriginFrame::Holder { hash, edge } => self.source.record_holder(hash, edge),
+                OriginFrame::FillHint(blob) => self.source.start_fill(blob),
                 // The frame crossed this edge's `Close`.
                 _ => {}
             }
@@ -255,6 +261,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             | OriginFrame::Blob(_)
             | OriginFrame::Padding(_)
             | OriginFrame::Holder { .. }
+            | OriginFrame::FillHint(_)
             | OriginFrame::Status { .. }
             | OriginFrame::Pong(_)
             | OriginFrame::Load(_) => {
