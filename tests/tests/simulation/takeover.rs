@@ -62,6 +62,27 @@ fn finish_downloads(world: &mut World, max_stall: Duration) -> Result<()> {
 }
 
 #[test]
+fn download_that_ends_without_an_origin_leaves_no_descriptor() -> Result<()> {
+    run_seeds_with(create_config(120 * SECOND), 6, |site, seed| {
+        let mut world = start_downloads(site, seed, 3, 300e3)?;
+        // The reserves then reach the end of the file.
+        world.run_for(6 * SECOND)?;
+        ensure!(world.origins[0].engine.get_connection_count() > 0);
+        match seed % 3 {
+            0 => world.kill_origin(0, 1000 * SECOND)?,
+            1 => world.origins[0].resume_time = world.now + 4 * SECOND,
+            _ => world.origins[0].engine.start_drain(),
+        }
+        world.run_for(6 * SECOND)?;
+        ensure!(world.origins[1].count_descriptors() == DOWNLOAD_COUNT);
+        finish_downloads(&mut world, 2 * SECOND)?;
+        world.run_until("no origin holds a descriptor", 2 * SECOND, |world| {
+            (world.origins.iter()).all(|origin| origin.count_descriptors() == 0)
+        })
+    })
+}
+
+#[test]
 fn no_fault_of_one_origin_stalls_a_download_without_a_reserve_for_2_seconds() -> Result<()> {
     run_seeds_with(create_config(Duration::ZERO), 20, |site, seed| {
         let mut world = start_downloads(site, seed, 3, 1e6)?;

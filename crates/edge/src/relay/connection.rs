@@ -46,6 +46,8 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     /// is the one that ran the handshake, which alone can decrypt the client's input.
     credit_offset: Option<u64>,
     pub download: Option<Box<Download>>,
+    /// Names the descriptor of a download whose end no origin would otherwise learn.
+    pub final_attach: Option<Box<Attach>>,
     pub queue: SendQueue<Source>,
     pub rate: ClientRate,
     /// Start of the current timeout.
@@ -116,6 +118,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             route: None,
             credit_offset: None,
             download: None,
+            final_attach: None,
             queue: SendQueue::new(),
             rate: ClientRate::new(now),
             progress_time: now,

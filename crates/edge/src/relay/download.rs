@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use splitkey_link::frame::{DescriptorId, FrameError, OriginFrame};
+use splitkey_link::frame::{Attach, DescriptorId, FrameError, OriginFrame};
 use splitkey_record::{count_records, split_into_records};
 
 use super::connection::Route;
@@ -68,6 +68,17 @@ impl Download {
 
     pub fn has_all_records(&self) -> bool {
         self.next_record_index == self.record_count
+    }
+
+    /// Returns an `Attach` that asks only for close_notify.
+    pub fn create_final_attach(&self) -> Box<Attach> {
+        Box::new(Attach {
+            id: self.id,
+            record_index: self.record_count.saturating_sub(1),
+            queued_length: 0,
+            bytes_per_second: 0,
+            is_optional: false,
+        })
     }
 
     pub fn reset_retry_state(&mut self) {

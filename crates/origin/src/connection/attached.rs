@@ -219,7 +219,7 @@ impl Attached {
     /// Logs and counts the part of the response that this connection has tagged.
     pub fn close(mut self, ending: Ending, context: &mut Context) {
         let Phase::Tagging(stream) = self.phase else {
-            return;
+            return release_descriptor(self.descriptor, ending, context);
         };
         self.count_bytes(context);
         let handle = &mut context.environment.handle;

@@ -284,7 +284,16 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             return self.update_download(index, now);
         }
         let outcome = match reason {
-            CloseReason::Finished => return self.finish_connection(index, now),
+            CloseReason::Finished => {
+                // A draining origin does not wait for the last credit, and so keeps the descriptor.
+                if self.links[link_index].get_health() != LinkHealth::Accepting {
+                    connection.final_attach = connection
+                        .download
+                        .as_deref()
+                        .map(Download::create_final_attach);
+                }
+                return self.finish_connection(index, now);
+            }
             CloseReason::Aborted => Outcome::OriginAborted,
             CloseReason::BadRecordMac => Outcome::BadRecordMac,
             CloseReason::Refused => {
@@ -374,6 +383,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let mut connection = self.connections.remove(index);
         connection.leave_route(EdgeFrame::Close, &mut self.links);
         connection.end_download(EdgeFrame::Close, &mut self.links);
+        if let Some(attach) = connection.final_attach.take() {
+            self.release_descriptor(index, *attach);
+        }
         outcome.get_counter().inc();
         if outcome != Outcome::Finished {
             connection.socket.reset();

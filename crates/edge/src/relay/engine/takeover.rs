@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use splitkey_link::frame::{CloseReason, EdgeFrame, FrameError, OriginDemand, OriginFrame};
+use splitkey_link::frame::{Attach, CloseReason, EdgeFrame, FrameError, OriginDemand, OriginFrame};
 
 use super::Engine;
 use crate::{
@@ -132,6 +132,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         };
         if download.has_all_records() {
             // The descriptor, and with it the blob, must outlast the edge's remaining fills.
+            connection.final_attach = Some(download.create_final_attach());
             connection.leave_route(EdgeFrame::Detach, &mut self.links);
             self.finish_connection(index, now);
             return None;
@@ -196,6 +197,18 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         link.send_request(route.id, EdgeFrame::Attach(attach), now);
         cause.get_counter().inc();
         Some(deadline)
+    }
+
+    /// Has the origins drop the descriptor of `attach`, with its MAC key and its pin, before its idle
+    /// timeout. Only a `Close` of a connection with that descriptor does so.
+    pub(super) fn release_descriptor(&mut self, index: usize, attach: Attach) {
+        let holders = Vec::from_iter(self.iter_holders());
+        if let Some(link_index) = choose_holder(&holders, &mut self.random) {
+            let id = self.create_route(index, link_index).id;
+            for frame in [EdgeFrame::Attach(attach), EdgeFrame::Close] {
+                self.links[link_index].send(id, frame);
+            }
+        }
     }
 
     /// Returns the index and demand of each link that can take a download.
