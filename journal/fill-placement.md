@@ -101,8 +101,9 @@ With pushes, the cold apt job with regions was still slower than through an ngin
 It was the default for a while. On separate machines it still missed the target (1.18x), and 4.94% plus tags and headers is over the promised 5%, so the default is 1 MiB again.
 
 Not built: every size from the nearest site, with origins naming a holder at another site. That keeps one copy, but helps only the first site that asks, and adds hops for the others.
+That judgement was wrong: [segment-holders.md](segment-holders.md) replaced the limit by this design.
 
-## Connections to gateways, as released in 0.3.0
+## Connections to gateways, at commit 641a6ea
 
 An edge keeps connections open to the 64 nearest gateways that are over 15 ms away: one for small segments, and up to four for bulk ones, by
 the bandwidth-delay product of 1 Gbit/s per site. On the nearest of them it first requests 1 MiB of padding, so that the first fill

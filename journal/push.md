@@ -68,3 +68,31 @@ One round of `bench-deployed --dedicated --duration 3s` on 32 Zen 3 CPUs, with p
 | `small-files` | 2.02x | 1.97x |
 | `long-tail`, warm; cold | 1.40x; 0.68x | 0.99x; 0.73x |
 | `large-corpus --scale 0.4` | 0.91x | Not run |
+
+## Pushes delayed the fills of large files
+
+Cold apt at 100 ms sends 21 MB of pushes over the relay link. A push is queued when its response starts and tags only when they are ready, so all pushes of a batch of requests
+preceded the first tags of a large file, with which its fill began. The link was also still in slow start: padding advanced with each ping, and an idle link is pinged every 5 s.
+
+`scripts/benchmark-wide-area emulate --layout eu --jobs apt`, each row on its own machine of 4 cores, development builds except the first:
+
+| Build | Cold apt, s | Median |
+|---|---|---|
+| Release 0.2.0 | 6.48, 6.93, 6.42, 7.34, 7.70 | 6.93 |
+| With pushes | 7.07, 7.37, 6.85, 6.87, 7.42 | 7.07 |
+| Pushes switched off | 7.03, 6.82, 7.54, 6.72, 6.98 | 6.98 |
+| A `FillHint` frame when the response starts, in order | 6.89, 7.01, 7.78, 8.09, 7.21 | 7.21 |
+| The hint overtakes unsent frames | 6.89, 6.46, 6.42, 6.59, 6.73 | 6.59 |
+| No hint, and one bulk connection per gateway instead of two | 6.64, 6.69, 6.33, 6.85 | 6.67 |
+| Both | 6.40, 6.16, 6.81, 6.24, 6.18 | 6.24 |
+| Both, with `fill.concurrency = 4` | 7.24, 6.55, 6.33, 6.19 | 6.44 |
+| Both, with fill as frames, and only the nearest links padded | 6.66, 6.72, 6.38, 6.02 | 6.52 |
+| **The same, padded at once** | 5.83, 6.21, 6.17, 5.85 | 6.01 |
+
+- Emulation reproduces little of the second that separate machines had shown in three runs. Runs of one build differ by that much, with the losses of a burst of read-ahead.
+- The read-ahead rewrite was not the cause: without pushes the time equals release 0.2.0's.
+- `ss -ti` showed the second connections still in slow start at the end of the job. Their number now counts that a download is spread over the region's edges too.
+- Padding every link had cost 0.5 MB for each worker, edge and distant origin, spread over the first half minute, on the paths that pushes use. With it gone, cold small files take 1.05 and 1.07 times the warm time, at 100 and 20 ms.
+- What remains over the warm 3.9 s is one round trip for each batch with a large file, slow start, and about 0.5 s in which a 2 MB file shares its connection with the read-ahead of the 38 MB behind it.
+  Serving a connection's requests in order would remove that, but would make one client's first chunk wait for another's read-ahead. It was not built.
+- Two further runs were discarded because their machine was slow: its warm times were 1.1 to 2 times the others'.
