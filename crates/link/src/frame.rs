@@ -85,6 +85,17 @@ pub enum EdgeFrame<'a> {
     Attach(Attach),
     /// Version 2. Like `Close`, but the download continues from another origin.
     Detach,
+    /// Version 2, link frame: the edge's clock in microseconds. Asks for a `ReadTime`.
+    Timestamp(u64),
+}
+
+/// When an origin read a `Timestamp` frame, and when it reads the link again. All in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadTime {
+    pub timestamp: u64,
+    pub unix_time: u64,
+    /// An idle origin reads when its Unix time is a multiple of this, or at once if it is 0.
+    pub interval: u32,
 }
 
 /// Asks an origin for a descriptor's records. All values are the edge's claims.
@@ -231,6 +242,8 @@ pub enum OriginFrame<'a> {
     },
     /// Version 2. Accepts an `Attach`, and precedes its records.
     Attached,
+    /// Version 2, link frame.
+    ReadTime(ReadTime),
 }
 
 impl<'a> EdgeFrame<'a> {
@@ -272,6 +285,10 @@ impl<'a> EdgeFrame<'a> {
                     0x08
                 }
                 Self::Detach => 0x09,
+                Self::Timestamp(timestamp) => {
+                    payload.put_u64(timestamp);
+                    0x0a
+                }
             },
         );
     }
@@ -302,6 +319,7 @@ impl<'a> EdgeFrame<'a> {
                     is_optional: payload.try_get_u8()? != 0,
                 }),
                 0x09 => Self::Detach,
+                0x0a => Self::Timestamp(payload.try_get_u64()?),
                 _ => return Err(FrameError::UnknownKind(kind)),
             })
         })
@@ -396,6 +414,12 @@ impl<'a> OriginFrame<'a> {
                     0x8b
                 }
                 Self::Attached => 0x8c,
+                Self::ReadTime(time) => {
+                    payload.put_u64(time.timestamp);
+                    payload.put_u64(time.unix_time);
+                    payload.put_u32(time.interval);
+                    0x8d
+                }
             },
         );
     }
@@ -470,6 +494,11 @@ impl<'a> OriginFrame<'a> {
                     record_count: payload.try_get_u64()?,
                 },
                 0x8c => Self::Attached,
+                0x8d => Self::ReadTime(ReadTime {
+                    timestamp: payload.try_get_u64()?,
+                    unix_time: payload.try_get_u64()?,
+                    interval: payload.try_get_u32()?,
+                }),
                 _ => return Err(FrameError::UnknownKind(kind)),
             })
         })

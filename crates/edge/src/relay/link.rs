@@ -15,6 +15,7 @@ use splitkey_link::frame::{
 
 use super::{
     RelayConfig,
+    read_schedule::ReadSchedule,
     selection::{Candidate, is_equally_near},
 };
 
@@ -71,6 +72,9 @@ pub(super) struct Link {
     pub candidate: Candidate,
     /// The origin is one of the nearest, and yet across the wide area.
     needs_padding: bool,
+    pub read_schedule: ReadSchedule,
+    /// Calls of [`Self::send_request`] since the caller last reset it.
+    pub request_count: u64,
     is_accepting: Option<bool>,
     pub liveness: Liveness,
     /// When the latest byte arrived.
@@ -103,6 +107,8 @@ impl Link {
             backoff_end_time: now,
             candidate: Candidate::default(),
             needs_padding: false,
+            read_schedule: ReadSchedule::new(now),
+            request_count: 0,
             is_accepting: None,
             liveness: Liveness::Responsive,
             input_time: now,
@@ -173,6 +179,7 @@ impl Link {
     /// Sends a frame whose answer a client waits for.
     pub fn send_request(&mut self, id: ConnectionId, frame: EdgeFrame, now: Instant) {
         self.send(id, frame);
+        self.request_count += 1;
         (self.has_unconfirmed_data, self.has_connections) = (true, true);
         if let Probe::ScheduledAt(time) = &mut self.probe {
             *time = (*time).min(now + ACTIVE_PING_DELAY);

@@ -14,7 +14,9 @@ mod io;
 mod limits;
 mod link;
 mod listener;
+mod poller;
 mod queue;
+mod read_schedule;
 mod selection;
 mod worker;
 

@@ -3,7 +3,6 @@
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{Shutdown, SocketAddr, TcpStream},
-    os::fd::AsRawFd,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
@@ -14,7 +13,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use mio::{Events, Interest, Poll, Registry, Token, unix::SourceFd};
+use mio::{Events, Interest};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::{
@@ -27,19 +26,20 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
-    batching::Batching, client_rate::MAX_UNSENT_LENGTH, listener::Acceptor,
+    batching::Batching,
+    client_rate::MAX_UNSENT_LENGTH,
+    listener::Acceptor,
+    poller::{Poller, Registry, TIMER_TOKEN, WAKE_TOKEN},
 };
 use crate::distance::MinRoundTrip;
 
 /// A client's token is its index, and a link's token is its index plus this value.
 const FIRST_LINK_TOKEN: usize = 1 << 30;
-const INBOX_TOKEN: usize = usize::MAX;
-const LISTENER_TOKEN: usize = INBOX_TOKEN - 1;
+const LISTENER_TOKEN: usize = TIMER_TOKEN - 1;
 
 /// The part of a worker that other threads use.
 pub(super) struct WorkerHandle {
     inbox: Mutex<Vec<Message>>,
-    waker: mio::Waker,
     registry: Registry,
     digest_clients: mpsc::Sender<DigestClient>,
     /// The [`LinkHealth`] of the best link.
@@ -88,11 +88,10 @@ impl WorkerHandle {
         digest_clients: mpsc::Sender<DigestClient>,
         accepting_count: Arc<AtomicUsize>,
     ) -> io::Result<Arc<Self>> {
-        let poll = Poll::new()?;
+        let (poller, registry) = Poller::create()?;
         let handle = Arc::new(Self {
             inbox: Mutex::default(),
-            waker: mio::Waker::new(poll.registry(), Token(INBOX_TOKEN))?,
-            registry: poll.registry().try_clone()?,
+            registry,
             digest_clients,
             health: AtomicU8::new(LinkHealth::Unavailable as u8),
             is_overloaded: AtomicBool::new(false),
@@ -110,7 +109,7 @@ impl WorkerHandle {
         };
         thread::Builder::new()
             .name(format!("relay-{worker_index}"))
-            .spawn(move || create_worker().run(poll))?;
+            .spawn(move || create_worker().run(poller))?;
         Ok(handle)
     }
 
@@ -160,14 +159,8 @@ impl WorkerHandle {
         inbox.push(message);
         if inbox.len() == 1 {
             drop(inbox);
-            self.waker.wake().expect("an eventfd is always writable");
+            self.registry.wake_poller();
         }
-    }
-
-    fn register(&self, socket: &impl AsRawFd, token: usize) -> io::Result<()> {
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry
-            .register(&mut SourceFd(&socket.as_raw_fd()), Token(token), interest)
     }
 }
 
@@ -181,21 +174,32 @@ struct Worker<Source: ContentSource> {
 }
 
 impl<Source: ContentSource> Worker<Source> {
-    fn run(mut self, mut poll: Poll) {
+    fn run(mut self, mut poller: Poller) {
         let mut events = Events::with_capacity(1024);
         let mut messages = Vec::new();
         let mut deadline: Option<Instant> = None;
+        let mut deferral_end: Option<Instant> = None;
         loop {
-            match poll.poll(&mut events, deadline.map(|time| time - Instant::now())) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                result => result.expect("epoll_wait has valid arguments"),
+            let now = Instant::now();
+            if deferral_end.is_none() {
+                deferral_end = self.engine.get_deferral_end(now);
             }
+            // A turn that writes in bulk could last beyond the end of the deferral.
+            let is_deferring = deferral_end.is_some_and(|time| now < time)
+                && deadline.is_none_or(|time| now < time);
+            let ended_deferral = deferral_end.take_if(|time| *time <= now);
+            let wake_time = [deadline, deferral_end, ended_deferral]
+                .into_iter()
+                .flatten()
+                .min();
+            poller.wait_for_events(&mut events, is_deferring, wake_time);
             let now = Instant::now();
             for event in &events {
                 let is_hung_up = event.is_read_closed() || event.is_error();
                 let is_readable = event.is_readable() || is_hung_up;
                 match event.token().0 {
-                    INBOX_TOKEN => std::mem::swap(&mut messages, &mut self.handle.inbox.lock()),
+                    TIMER_TOKEN => {}
+                    WAKE_TOKEN => std::mem::swap(&mut messages, &mut self.handle.inbox.lock()),
                     LISTENER_TOKEN => {
                         if let Some(acceptor) = &mut self.acceptor {
                             acceptor.ready_at.get_or_insert(now);
@@ -227,6 +231,9 @@ impl<Source: ContentSource> Worker<Source> {
             }
             // Requests reach the origins before this turn's writes, and credits after them.
             self.write_links(now);
+            if let Some(time) = ended_deferral {
+                self.engine.record_collection_time(time.elapsed());
+            }
             let has_output = self.engine.write_clients(now);
             self.write_links(now);
             self.report_health();
@@ -258,6 +265,7 @@ impl<Source: ContentSource> Worker<Source> {
             let client = Client {
                 stream,
                 permit,
+                deferrable_token: None,
                 assignment: Assignment(Arc::clone(worker)),
             };
             if Arc::ptr_eq(worker, &self.handle) {
@@ -279,7 +287,7 @@ impl<Source: ContentSource> Worker<Source> {
         }
         // A successor may hold the socket too, so closing it would not remove it from the poll.
         if let Some(acceptor) = self.acceptor.take() {
-            let _ = (self.handle.registry).deregister(&mut SourceFd(&acceptor.as_raw_fd()));
+            let _ = self.handle.registry.deregister_deferrable(&*acceptor);
         }
     }
 
@@ -313,15 +321,23 @@ impl<Source: ContentSource> Worker<Source> {
         match message {
             Message::Wake(index) => self.engine.handle_writable(index),
             Message::StartAccepting(acceptor) => {
-                (self.handle.register(&*acceptor, LISTENER_TOKEN))
-                    .expect("an epoll instance takes one more socket");
+                (self
+                    .handle
+                    .registry
+                    .register_deferrable(&*acceptor, LISTENER_TOKEN))
+                .expect("an epoll instance takes one more socket");
                 self.acceptor = Some(acceptor);
             }
             Message::StopAccepting => self.stop_accepting(now),
             Message::Drain => self.engine.start_drain(),
-            Message::Client(client, address) => {
+            Message::Client(mut client, address) => {
                 let index = self.engine.get_next_client_index();
-                if let Err(error) = self.handle.register(&client.stream, index) {
+                client.deferrable_token = Some(index);
+                if let Err(error) = self
+                    .handle
+                    .registry
+                    .register_deferrable(&client.stream, index)
+                {
                     return tracing::warn!(%error, "cannot register a client socket");
                 }
                 let handle = Arc::clone(&self.handle);
@@ -337,9 +353,11 @@ impl<Source: ContentSource> Worker<Source> {
             Message::Link(link) => {
                 let link_index = self.engine.add_link(now);
                 (self.engine).set_round_trip(link_index, link.round_trip.clone());
-                let result = self
-                    .handle
-                    .register(&link.stream, FIRST_LINK_TOKEN + link_index);
+                let result = self.handle.registry.register_urgent(
+                    &link.stream,
+                    FIRST_LINK_TOKEN + link_index,
+                    Interest::READABLE | Interest::WRITABLE,
+                );
                 self.links.insert(link_index, *link);
                 match result {
                     Ok(()) => self.read_link(link_index, false, now),
@@ -412,10 +430,22 @@ impl Wake for ClientWaker {
     }
 }
 
-struct Client {
+pub(super) struct Client {
     stream: TcpStream,
     permit: ClientPermit,
     assignment: Assignment,
+    /// Present until the socket is full for the first time.
+    deferrable_token: Option<usize>,
+}
+
+impl Client {
+    /// Makes the socket's writable events end a deferral's sleep. Most clients never need that.
+    fn expedite_output(&mut self) -> io::Result<()> {
+        let registry = &self.assignment.0.registry;
+        (self.deferrable_token.take()).map_or(Ok(()), |token| {
+            registry.expedite_output(&self.stream, token)
+        })
+    }
 }
 
 /// One unit of a worker's `client_count`.
@@ -433,13 +463,17 @@ impl ClientSocket for Client {
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.stream.write(bytes)
+        let result = self.stream.write(bytes);
+        if result.as_ref().ok() != Some(&bytes.len()) {
+            self.expedite_output()?;
+        }
+        result
     }
 
     fn poll_capacity(&mut self) -> io::Result<usize> {
         let mut descriptors = [PollFd::new(&self.stream, PollFlags::OUT)];
         if rustix::event::poll(&mut descriptors, Some(&Timespec::default()))? == 0 {
-            return Ok(0);
+            return self.expedite_output().map(|()| 0);
         }
         // Linux calls a socket writable when a third of its send buffer is free.
         Ok(sockopt::socket_send_buffer_size(&self.stream)? / 3)
@@ -461,10 +495,9 @@ impl ClientSocket for Client {
 
     fn hand_off(self, received: Bytes) {
         let handle = &self.assignment.0;
-        let descriptor = self.stream.as_raw_fd();
         handle
             .registry
-            .deregister(&mut SourceFd(&descriptor))
+            .deregister_deferrable(&self.stream)
             .expect("the socket is registered");
         enable_graceful_close(&self.stream);
         set_unsent_limit(&self.stream, MAX_UNSENT_LENGTH);

@@ -3,8 +3,13 @@
 //! A wake-up costs as much as several requests, so a worker whose connections would wake it more than
 //! three times per interval reads its links only once per interval. A lone client is never delayed, and
 //! neither is input for a saturated worker. journal/light-load.md has the measurements.
+//!
+//! The reads are at multiples of the interval in Unix time, so that an edge can collect its input for
+//! several origins with one wake-up (journal/read-schedule.md). A wrong clock costs only that saving.
 
 use std::time::{Duration, Instant};
+
+use splitkey_link::frame::ReadTime;
 
 /// The rate of input is counted over this many intervals.
 const INTERVALS_PER_SAMPLE: u32 = 8;
@@ -15,7 +20,7 @@ pub(super) struct Moderation {
     is_active: bool,
     sample_start_time: Instant,
     input_count: u32,
-    read_time: Instant,
+    next_read_time: Instant,
 }
 
 impl Moderation {
@@ -26,14 +31,15 @@ impl Moderation {
             is_active: false,
             sample_start_time: now,
             input_count: 0,
-            read_time: now,
+            next_read_time: now,
         }
     }
 
     /// Records a read of the links. `input_count` is the number of times that a frame belonged to
     /// another connection than the frame before it.
-    pub fn record_read(&mut self, input_count: u32, now: Instant) {
-        self.read_time = now;
+    pub fn record_read(&mut self, input_count: u32, unix_time: Duration, now: Instant) {
+        let phase = unix_time.as_nanos().checked_rem(self.interval.as_nanos());
+        self.next_read_time = now + self.interval - Duration::from_nanos(phase.unwrap_or(0) as u64);
         self.input_count = self.input_count.saturating_add(input_count);
         let elapsed = now - self.sample_start_time;
         if elapsed >= self.interval * INTERVALS_PER_SAMPLE {
@@ -45,7 +51,17 @@ impl Moderation {
 
     /// Returns the time until which an idle worker ignores its links.
     pub fn get_next_read_time(&self, now: Instant) -> Option<Instant> {
-        Some(self.read_time + self.interval).filter(|time| self.is_active && now < *time)
+        Some(self.next_read_time).filter(|time| self.is_active && now < *time)
+    }
+
+    /// Returns the answer, but for its `timestamp`, to a `Timestamp` frame that is read at `unix_time`.
+    pub fn describe_read(&self, unix_time: Duration) -> ReadTime {
+        let interval = u32::try_from(self.interval.as_micros()).ok();
+        ReadTime {
+            timestamp: 0,
+            unix_time: unix_time.as_micros() as u64,
+            interval: interval.filter(|_| self.is_active).unwrap_or(0),
+        }
     }
 }
 
@@ -55,26 +71,30 @@ mod tests {
 
     const INTERVAL: Duration = Duration::from_millis(2);
 
-    /// Reads 100 times, 1 ms apart, and returns the delay of the next read.
-    fn measure_delay(moderation: &mut Moderation, input_count: u32) -> Option<Duration> {
-        for _ in 0..100 {
-            moderation.record_read(input_count, moderation.read_time + Duration::from_millis(1));
-        }
-        let now = moderation.read_time;
-        moderation.get_next_read_time(now).map(|time| time - now)
-    }
-
     #[test]
-    fn reads_are_delayed_only_while_several_connections_share_an_interval() {
-        let mut moderation = Moderation::new(INTERVAL, Instant::now());
-        assert_eq!(measure_delay(&mut moderation, 0), None);
-        assert_eq!(measure_delay(&mut moderation, 2), Some(INTERVAL));
-        assert_eq!(
-            moderation.get_next_read_time(moderation.read_time + INTERVAL),
-            None
-        );
-        assert_eq!(measure_delay(&mut moderation, 1), None);
-        let mut disabled = Moderation::new(Duration::ZERO, Instant::now());
-        assert_eq!(measure_delay(&mut disabled, 100), None);
+    fn reads_wait_for_a_multiple_of_the_interval_only_while_several_connections_share_one() {
+        let mut now = Instant::now();
+        let mut moderation = Moderation::new(INTERVAL, now);
+        let mut disabled = Moderation::new(Duration::ZERO, now);
+        let mut unix_time = Duration::from_micros(300);
+        for (input_count, is_delayed) in [(0, false), (2, true), (1, false)] {
+            for _ in 0..100 {
+                now += Duration::from_millis(1);
+                unix_time += Duration::from_millis(1);
+                moderation.record_read(input_count, unix_time, now);
+                disabled.record_read(100, unix_time, now);
+            }
+            let expected_time = now + Duration::from_micros(1700);
+            assert_eq!(
+                moderation.get_next_read_time(now),
+                is_delayed.then_some(expected_time)
+            );
+            assert_eq!(moderation.get_next_read_time(expected_time), None);
+            assert_eq!(
+                moderation.describe_read(unix_time).interval,
+                if is_delayed { 2000 } else { 0 }
+            );
+            assert_eq!(disabled.get_next_read_time(now), None);
+        }
     }
 }

@@ -149,17 +149,17 @@ impl Worker {
         let waker = self.get_waker();
         let mut load_sampler = LoadSampler::new(load_config, Instant::now());
         loop {
-            let now = Instant::now();
+            let (now, system_time) = (Instant::now(), SystemTime::now());
             if !self.handle_commands(now) {
                 return;
             }
-            self.engine.set_date(SystemTime::now());
+            self.engine.set_date(system_time);
             if let Some(load) = load_sampler.sample_load(|| self.catalog.get_barrier_latency(), now)
             {
                 self.engine.set_load(load);
             }
             self.disconnect_revoked_edges();
-            let early_barrier = self.read_links(now);
+            let early_barrier = self.read_links(system_time, now);
             let schedule = self.drive_barriers(early_barrier, &waker, now);
             self.drive_lookups(&waker, now);
             for (index, error) in self.engine.handle_timeout(now) {
@@ -298,7 +298,9 @@ impl Worker {
 
     /// The links of an edge share one quota, so the least recently read link is first.
     /// A returned barrier began before the last read was decoded.
-    fn read_links(&mut self, now: Instant) -> Option<PendingBarrier> {
+    fn read_links(&mut self, system_time: SystemTime, now: Instant) -> Option<PendingBarrier> {
+        let unix_time = (system_time.duration_since(SystemTime::UNIX_EPOCH)).unwrap_or_default();
+        self.engine.read_time = self.moderation.describe_read(unix_time);
         self.read_quotas.reset_usage();
         let links = self.active_links.iter();
         self.read_order
@@ -324,7 +326,7 @@ impl Worker {
             }
         }
         if has_read {
-            (self.moderation).record_read(self.engine.take_input_count(), now);
+            (self.moderation).record_read(self.engine.take_input_count(), unix_time, now);
         }
         early_barrier
     }

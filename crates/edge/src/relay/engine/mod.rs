@@ -1,6 +1,7 @@
 //! One worker's state machine. It owns no clock, link socket or thread: the caller passes in the
 //! time, readiness events and link bytes.
 
+mod deferral;
 mod output;
 mod takeover;
 mod timeouts;
@@ -18,6 +19,8 @@ use splitkey_link::frame::{
     CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID, OriginFrame,
 };
 
+#[cfg(test)]
+pub(super) use self::deferral::TIMESTAMP_INTERVAL;
 use super::{
     ClientSocket, ContentSource, RelayConfig,
     connection::{Connection, InputEvent, Phase, Route},
@@ -41,6 +44,7 @@ pub struct Engine<Socket, Source: ContentSource> {
     connections: Slab<Connection<Socket, Source>>,
     links: Slab<Link>,
     output: output::Output,
+    deferral: deferral::Deferral,
     write_backlog: WriteBacklog,
     input_buffer: Box<[u8]>,
     route_count: u64,
@@ -62,6 +66,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             connections: Slab::new(),
             links: Slab::new(),
             output: output::Output::default(),
+            deferral: deferral::Deferral::new(now),
             write_backlog: WriteBacklog::default(),
             input_buffer: vec![0; INPUT_WINDOW as usize].into(),
             route_count: 0,
@@ -214,6 +219,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                         self.download_deadline = Some(now);
                     }
                 }
+                OriginFrame::ReadTime(time) => {
+                    self.links[link_index].read_schedule.record_sample(time)
+                }
                 OriginFrame::Blob(content) => self.source.insert_pushed_blob(content),
                 OriginFrame::Holder { hash, edge } => self.source.record_holder(hash, edge),
                 OriginFrame::FillHint(blob) => self.source.start_fill(blob),
@@ -264,6 +272,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             | OriginFrame::FillHint(_)
             | OriginFrame::Status { .. }
             | OriginFrame::Pong(_)
+            | OriginFrame::ReadTime(_)
             | OriginFrame::Load(_) => {
                 return Err(FrameError::Malformed);
             }

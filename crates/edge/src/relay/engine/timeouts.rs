@@ -42,6 +42,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             .chain(links.filter_map(|link| link.get_flush_time()))
             .chain(needs_sweep.then_some(self.sweep_time))
             .chain(self.download_deadline)
+            .chain(self.deferral.get_deadline())
             .min()
     }
 
@@ -52,6 +53,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         if is_periodic_sweep {
             self.sweep_time = now + SWEEP_INTERVAL;
         }
+        self.send_timestamps(now);
         for (_, link) in &mut self.links {
             link.update_deferred_output(now);
             if link.get_deadline(&self.config) <= now {

@@ -5,7 +5,7 @@ use std::{mem, net::SocketAddr, time::Instant};
 use slotmap::Key;
 use splitkey_link::frame::{
     Attach, ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame,
-    PADDING_PING_FLAG, VERSION_PING_FLAG,
+    PADDING_PING_FLAG, ReadTime, VERSION_PING_FLAG,
 };
 
 use super::{Engine, LinkIndex};
@@ -56,6 +56,13 @@ impl Engine {
                     if value & PADDING_PING_FLAG != 0 {
                         link.send_padding(now);
                     }
+                }
+                (EdgeFrame::Timestamp(timestamp), _) => {
+                    let frame = OriginFrame::ReadTime(ReadTime {
+                        timestamp,
+                        ..self.read_time
+                    });
+                    link.peer.output.push(SentKind::Control, LINK_ID, frame);
                 }
                 (EdgeFrame::Drain, _) => link.peer.is_draining = true,
                 (EdgeFrame::Open { client_address }, _) => {

@@ -14,7 +14,7 @@ use slotmap::{Key, SlotMap};
 use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
-    frame::{ConnectionId, LINK_ID, OriginFrame, OriginLoad, SUCCESSOR_PONG},
+    frame::{ConnectionId, LINK_ID, OriginFrame, OriginLoad, ReadTime, SUCCESSOR_PONG},
 };
 
 use super::{
@@ -89,6 +89,8 @@ pub struct Engine {
     last_input: (LinkIndex, ConnectionId),
     input_count: u32,
     load: OriginLoad,
+    /// Answers the `Timestamp` frames of the next input.
+    pub(super) read_time: ReadTime,
 }
 
 impl Engine {
@@ -135,6 +137,7 @@ impl Engine {
             last_input: (0, LINK_ID),
             input_count: 0,
             load: OriginLoad::default(),
+            read_time: ReadTime::default(),
         })
     }
 
