@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 pub(super) const MIN_UNSENT_LENGTH: u32 = 64 << 10;
 /// A socket is writable below half of its limit, so at this one a full write always fits.
 pub(super) const MAX_UNSENT_LENGTH: u32 = 512 << 10;
+/// A worker's connections start with equal shares of this, before their rates are known.
+const INITIAL_UNSENT_BUDGET: usize = 32 << 20;
 /// The limit approaches what the client receives in this time.
 const BUFFER_TIME: Duration = Duration::from_secs(1);
 /// The rate is averaged over this time, which spans the pauses of clients that read in bursts.
@@ -16,6 +18,7 @@ const AVERAGING_TIME: Duration = Duration::from_secs(4);
 
 pub(super) struct ClientRate {
     unsent_limit: u32,
+    has_initial_limit: bool,
     sample_start_time: Instant,
     sample_length: u32,
     /// Decaying sums over the completed samples.
@@ -27,6 +30,7 @@ impl ClientRate {
     pub fn new(now: Instant) -> Self {
         Self {
             unsent_limit: MIN_UNSENT_LENGTH,
+            has_initial_limit: false,
             sample_start_time: now,
             sample_length: 0,
             total_length: 0.0,
@@ -37,6 +41,18 @@ impl ClientRate {
     pub fn get_bytes_per_second(&self, now: Instant) -> f64 {
         let (length, seconds) = self.compute_totals(now);
         length / seconds
+    }
+
+    /// Returns the limit for the first bulk write of one of `connection_count` connections, once.
+    pub fn take_initial_limit(&mut self, connection_count: usize) -> Option<u32> {
+        if std::mem::replace(&mut self.has_initial_limit, true) {
+            return None;
+        }
+        let share = MAX_UNSENT_LENGTH.min((INITIAL_UNSENT_BUDGET / connection_count) as u32);
+        (share > self.unsent_limit).then(|| {
+            self.unsent_limit = share;
+            share
+        })
     }
 
     /// Returns the length that a writable socket takes without passing the limit.
@@ -95,6 +111,20 @@ mod tests {
                 kibibytes.extend(rate.record_write(length, now).map(|limit| limit >> 10));
             }
             assert_eq!(kibibytes, expected_kibibytes, "at {bytes_per_second} B/s");
+        }
+    }
+
+    #[test]
+    fn initial_limit_is_a_share_of_the_budget_until_the_rate_is_known() {
+        let now = Instant::now();
+        for (connection_count, expected_limit) in
+            [(1, Some(512 << 10)), (256, Some(128 << 10)), (5000, None)]
+        {
+            let mut rate = ClientRate::new(now);
+            assert_eq!(rate.take_initial_limit(connection_count), expected_limit);
+            let slow_limit = rate.record_write(1 << 20, now + Duration::from_secs(30));
+            assert_eq!(slow_limit, expected_limit.and(Some(MIN_UNSENT_LENGTH)));
+            assert_eq!(rate.take_initial_limit(1), None);
         }
     }
 

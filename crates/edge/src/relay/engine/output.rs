@@ -87,6 +87,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Adds a connection's next records to the batch, or writes its bytes that need no encryption.
     /// Returns their length.
     fn plan_write(&mut self, index: usize, now: Instant) -> usize {
+        let connection_count = self.connections.len();
         // A closed connection leaves its index in the ready queue. Clearing the flag here keeps a
         // connection that reuses the index from entering one batch twice.
         let Some(connection) = self.connections.get_mut(index) else {
@@ -105,6 +106,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let max_length = if queue.get_queued_length() <= UNPOLLED_LENGTH {
             MAX_WRITE_LENGTH
         } else {
+            if let Some(limit) = connection.rate.take_initial_limit(connection_count) {
+                connection.socket.set_unsent_limit(limit);
+            }
             let capacity = connection.socket.poll_capacity().unwrap_or(usize::MAX);
             let capacity = capacity.min(connection.rate.get_write_length());
             compute_write_length(queue.get_queued_length(), capacity)
