@@ -77,7 +77,7 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
 
 pub(super) enum Phase {
     ReadingHello {
-        parser: Box<Acceptor>,
+        parser: Option<Box<Acceptor>>,
         input: Vec<u8>,
     },
     /// No origin has answered, so `input` can still be replayed to another one.
@@ -112,7 +112,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             address,
             waker,
             phase: Phase::ReadingHello {
-                parser: Box::default(),
+                parser: None,
                 input: Vec::new(),
             },
             route: None,
@@ -383,7 +383,28 @@ fn is_single_alert(data: &[u8]) -> bool {
 }
 
 /// Feeds `data` to `parser`. Returns `None` while the ClientHello is incomplete.
-fn detect_digest_hello(parser: &mut Acceptor, mut data: &[u8]) -> Option<bool> {
+fn detect_digest_hello(parser: &mut Option<Box<Acceptor>>, mut data: &[u8]) -> Option<bool> {
+    // Nearly every ClientHello is one record in one packet, and needs no parser to lack the identifier.
+    if parser.is_none()
+        && let [
+            22,
+            _,
+            _,
+            record_high,
+            record_low,
+            1,
+            0,
+            message_high,
+            message_low,
+            body @ ..,
+        ] = data
+        && usize::from(u16::from_be_bytes([*record_high, *record_low])) == 4 + body.len()
+        && usize::from(u16::from_be_bytes([*message_high, *message_low])) == body.len()
+        && !(body.windows(BLOB_ALPN.len())).any(|bytes| bytes == BLOB_ALPN.as_bytes())
+    {
+        return Some(false);
+    }
+    let parser = parser.get_or_insert_default();
     while !data.is_empty() {
         match parser.read_tls(&mut data).map(|_| parser.accept()) {
             Ok(Ok(None)) => {}

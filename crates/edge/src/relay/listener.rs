@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rustix::event::{PollFd, PollFlags, Timespec};
 use socket2::Socket;
 use splitkey_link::{ACCEPT_RETRY_DELAY, Listener};
 use tokio::sync::oneshot;
@@ -113,6 +114,11 @@ impl Acceptor {
                 }
                 // With the inherited linger time, dropping the socket resets it.
                 Err(outcome) => outcome.get_counter().inc(),
+            }
+            // `accept` would allocate a socket and a file before it finds the backlog empty.
+            let mut descriptors = [PollFd::new(&self.listener, PollFlags::IN)];
+            if rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(0) {
+                return self.ready_at = None;
             }
         }
     }
