@@ -35,6 +35,7 @@ enum Behavior {
     Refuse,
     Stall,
     FailAfterOneByte,
+    RefuseWithLongMessage,
 }
 
 fn create_request(behavior: Behavior, size: u64) -> SegmentRequest {
@@ -60,7 +61,8 @@ async fn create_response(
         0 => send_bytes(get_length(request)).boxed(),
         1 => return Err((StatusCode::NOT_FOUND, "absent".into())),
         2 => send_bytes(1).chain(stream::pending()).boxed(),
-        _ => (send_bytes(1).chain(stream::iter([Err(io::Error::other("failed"))]))).boxed(),
+        3 => (send_bytes(1).chain(stream::iter([Err(io::Error::other("failed"))]))).boxed(),
+        _ => return Err((StatusCode::BAD_GATEWAY, "x\n".repeat(150_000))),
     };
     Ok(SegmentResponse {
         first_chunk_index: request.layout.first_chunk_index,
@@ -94,6 +96,7 @@ impl Server {
         let (permits, is_revoked) = (server.responses.clone(), server.is_revoked.clone());
         let routes = Routes::default()
             .add_segment_handler(move |_, request| create_response(permits.clone(), request))
+            .allow_padding()
             .require_authorization(|peer| async move {
                 (&*peer.name != "unauthorized")
                     .then_some(())
@@ -284,6 +287,30 @@ async fn malformed_request_closes_the_connection() -> Result<()> {
         stream.write_all(message).await?;
         stream.flush().await?;
         assert_eq!(stream.get_mut().0.read(&mut [0]).await?, 0);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn request_for_no_padding_gets_an_empty_response() -> Result<()> {
+    let server = Server::start()?;
+    let credentials = server.issue_credentials(Role::Edge, "client");
+    let mut stream = (credentials.connect(&server.endpoint, Role::Edge, Protocol::Fill)).await?;
+    stream.write_all(&[4, 7, 1, 1, 0]).await?;
+    stream.flush().await?;
+    // The header of a frame that ends request 7 with a status.
+    assert_eq!(stream.get_mut().0.read_u64().await?, 0x7_ff00_0002);
+    Ok(())
+}
+
+/// An edge's message includes that of its own source, which is not trusted either.
+#[tokio::test]
+async fn error_message_is_reduced_to_one_short_line() -> Result<()> {
+    let server = Server::start()?;
+    let request = create_request(Behavior::RefuseWithLongMessage, 10);
+    match server.send_request(&server.create_client(), request).await {
+        Err(Error::Status { message, .. }) => assert_eq!(message, "x ".repeat(512)),
+        result => panic!("expected a status, got {:?}", result.err()),
     }
     Ok(())
 }

@@ -5,7 +5,7 @@
 //! answers only from its cache.
 //!
 //! Views differ, but requests cannot form a loop. Every request goes to a higher score than the
-//! sender's, except the first *gateway request* (one with `GATEWAY_HEADER`), which causes only
+//! sender's, except the first *gateway request* (`Purpose::Gateway`), which causes only
 //! gateway requests.
 
 use std::{
@@ -104,7 +104,7 @@ pub(super) enum Step {
     /// The node has received the segment with its tags, and answers only from its cache.
     Holder,
     RegionalOwner,
-    /// The request has `GATEWAY_HEADER`.
+    /// The request has `Purpose::Gateway`.
     Gateway,
     Origin,
 }

@@ -13,6 +13,8 @@ use crate::{PeerIdentity, rpc::Rejection};
 
 /// An origin's answer to [`Purpose::Holder`]. The message is the name of the holder.
 pub const HOLDER_STATUS: StatusCode = StatusCode::SEE_OTHER;
+/// A peer's message reaches the log and this edge's own messages.
+const MAX_MESSAGE_LENGTH: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SegmentRequest {
@@ -110,13 +112,21 @@ impl Message {
 
 /// Returns the payload of an `End` frame.
 pub(super) fn encode_status((status, message): &Rejection) -> Bytes {
-    [&status.as_u16().to_be_bytes(), message.as_bytes()]
-        .concat()
-        .into()
+    [
+        &status.as_u16().to_be_bytes(),
+        truncate_message(message.as_bytes()),
+    ]
+    .concat()
+    .into()
 }
 
 pub(super) fn decode_status(payload: &[u8]) -> Option<Rejection> {
     let (status, message) = payload.split_first_chunk()?;
     let status = StatusCode::from_u16(u16::from_be_bytes(*status)).ok()?;
-    Some((status, String::from_utf8_lossy(message).into()))
+    let message = String::from_utf8_lossy(truncate_message(message));
+    Some((status, message.replace(char::is_control, " ")))
+}
+
+fn truncate_message(message: &[u8]) -> &[u8] {
+    &message[..message.len().min(MAX_MESSAGE_LENGTH)]
 }

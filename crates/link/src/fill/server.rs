@@ -184,8 +184,8 @@ async fn send_response(
         Err(rejection) => rejection,
         Ok(mut response) => loop {
             let mut piece = match response.pieces.try_next().await {
-                Ok(Some(piece)) => piece,
-                Ok(None) => break (StatusCode::OK, String::new()),
+                Ok(Some(piece)) if remaining_length > 0 => piece,
+                Ok(_) => break (StatusCode::OK, String::new()),
                 Err(error) => break (StatusCode::BAD_GATEWAY, error.to_string()),
             };
             let first_chunk_index = response.first_chunk_index;
