@@ -1,9 +1,13 @@
 //! The load generator detects what it claims to detect.
 
+use std::num::NonZeroU64;
 use std::process::Command;
 
 use anyhow::Result;
-use splitkey_harness::{Cluster, Content, RunCommand, find_binary, wait_until};
+use splitkey_harness::{
+    Cluster, ClusterOptions, Content, Mode, RunCommand, find_binary, wait_until,
+};
+use splitkey_load::generator::sessions::{Arrivals, Plan, SessionLoad, Site, Traffic};
 use splitkey_load::history::read_history;
 use splitkey_load::report::Report;
 use splitkey_load::{
@@ -119,9 +123,37 @@ fn paced_downloads_resume_at_another_edge() -> Result<()> {
 }
 
 #[test]
+fn a_pipelined_session_continues_without_an_error_after_connection_close() -> Result<()> {
+    let options = ClusterOptions::new(1, 1).with_origin_setting("tagging.min_takeover_size=2MB");
+    let cluster = Cluster::start_with(options)?;
+    let mut site = Site::new(Traffic::Packages, 0.01);
+    // Each session has one request more than its pipeline holds.
+    site.packages = vec![site.packages[0].clone(); 16 * 11];
+    site.packages[16 * 9..16 * 10].fill(site.images[0].clone());
+    site.images.clear();
+    let tree = cluster.create_directory()?;
+    Site::new(Traffic::Packages, 0.01).write_pool(&tree, 1)?;
+    cluster.publish_directory(&tree)?;
+    let load = SessionLoad {
+        target: &cluster.get_target(),
+        plan: &Plan::cover_site(&site),
+        arrivals: Arrivals::OpenLoop,
+        mode: Mode::Sha256,
+        threads: NonZeroU64::MIN,
+        confirmed_version: &0.into(),
+    };
+    let report = load.run_to_end()?;
+    assert!(report.errors.is_empty(), "{:?}", report.errors);
+    assert_eq!(report.complete_responses, 16 * 11);
+    let handshake_count = (cluster.read_metrics()?).sum("splitkey_origin_handshakes_total");
+    assert!(handshake_count > 16.0, "no connection was closed early");
+    Ok(())
+}
+
+#[test]
 fn deployed_benchmark_checks_sessions_beside_publishes_and_reports_every_phase() -> Result<()> {
-    let arguments = "bench-deployed packages --servers splitkey --edges 2 --rounds 1 --scale 0.01 \
-        --threads 1 --capacity 200 --phases cold-50,warm-50,hits --duration 1s --unpinned \
+    let arguments = "bench-deployed packages --servers splitkey --edges 2 --rounds 2 --scale 0.01 \
+        --threads 1 --capacity 200 --phases cold-50,warm-50,hits --duration 500ms --unpinned \
         --publish-interval 200ms";
     let output = Command::new(find_binary("splitkey-load")?)
         .args(arguments.split_whitespace())
