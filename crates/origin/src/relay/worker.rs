@@ -25,6 +25,7 @@ use super::{
     BarrierBatch, Dependencies, Engine, InputClock, InputEpoch, LinkError, LinkIndex,
     LookupResults, PendingBarrier,
     load::{LoadConfig, LoadSampler},
+    lookup::LookupBatch,
     moderation::Moderation,
     poller::Poller,
     scheduler::ReadQuotas,
@@ -95,6 +96,8 @@ pub(super) struct Worker {
     /// Runs `lookups` on its blocking threads.
     runtime: Handle,
     lookups: FuturesUnordered<JoinHandle<LookupResults>>,
+    /// Batches whose disk reads the kernel has begun, each with the time of its second attempt.
+    deferred_lookups: VecDeque<(Instant, LookupBatch)>,
     probe_at: Instant,
     drain_signals: Vec<oneshot::Sender<()>>,
     /// When the drain began or a connection was last open.
@@ -131,6 +134,7 @@ impl Worker {
             moderation: Moderation::new(input_interval, now),
             runtime: Handle::current(),
             lookups: FuturesUnordered::new(),
+            deferred_lookups: VecDeque::new(),
             probe_at: now,
             drain_signals: Vec::new(),
             busy_at: now,
@@ -168,6 +172,9 @@ impl Worker {
             let has_tag_work = self.engine.run(now);
             let write_delay = self.write_links(now);
             let mut timeout = write_delay.min(self.engine.get_deadline() - now);
+            if let Some((time, _)) = self.deferred_lookups.front() {
+                timeout = timeout.min(*time - now);
+            }
             if has_tag_work || self.engine.has_ready_work() {
                 timeout = Duration::ZERO;
             } else if !self.engine.has_quorum() && self.barriers.is_empty() {
@@ -423,6 +430,9 @@ impl Worker {
     }
 
     fn drive_lookups(&mut self, waker: &Waker, now: Instant) {
+        while let Some((_, batch)) = self.deferred_lookups.pop_front_if(|(time, _)| *time <= now) {
+            self.try_lookups(batch, None, now);
+        }
         loop {
             // A batch fails only when the runtime shuts down.
             while let Poll::Ready(Some(Ok(results))) =
@@ -433,13 +443,22 @@ impl Worker {
             if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
                 && let Some(batch) = self.engine.take_lookup_batch()
             {
-                let (results, remainder) = batch.try_run();
-                self.engine.complete_lookups(results, now);
-                (self.lookups)
-                    .extend(remainder.map(|batch| self.runtime.spawn_blocking(|| batch.run())));
+                // The worker wakes then anyway, so a second attempt saves two wake-ups.
+                self.try_lookups(batch, self.moderation.get_next_read_time(now), now);
             } else {
                 return;
             }
+        }
+    }
+
+    /// Lookups that need the disk wait until `retry_time`, or else run on a blocking thread.
+    fn try_lookups(&mut self, batch: LookupBatch, retry_time: Option<Instant>, now: Instant) {
+        let (results, remainder) = batch.try_run();
+        self.engine.complete_lookups(results, now);
+        match (remainder, retry_time) {
+            (Some(batch), Some(time)) => self.deferred_lookups.push_back((time, batch)),
+            (Some(batch), None) => (self.lookups).push(self.runtime.spawn_blocking(|| batch.run())),
+            (None, _) => {}
         }
     }
 
