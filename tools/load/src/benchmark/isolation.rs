@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -113,11 +113,22 @@ pub fn truncate_files(directory: &Path) -> Result<()> {
     visit_files(directory, |file| Ok(file.set_len(0)?))
 }
 
+/// Deletes the files under `directory` in parallel. One thread needs minutes for a million files.
+pub fn delete_files(directory: &Path) {
+    // The directory's owner deletes what remains.
+    list_files(directory).for_each(|path| drop(fs::remove_file(path)));
+}
+
 /// Skips files that are deleted meanwhile.
 fn visit_files(directory: &Path, visit: impl Fn(File) -> Result<()> + Sync + Send) -> Result<()> {
-    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
-    (entries.filter(|entry| entry.file_type().is_file()))
-        .par_bridge()
-        .filter_map(|entry| File::options().write(true).open(entry.path()).ok())
+    list_files(directory)
+        .filter_map(|path| File::options().write(true).open(path).ok())
         .try_for_each(visit)
+}
+
+/// Each thread gets consecutive paths, so that threads seldom wait for one directory's lock.
+fn list_files(directory: &Path) -> impl ParallelIterator<Item = PathBuf> {
+    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+    let files = entries.filter(|entry| entry.file_type().is_file());
+    Vec::from_iter(files.map(walkdir::DirEntry::into_path)).into_par_iter()
 }

@@ -14,7 +14,7 @@ use splitkey_harness::{
 };
 
 use super::DeployedBenchmarkOptions;
-use crate::benchmark::isolation::{CpuAllocation, evict_files, truncate_files};
+use crate::benchmark::isolation::{CpuAllocation, delete_files, evict_files, truncate_files};
 use crate::benchmark::measurement::{Figures, sum_cpu_seconds};
 use crate::benchmark::nginx::{Nginx, NginxContent, NginxSettings};
 use crate::generator::sessions::Site;
@@ -263,6 +263,16 @@ impl Deployment {
                 String::from_iter(servers.iter().map(|server| server.group.read_logs(10)))
             }
             Servers::Splitkey(cluster) => cluster.group.read_logs(10),
+        }
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        if self.stop().is_ok()
+            && let Servers::Splitkey(cluster) = &self.servers
+        {
+            delete_files(&cluster.group.directory);
         }
     }
 }

@@ -10,7 +10,7 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use super::isolation::{CpuAllocation, drop_kernel_caches, prefault_memory};
+use super::isolation::{CpuAllocation, delete_files, drop_kernel_caches, prefault_memory};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use deployment::{Deployment, ServerKind};
@@ -241,5 +241,9 @@ fn run_traffic(
         lowest_completion >= 0.999,
         "the figures do not count: a run's completion is {lowest_completion}"
     );
+    report_progress(&format!("is measured\n{comparisons}"));
+    drop(deployments);
+    delete_files(tree);
+    report_progress("is deleted");
     Ok(comparisons)
 }
