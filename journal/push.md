@@ -55,8 +55,35 @@ At 20 ms the link left BBR's start-up with an estimate of 54 Mbit/s, probably be
 ## Costs
 
 - Cold apt at 100 ms took 8.07 s (7.61-10.4) against 7.05 s (6.94-7.59). The cause was not isolated: the edge's fill was rewritten too, and pushes delay the tags behind them on their link.
-- The set is only in memory. When `bench-fleet overload` restarted all origins after a warm-up through random edges, 7.9 of 10 MB left again, through an uplink that the scenario saturates,
-  and goodput fell from 348 to 155 MB/s until they had. The scenario now warms every edge. Saving the set would remove this cost of a full restart.
+
+## Saving the set
+
+The set was first only in memory. When `bench-fleet overload` restarted all origins after a warm-up through random edges, 7.9 of 10 MB left again, through an uplink that the scenario saturates,
+and goodput fell from 348 to 155 MB/s until they had.
+
+| Option | Result |
+|---|---|
+| Warm every edge in the scenario | It hid the cost, and was undone |
+| After a start, push only what is published later | Not built: a pushed blob is at its holder and not at its owner, so it would still leave again, as a fill |
+| Edges report what they hold | Not built: untrusted claims, and millions of them |
+| Write the set at shutdown, or once a minute | Not built: a kill loses the newest and hottest entries |
+| **Append each report to a file, and rewrite it at each start and when it has doubled** | Chosen. Each origin appends only its own additions, since the origins exchange their sets after a start |
+
+## The cost of reports and lookups
+
+A profile of three origins on `large-corpus` at 500,000 files (0.76x nginx, shared Zen 5) had 21% in the control threads, nearly all of it the HTTP/2 of 240 reports a second, and 9% in the
+threads that waited for disk reads. Each report cost about 0.8 ms, on threads that had just woken. The read itself, one exit to the host, was 3%, the catalog's lookup 5%, and verification 1%.
+
+| Option | Result |
+|---|---|
+| **Retry a read at the worker's next input interval.** `RWF_NOWAIT` has already started it | 0.0338 (0.0296-0.0397) GB per origin CPU-second against 0.0269 (0.0252-0.0290). Session p99 66 ms (65-203) against 55 (46-75). A lone client still gets a thread at once |
+| **A report interval of 25 to 400 ms that follows the share of duplicates** | With the row above, 0.0335 (0.0274-0.0341) against 0.0298 (0.0267-0.0414). Fill rose from 1.00 to 1.01 copies. A fill, or a duplicate, ends the wait |
+| A fixed longer interval | Not built: clients that follow each other within it would get a copy from each origin |
+| One streaming request per peer | Not built: it would save the replies but not the wake-ups |
+| io_uring, for one exit per pipeline | Not built: at most 3% |
+
+Those are three alternating runs at `--scale 0.25`, in which the first run of either build was the best by a third. With both changes, one round at full scale on an idle Zen 3 gave 1.31x nginx,
+and 0.97x on the cold long tail.
 
 ## On an idle machine
 

@@ -118,7 +118,7 @@ impl OriginNode {
         splitkey_link::spawn_supervised(hashing);
         let evidence = Evidence::default();
         let ledger = Ledger::open(&config.data_directory, evidence.clone());
-        let sent_blobs = fill::SentBlobs::default();
+        let sent_blobs = fill::SentBlobs::open(&config.data_directory);
         let dependencies = relay::Dependencies {
             sent_blobs: sent_blobs.clone(),
             evidence: evidence.clone(),

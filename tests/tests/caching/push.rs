@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use splitkey_harness::{
-    Cluster, ClusterOptions, Content, Mode, http::format_request, identify_version,
+    Cluster, ClusterOptions, Content, Mode, Node, http::format_request, identify_version,
 };
 
 const FILE_COUNT: usize = 40;
 const FILE_SIZES: [usize; 4] = [1000, 65_537, 300_000, 1 << 20];
 const ORIGIN_FILL: &str = r#"splitkey_origin_sent_bytes_total{kind="fill"}"#;
 const PUSHED_BYTES: &str = "splitkey_origin_pushed_bytes_total";
+const SAVED_FILE_NAME: &str = "sent-blobs-1";
 
 /// Returns a cluster and the size of its files.
 fn start_cluster(options: ClusterOptions) -> Result<(Cluster, f64)> {
@@ -31,6 +32,15 @@ fn download_files(cluster: &Cluster, edge_index: usize) -> Result<()> {
     Ok(())
 }
 
+fn wait_until_origins_know_all_blobs(cluster: &Cluster) -> Result<()> {
+    splitkey_harness::wait_until("every origin knows which blobs have left", || {
+        cluster.origins.iter().all(|origin| {
+            (origin.read_metrics())
+                .is_ok_and(|metrics| metrics.sum("splitkey_origin_sent_blobs") == FILE_COUNT as f64)
+        })
+    })
+}
+
 #[test]
 fn pushed_blobs_leave_three_origins_once_for_all_edges_and_across_restarts() -> Result<()> {
     let (cluster, total_size) = start_cluster(ClusterOptions::new(3, 6).with_regions(2))?;
@@ -41,15 +51,44 @@ fn pushed_blobs_leave_three_origins_once_for_all_edges_and_across_restarts() -> 
     assert!(copy_count <= 1.15, "{copy_count} copies");
 
     for origin in &cluster.origins {
+        origin.kill()?;
+        std::fs::remove_file(origin.data_directory.join(SAVED_FILE_NAME))?;
         origin.restart()?;
-        splitkey_harness::wait_until("the origin has learned which blobs have left", || {
-            (origin.read_metrics())
-                .is_ok_and(|metrics| metrics.sum("splitkey_origin_sent_blobs") == FILE_COUNT as f64)
-        })?;
+        wait_until_origins_know_all_blobs(&cluster)?;
     }
     cluster.wait_until_serving(0)?;
     download_files(&cluster, 0)?;
     assert_eq!(cluster.read_metrics()?.sum(PUSHED_BYTES), 0.0);
+    Ok(())
+}
+
+#[test]
+fn pushed_blobs_do_not_leave_again_after_all_origins_were_killed_at_once() -> Result<()> {
+    let (cluster, total_size) = start_cluster(ClusterOptions::new(3, 4))?;
+    download_files(&cluster, 0)?;
+    wait_until_origins_know_all_blobs(&cluster)?;
+    splitkey_harness::wait_until("no origin has written its file for a second", || {
+        cluster.origins.iter().all(|origin| {
+            std::fs::metadata(origin.data_directory.join(SAVED_FILE_NAME))
+                .and_then(|metadata| metadata.modified())
+                .is_ok_and(|time| time.elapsed().is_ok_and(|age| age.as_secs() >= 1))
+        })
+    })?;
+    // The second start reads the file that the first one has rewritten.
+    for edge_index in [1, 2] {
+        cluster.origins.iter().try_for_each(Node::kill)?;
+        cluster.origins.iter().try_for_each(Node::start)?;
+        (cluster.origins.iter()).try_for_each(Node::wait_until_ready)?;
+        cluster.wait_for_status("every edge has sent a heartbeat", |status| {
+            status["edges"]
+                .as_array()
+                .is_some_and(|edges| edges.len() == 4)
+        })?;
+        cluster.wait_until_serving(edge_index)?;
+        download_files(&cluster, edge_index)?;
+        let copy_count = cluster.read_metrics()?.sum(ORIGIN_FILL) / total_size;
+        assert!(copy_count <= 0.15, "{copy_count} copies");
+    }
     Ok(())
 }
 

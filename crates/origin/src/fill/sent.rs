@@ -4,6 +4,9 @@
 //!
 //! The origins tell each other asynchronously. A late or lost message costs one more copy.
 
+mod file;
+mod interval;
+
 use std::{
     collections::{HashMap, hash_map::Entry},
     sync::Arc,
@@ -27,11 +30,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use self::interval::{MIN_INTERVAL, ReportInterval};
 use super::published::{SHARD_COUNT, compute_fingerprint, get_shard_index};
 use crate::metrics::METRICS;
 
-/// The shortest time between two reports to one origin.
-const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An origin that falls further behind is sent the whole set again.
@@ -93,7 +95,9 @@ pub struct SentBlobs(Arc<State>);
 struct State {
     shards: [Mutex<Shard>; SHARD_COUNT],
     holders: Mutex<Holders>,
+    /// The file has one receiver, and each other origin has one.
     additions: broadcast::Sender<SentSegment>,
+    interval: ReportInterval,
     report_signal: Notify,
 }
 
@@ -113,6 +117,7 @@ impl Default for SentBlobs {
                 indexes: [("".into(), 0)].into(),
             }),
             additions: broadcast::Sender::new(MAX_REPORT_LENGTH),
+            interval: ReportInterval::default(),
             report_signal: Notify::new(),
         }))
     }
@@ -138,6 +143,11 @@ impl SentBlobs {
             return false;
         };
         let _ = self.0.additions.send((key, holder));
+        match holder {
+            // The edge's fill may wait for the report at another origin.
+            0 => self.0.interval.expedite_reports(),
+            _ => self.0.interval.record_push(),
+        }
         holder != 0
     }
 
@@ -168,8 +178,8 @@ impl SentBlobs {
                 report.await;
             }
         };
-        if is_pushable(segment.blob) && self.0.additions.receiver_count() > 0 {
-            let _ = timeout(2 * REPORT_INTERVAL, wait_for_report).await;
+        if is_pushable(segment.blob) && self.0.additions.receiver_count() > 1 {
+            let _ = timeout(2 * MIN_INTERVAL, wait_for_report).await;
         }
         self.get_holder_of_key(Key::from_segment(segment))
     }
@@ -194,6 +204,7 @@ impl SentBlobs {
             let holder = self.intern_name(edge_name);
             if self.get_shard(key).lock().insert(key, holder) != Some(holder) {
                 let _ = self.0.additions.send((key, holder));
+                self.0.interval.expedite_reports();
             }
         }
     }
@@ -221,7 +232,9 @@ impl SentBlobs {
         for (name, keys) in report {
             let holder = self.intern_name(&name);
             for key in keys {
-                self.insert_key(key, || holder);
+                if self.insert_key(key, || holder).is_none() {
+                    self.0.interval.record_duplicate();
+                }
             }
         }
         self.0.report_signal.notify_waiters();
@@ -321,9 +334,10 @@ impl Reporter {
             }
         }
         loop {
+            let wait = self.blobs.0.interval.start_wait();
             take_additions(&mut additions, &mut report)?;
-            let (result, ()) = tokio::join!(send_segments(report), sleep(REPORT_INTERVAL));
-            result?;
+            send_segments(report).await?;
+            wait.await;
             report = vec![additions.recv().await?];
         }
     }

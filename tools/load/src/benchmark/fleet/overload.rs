@@ -19,7 +19,7 @@ use crate::{
     report::Merge,
 };
 use anyhow::Result;
-use splitkey_harness::{Cluster, Node, Signal, Target};
+use splitkey_harness::{Cluster, Node, Signal};
 
 use super::{Arguments, Scenario, origin_share::print_traffic};
 
@@ -144,14 +144,7 @@ fn warm_caches_and_cap_uplink(cluster: &Cluster, arguments: &Arguments) -> Resul
         corpus,
         ..options.parse()?
     };
-    // The restart below makes the origins forget which edge holds each pushed blob.
-    for address in &cluster.addresses {
-        let target = Target {
-            addresses: vec![*address],
-            ..cluster.get_target()
-        };
-        LoadGenerator::start(&target, &options)?.wait_for_report()?;
-    }
+    LoadGenerator::start(&cluster.get_target(), &options)?.wait_for_report()?;
     for origin in &cluster.origins {
         origin.set_config("admission.uplink_megabits_per_second", arguments.uplink_cap)?;
         origin.kill()?;
