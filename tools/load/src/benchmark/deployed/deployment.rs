@@ -269,9 +269,7 @@ impl Deployment {
 
 impl Drop for Deployment {
     fn drop(&mut self) {
-        if self.stop().is_ok()
-            && let Servers::Splitkey(cluster) = &self.servers
-        {
+        if let Servers::Splitkey(cluster) = &self.servers {
             delete_files(&cluster.group.directory);
         }
     }
