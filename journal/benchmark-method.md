@@ -113,8 +113,8 @@ sessions to three origins and six edges with default settings; [performance.md](
 | "Saturated" saturated the client, and each role used about one core | Every server process has one CPU and the client has the rest. Seven in eight long sessions decrypt 16 records at a time. On `packages` the origins then use 2.7 of their 3 CPUs |
 | Load was a percentage of splitkey's own rate, so it changed with the build | It is a percentage of nginx's rate |
 | Edges with misses were compared with a file server | They are compared with nginx caches, and the phase `hits` compares them with the file server |
-| The first server paid for the virtual machine's first use of each page | The order rotates, and `--dedicated` touches the memory first |
-| ext4 allocates inodes slowly after many deletions | `--dedicated` drops the kernel's caches between servers |
+| The first server paid for the virtual machine's first use of each page | The order rotates, and the memory is touched first |
+| ext4 allocates inodes slowly after many deletions | Used caches are truncated, and deleted only after the last round |
 | The HMAC kernel's rate varies twofold with the host's load | It is measured during each phase |
 
 A memory limit would be the direct way to make a corpus ten times the memory, but needs a control group per server. Instead the cold phase of `large-corpus` starts with empty
@@ -124,3 +124,28 @@ Commit 8e5b3ee, unchanged, went from 1.35x nginx at the origin on saturated `pac
 in flight, which share a message schedule. Figures from before and after this change of method cannot be compared.
 
 The upper bound on goodput in `restart-empty` was deleted with the merge of the harnesses; commit 8e5b3ee has it.
+
+## Where the benchmark's own time went
+
+At commit 641a6ea three rounds of four servers took 425 s for `long-tail`, and `large-corpus` never finished within 540 s. Every run published the corpus again, deleted it, dropped the kernel's caches and read the
+corpus back. The product was not at fault: it publishes 500,000 files in a fraction of release 0.2.0's time.
+
+- **Deletion was the largest part.** Release 0.2.0 stores that corpus as 1.5 million files. On ext4 mounted with `discard` and without a journal, each deletion waits for the device: 550 a second from one
+  thread, and 6,000 from 32. Files are now deleted in parallel, after the ratios are printed.
+- **Each binary now publishes once.** A round restarts the nodes without the edges' caches and the origins' saved holders, in 1 to 3 s. So an invocation gives one figure for publishing.
+
+What remains is the phases: 22 s per run for `long-tail`, 50 s for `packages` and 17 s for `large-corpus`, at full scale on Zen 3.
+
+## A second audit of fairness
+
+| Question | Finding | Favours |
+|---|---|---|
+| Why "unexpected end of file" on `packages`? | The client ignored `Connection: close`, which an origin sends after a large file, and backed off before it reconnected. Fixed | Did favour nginx |
+| Is work deferred past a phase? | In the 3 s after one, nodes used only their idle 1 to 2% of a core. CPU time now runs until they are idle anyway | Neither |
+| First touch of memory | A guest that returns free 2 MiB blocks to its host pays again: 2.1 to 3.3 s per GB against 0.26, and 35% of a cold origin's samples. Prefaulting now keeps one page of each block, which cannot help huge pages. Published ratios come from a guest that returns nothing; elsewhere set `MIMALLOC_ALLOW_THP=0` | nginx, whose heap does not grow |
+| Writeback | The corpus is synced before the first phase. The kernel's writeback of a cache is charged to no server, and was not measured | Probably nginx, with a file per object |
+| The caches' upstream | TLS 1.3, 256 idle connections, `proxy_cache_lock` and revalidation. Its workers had no CPUs of their own, and now do | Neither |
+| `proxy_cache_lock` | A waiting request polls every 500 ms, which is the caches' cold p99 on `packages` | splitkey, as in a real deployment |
+| The origins' default uplink cap | 312 MB/s each, which a cold burst can exceed. nginx has none | nginx |
+| Peer fill | Each cache fetches its own copy from the file server, whose CPU time is not counted. Edges pay for both ends of a fill from a peer | nginx |
+| The nginx build | conda-forge's has `--with-debug`, with debug logging off. Not measured | splitkey, slightly |

@@ -145,6 +145,7 @@ impl Deployment {
             }
             Servers::Nginx(servers) if self.kind == ServerKind::NginxCache => {
                 *servers = start_nginx(options, options.cluster.edges, &self.tree)?;
+                cpus.pin_servers(&servers[0].workers, 0)?;
                 let workers = servers[1..].iter().flat_map(|cache| cache.workers.clone());
                 vec![("edge", workers.collect())]
             }
