@@ -22,6 +22,8 @@ from monitor import run_monitor
 from recording import record_history
 from report import print_report
 from scenarios import SCENARIOS, Workload
+from schedules import SCHEDULES
+from verification import PHASES, Verification
 
 
 def resolve_path(text: str) -> Path:
@@ -86,6 +88,19 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser(
         "record", help="record and check a history; restart all nodes before its end"
     ).add_argument("seconds", type=int, help="SIGTERM to record.pid ends it earlier")
+    verify = commands.add_parser(
+        "verify", help="run one phase of a fault schedule (docs/verification.md)"
+    )
+    verify.add_argument("schedule", choices=SCHEDULES)
+    verify.add_argument("phase", choices=PHASES)
+    verify.add_argument(
+        "--origin-regions", action="store_true", help="use each SITE as a region"
+    )
+    verify.add_argument(
+        "--new-binary",
+        type=resolve_path,
+        help="an upgrade copies it over the splitkey on PATH",
+    )
     commands.add_parser("warm", help="load the corpus into every edge's cache")
     commands.add_parser(
         "jobs", help="repeat apt and dnf downloads, and small publishes"
@@ -131,7 +146,12 @@ def main() -> None:
     roles = {
         machine.role for machine in inventory.machines if machine.host == arguments.host
     }
-    if arguments.command not in ("prepare", "report", "events"):
+    if getattr(arguments, "phase", arguments.command) not in (
+        "prepare",
+        "report",
+        "events",
+        "plan",
+    ):
         if not roles:
             sys.exit(f"--host {arguments.host} is not in {arguments.inventory}")
         data.mkdir(parents=True, exist_ok=True)
@@ -164,6 +184,7 @@ def main() -> None:
                         [nodes.format_config(inventory, node, credentials), *settings]
                     ),
                     data,
+                    log_directory=data,
                 )
         case "monitor":
             run_monitor(inventory, arguments.host, data, output, arguments.seconds)
@@ -183,7 +204,23 @@ def main() -> None:
             )
         case "record" if "recorder" in roles:
             seconds = arguments.seconds
-            sys.exit(not record_history(inventory, credentials, data, output, seconds))
+            sys.exit(
+                not record_history(
+                    inventory, credentials, data, output, seconds, inventory.edges
+                )
+            )
+        case "verify":
+            verification = Verification(
+                inventory,
+                arguments.host,
+                arguments.schedule,
+                arguments.origin_regions,
+                arguments.new_binary,
+                credentials,
+                data,
+                output,
+            )
+            sys.exit(not verification.run_phase(arguments.phase))
         case "warm":
             for node in own_nodes:
                 if node.region:

@@ -75,7 +75,8 @@ def format_config(inventory: Inventory, node: Node, credentials: Path) -> str:
 
 
 def find_pid(node: Node, data_directory: Path) -> int | None:
-    with contextlib.suppress(FileNotFoundError):
+    # A power loss may leave the file empty.
+    with contextlib.suppress(FileNotFoundError, ValueError):
         pid = int((data_directory / f"{node.name}.pid").read_text())
         if (
             str(data_directory / f"{node.name}.toml")
@@ -85,13 +86,15 @@ def find_pid(node: Node, data_directory: Path) -> int | None:
     return None
 
 
-def start_node(node: Node, config: str, data_directory: Path) -> None:
+def start_node(
+    node: Node, config: str, data_directory: Path, log_directory: Path
+) -> None:
     """Does nothing if the node is running."""
     if find_pid(node, data_directory):
         return
     config_file = data_directory / f"{node.name}.toml"
     config_file.write_text(config)
-    with (data_directory / f"{node.name}.log").open("a") as log:
+    with (log_directory / f"{node.name}.log").open("a") as log:
         process = subprocess.Popen(
             ["splitkey", node.machine.role, "--config", config_file],
             stdin=subprocess.DEVNULL,

@@ -5,7 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from inventory import Inventory
+from inventory import Inventory, Node
 
 # Leaves intervals in which the corpus publisher can compare its tree and commit.
 MAX_WRITE_DELAY = "5s"
@@ -17,10 +17,13 @@ def record_history(
     data_directory: Path,
     output_directory: Path,
     duration_seconds: int,
+    edges: list[Node],
+    is_shared_site: bool = True,
+    has_previous_release: bool = False,
 ) -> bool:
     """Returns whether the history has no violation."""
     name = f"record-{int(time.time())}"
-    edges = (f"{edge.machine.host}:{edge.https_port}" for edge in inventory.edges)
+    addresses = (f"{edge.machine.host}:{edge.https_port}" for edge in edges)
     origins = (
         f"{socket.gethostbyname(origin.machine.host)}:{origin.metrics_port}"
         for origin in inventory.origins
@@ -28,15 +31,17 @@ def record_history(
     command = [
         "splitkey-faults",
         "record",
-        ",".join(edges),
+        ",".join(addresses),
         f"--origin-metrics={','.join(origins)}",
         f"--cacert={credentials}/site.pem",
         f"--admin-config={credentials}/admin.toml",
-        f"--prefix={name}",
-        f"--max-write-delay={MAX_WRITE_DELAY}",
         f"--duration={duration_seconds}s",
         f"--output-directory={data_directory / name}",
     ]
+    if is_shared_site:
+        command += [f"--prefix={name}", f"--max-write-delay={MAX_WRITE_DELAY}"]
+    if has_previous_release:
+        command.append("--previous-release")
     with (output_directory / f"{name}.txt").open("w") as report:
         process = subprocess.Popen(command, stdout=report, stderr=report)
     (data_directory / "record.pid").write_text(str(process.pid))
