@@ -281,7 +281,8 @@ async fn malformed_request_closes_the_connection() -> Result<()> {
     let server = Server::start()?;
     let credentials = server.issue_credentials(Role::Edge, "client");
     let past_the_end = [&[42, 0, 1, 0][..], &[0; 32], &[10, 1, 0, 10, 0, 0, 0]].concat();
-    for message in [&[0][..], &[3, 0, 1, 9], &past_the_end] {
+    let excess_cancellation = [2, 0, 0];
+    for message in [&[0][..], &[3, 0, 1, 9], &past_the_end, &excess_cancellation] {
         let mut stream =
             (credentials.connect(&server.endpoint, Role::Edge, Protocol::Fill)).await?;
         stream.write_all(message).await?;

@@ -48,6 +48,8 @@ struct Connection {
     cipher: FrameCipher,
     /// Each is a task, so that a peer that does not read cannot suspend it inside a shared queue.
     responses: HashMap<u32, AbortOnDropHandle<()>>,
+    /// Requests minus cancellations. The limits on requests then also bound cancellations.
+    uncancelled_count: u64,
     frame_sender: mpsc::Sender<Frame>,
     frames: mpsc::Receiver<Frame>,
     /// Holds no memory while the connection is idle.
@@ -66,6 +68,7 @@ pub(crate) async fn serve_connection(
         cipher: FrameCipher::from_session(stream.get_ref().1)?,
         messages: (LengthDelimitedCodec::builder().length_field_length(1)).new_read(stream),
         responses: HashMap::default(),
+        uncancelled_count: 0,
         frame_sender,
         frames,
         output: Vec::new(),
@@ -109,9 +112,12 @@ impl Connection {
             } = postcard::from_bytes_exact(&encoded?)
                 .map_err(|error| io::Error::other(format!("malformed fill request: {error:?}")))?;
             let Some(request) = request else {
+                self.uncancelled_count = (self.uncancelled_count.checked_sub(1))
+                    .ok_or_else(|| io::Error::other("more cancellations than fill requests"))?;
                 self.responses.remove(&request_id);
                 continue;
             };
+            self.uncancelled_count += 1;
             match admit_request(request) {
                 Ok(response) => {
                     let (length, frames) = (request.get_response_length(), &self.frame_sender);
