@@ -2,6 +2,7 @@
 //! piece until the socket has taken the earlier ones.
 
 use std::{
+    cell::Cell,
     collections::HashMap,
     future::poll_fn,
     io,
@@ -35,6 +36,11 @@ use crate::{ServerStream, rpc::Rejection};
 pub(super) const QUEUED_FRAME_COUNT: usize = 2;
 /// Only refusals can make the output this long. No request is read until it has been written.
 const MAX_OUTPUT_LENGTH: usize = 2 * MAX_PAYLOAD_LENGTH;
+
+thread_local! {
+    /// The connections of a thread share it, so it stays in the CPU's cache.
+    static SPARE_OUTPUT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 struct Frame {
     request_id: u32,
@@ -144,6 +150,9 @@ impl Connection {
         while self.output.len() < CHUNK_SIZE as usize
             && let Poll::Ready(Some(frame)) = self.frames.poll_recv(context)
         {
+            if self.output.is_empty() {
+                self.output = SPARE_OUTPUT.take();
+            }
             (self.cipher).seal_frame(
                 frame.request_id,
                 frame.kind,
@@ -165,7 +174,9 @@ impl Connection {
         self.written_length +=
             ready!(socket.poll_write(context, &self.output[self.written_length..]))?;
         if self.written_length == self.output.len() {
-            (self.output, self.written_length) = (Vec::new(), 0);
+            self.output.clear();
+            self.written_length = 0;
+            SPARE_OUTPUT.set(std::mem::take(&mut self.output));
         }
         Poll::Ready(Ok(()))
     }
