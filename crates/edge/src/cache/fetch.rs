@@ -10,7 +10,8 @@ use tokio::sync::{Notify, oneshot};
 
 use super::{
     CHUNK_SIZE, FetchError,
-    memory::{Chunk, ChunkKey, MemoryTier, Provenance},
+    memory::{Chunk, ChunkKey, MemoryTier},
+    metrics::Tier,
     scheduler::Priority,
 };
 
@@ -188,7 +189,7 @@ impl Fetch {
         start: u64,
         data: impl Into<Bytes>,
         proof: &Arc<Proof>,
-        provenance: Provenance,
+        source_tier: Tier,
     ) {
         let index = ((start - self.unit.range().start) / CHUNK_SIZE) as usize;
         let mut state = self.state.lock();
@@ -196,7 +197,7 @@ impl Fetch {
             return;
         }
         let key = ChunkKey::new(self.unit, start);
-        let chunk = Chunk::new(key, data, proof.clone(), self.segment_id, provenance);
+        let chunk = Chunk::new(key, data, proof.clone(), self.segment_id, source_tier);
         self.memory.insert_chunk(chunk.clone());
         state.chunks[index] = Some(chunk.clone());
         let served = (state.requests).extract_if(.., |request| request.chunk_index == index);

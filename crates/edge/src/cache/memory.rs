@@ -1,28 +1,20 @@
 //! The memory tier: verified chunks under a scan-resistant policy.
-//!
-//! A chunk that is on disk leaves with its last reader, until it has proved popular. Its buffer is
-//! then reused, whereas a growing tier makes the kernel zero new pages (journal/edge-efficiency.md).
 
 use std::{
     collections::HashSet,
-    hash::BuildHasher,
     ops::Range,
     sync::{
-        Arc, Weak,
-        atomic::{
-            AtomicBool, AtomicU32, AtomicU64,
-            Ordering::{Relaxed, SeqCst},
-        },
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
 use quick_cache::{OptionsBuilder, Weighter};
-use rustc_hash::FxBuildHasher;
 use splitkey_link::fill::FillUnit;
-use splitkey_store::{BlobRef, Proof, Segment};
+use splitkey_store::{BlobRef, Proof};
 
-use super::{CHUNK_SIZE, metrics::Tier};
+use super::metrics::Tier;
 
 /// Bytes charged per chunk for its index entry, its header and its share of a proof.
 const CHUNK_OVERHEAD: u64 = 512;
@@ -32,20 +24,6 @@ const HOT_FRACTION: f64 = 0.75;
 /// queue, which can shrink until new entries are evicted before their first use.
 const GHOST_FRACTION: f64 = 0.0;
 const MIN_SHARD_SIZE: u64 = 256 << 20;
-/// A chunk stays in memory from this many reads on.
-const RETENTION_READ_COUNT: u64 = 8;
-/// A fetch that had to wait for the disk counts as this many reads.
-const BLOCKING_READ_WEIGHT: u64 = 3;
-/// Reads are counted for one chunk per this many bytes of capacity.
-const BYTES_PER_READ_COUNTER: u64 = 16 << 10;
-const MAX_READ_COUNTER_COUNT: u64 = 1 << 20;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Provenance {
-    Fill,
-    PageCache,
-    Disk,
-}
 
 /// Up to 256 KiB of verified bytes: those of a segment that start at a multiple of that size, or an
 /// excerpt.
@@ -55,19 +33,10 @@ pub(super) struct Chunk {
     /// Proof of the whole segment or excerpt.
     pub proof: Arc<Proof>,
     pub segment_id: u64,
-    provenance: Provenance,
+    source_tier: Tier,
     /// All readers so far.
     reader_count: AtomicU64,
-    /// The chunk stays in memory, whatever `is_transient` says.
-    is_retained: AtomicBool,
-    /// Readers that hold a [`ChunkUse`].
-    user_count: AtomicU32,
-    /// The chunk is on disk, and not yet known to be popular.
-    is_transient: AtomicBool,
 }
-
-/// A reader's use of a chunk, for [`MemoryTier::end_use`]. It does not keep the content in memory.
-pub(super) struct ChunkUse(Weak<Chunk>);
 
 impl Chunk {
     pub fn new(
@@ -75,36 +44,25 @@ impl Chunk {
         data: impl Into<Bytes>,
         proof: Arc<Proof>,
         segment_id: u64,
-        provenance: Provenance,
+        source_tier: Tier,
     ) -> Arc<Self> {
         Arc::new(Self {
             key,
             data: data.into(),
             proof,
             segment_id,
-            provenance,
+            source_tier,
             reader_count: 0.into(),
-            is_retained: false.into(),
-            user_count: 0.into(),
-            is_transient: (provenance != Provenance::Fill).into(),
         })
     }
 
     /// Returns the tier that a read is attributed to, after `earlier_reader_count` others.
     pub fn get_tier(&self, earlier_reader_count: u64) -> Tier {
-        match self.provenance {
-            _ if earlier_reader_count > 0 => Tier::Memory,
-            Provenance::Fill => Tier::Fill,
-            Provenance::PageCache | Provenance::Disk => Tier::Disk,
+        if earlier_reader_count > 0 {
+            Tier::Memory
+        } else {
+            self.source_tier
         }
-    }
-
-    /// Returns `None` for a chunk that stays in memory anyway.
-    pub fn begin_use(self: &Arc<Self>) -> Option<ChunkUse> {
-        (!self.is_retained.load(Relaxed)).then(|| {
-            self.user_count.fetch_add(1, SeqCst);
-            ChunkUse(Arc::downgrade(self))
-        })
     }
 
     /// Returns the bytes from the blob offset `offset` to the end of the chunk.
@@ -143,10 +101,6 @@ pub(super) struct ChunkKey {
 }
 
 impl ChunkKey {
-    fn is_whole_segment(&self) -> bool {
-        Segment::from_offset(self.blob, self.start).size() <= CHUNK_SIZE
-    }
-
     /// Names the chunk of `unit` that starts at the blob offset `start`.
     pub fn new(unit: FillUnit, start: u64) -> Self {
         Self {
@@ -168,8 +122,6 @@ impl Weighter<ChunkKey, Arc<Chunk>> for ChunkWeighter {
 
 pub(super) struct MemoryTier {
     chunks: quick_cache::sync::Cache<ChunkKey, Arc<Chunk>, ChunkWeighter>,
-    /// Reads of chunks that have left, by the hash of their key.
-    read_counts: quick_cache::sync::Cache<u64, u8>,
 }
 
 impl MemoryTier {
@@ -187,11 +139,7 @@ impl MemoryTier {
             Default::default(),
             Default::default(),
         );
-        let counter_count = (capacity / BYTES_PER_READ_COUNTER).min(MAX_READ_COUNTER_COUNT);
-        Self {
-            chunks,
-            read_counts: quick_cache::sync::Cache::new(counter_count as usize),
-        }
+        Self { chunks }
     }
 
     /// Looks up a chunk without affecting eviction.
@@ -210,52 +158,12 @@ impl MemoryTier {
 
     /// Records one more reader of `chunk` and returns the number of earlier ones. The first reader
     /// is the one that the chunk was fetched for: counting it as a hit would promote every scan.
-    pub fn record_reader(&self, chunk: &Chunk, is_client: bool) -> u64 {
-        // Most chunks of larger files that one client reads are read by more.
-        if is_client && !chunk.key.is_whole_segment() {
-            chunk.is_retained.store(true, Relaxed);
-        }
+    pub fn record_reader(&self, chunk: &Chunk) -> u64 {
         let earlier_count = chunk.reader_count.fetch_add(1, Relaxed);
         if earlier_count > 0 {
             self.chunks.get(&chunk.key);
         }
         earlier_count
-    }
-
-    pub fn end_use(&self, chunk_use: ChunkUse) {
-        if let Some(chunk) = chunk_use.0.upgrade()
-            && chunk.user_count.fetch_sub(1, SeqCst) == 1
-        {
-            self.remove_if_transient(&chunk);
-        }
-    }
-
-    /// Records that a filled chunk has been written to disk.
-    pub fn record_stored(&self, chunk: &Chunk) {
-        chunk.is_transient.store(true, SeqCst);
-        if chunk.user_count.load(SeqCst) == 0 && chunk.reader_count.load(Relaxed) > 0 {
-            self.remove_if_transient(chunk);
-        }
-    }
-
-    fn remove_if_transient(&self, chunk: &Chunk) {
-        if chunk.is_retained.load(Relaxed) || !chunk.is_transient.swap(false, SeqCst) {
-            return;
-        }
-        let hash = FxBuildHasher.hash_one(chunk.key);
-        let earlier_count = self.read_counts.get(&hash).unwrap_or(0);
-        // A second fill shows that the disk is too small to keep the chunk.
-        let is_refill = chunk.provenance == Provenance::Fill && earlier_count > 0;
-        let read_count = u64::from(earlier_count)
-            + chunk.reader_count.load(Relaxed)
-            + BLOCKING_READ_WEIGHT * u64::from(chunk.provenance == Provenance::Disk);
-        if read_count < RETENTION_READ_COUNT && !is_refill {
-            self.read_counts.insert(hash, read_count as u8);
-            self.chunks.remove(&chunk.key);
-        } else {
-            chunk.is_retained.store(true, Relaxed);
-            self.read_counts.remove(&hash);
-        }
     }
 
     /// Keeps a quarter of the capacity, which is twice what read-ahead may use.

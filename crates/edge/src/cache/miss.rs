@@ -9,7 +9,8 @@ use super::{
     CHUNK_SIZE, Cache, Fetch,
     disk::Write,
     fetch::{ChunkRequest, Delivery, Stage},
-    memory::{Chunk, Provenance},
+    memory::Chunk,
+    metrics::Tier,
     scheduler::Priority,
 };
 
@@ -54,7 +55,7 @@ impl Cache {
             .clone();
         for range in Layout::in_order(unit).list_chunks() {
             let data = content[range.start as usize..range.end as usize].to_vec();
-            fetch.publish_chunk(range.start, data, &proof, Provenance::Fill);
+            fetch.publish_chunk(range.start, data, &proof, Tier::Fill);
         }
         self.0.source.handle_push(&fetch);
         let stage = std::mem::replace(&mut fetch.state.lock().stage, Stage::Dequeued);
@@ -126,7 +127,7 @@ impl Cache {
                 return self.enqueue_fill(fetch);
             };
             let start = segment.range().start + index as u64 * CHUNK_SIZE;
-            fetch.publish_chunk(start, data, &proof, Provenance::Disk);
+            fetch.publish_chunk(start, data, &proof, Tier::Disk);
         }
         self.0.takedowns.record_insertion(segment.blob);
     }
@@ -220,17 +221,14 @@ impl Cache {
             chunks: chunks.iter().map(|chunk| chunk.data.clone()).collect(),
             proof: chunks[0].proof.clone(),
             is_only_copy,
-            report_result: Box::new(move |is_stored| {
-                for chunk in chunks.iter().filter(|_| is_stored) {
-                    cache.0.memory.record_stored(chunk);
-                }
+            report_end: Box::new(move || {
                 cache.end_fetch(&fetch);
                 charge.into_iter().for_each(Charge::start_next_fills);
             }),
         };
         let takedown = self.0.takedowns.find_takedown(unit.segment().blob);
         if unit.is_excerpt() || takedown.is_some() {
-            (write.report_result)(false);
+            (write.report_end)();
         } else {
             self.0.disk.queue_write(write);
         }

@@ -18,7 +18,7 @@ use tokio::time::Sleep;
 use super::{
     CHUNK_SIZE, Cache, CacheError, FetchError,
     fetch::{CHUNKS_PER_SEGMENT, ChunkRequest, Delivery},
-    memory::{Chunk, ChunkKey, ChunkUse, Provenance},
+    memory::{Chunk, ChunkKey},
     metrics::{METRICS, Tier},
     read_ahead::ReadAhead,
     scheduler::Priority,
@@ -49,8 +49,6 @@ pub struct Reader {
     requester: Requester,
     /// The chunk that was last returned.
     current_index: Option<u64>,
-    /// Of the previous chunk and the current one.
-    uses: [Option<ChunkUse>; 2],
     /// Absent until the first miss, so that hits do not read the clock.
     misses: Option<Box<Misses>>,
 }
@@ -86,7 +84,6 @@ impl Reader {
             range: range.start..range.end.min(blob.size),
             requester,
             current_index: None,
-            uses: [None, None],
             misses: None,
         }
     }
@@ -241,7 +238,7 @@ impl Reader {
             let (data, proof) =
                 (cache.disk).read_chunk((segment, segment_id), index as _, false)?;
             let key = ChunkKey::new(segment.into(), request.index * CHUNK_SIZE);
-            let chunk = Chunk::new(key, data, proof, segment_id, Provenance::PageCache);
+            let chunk = Chunk::new(key, data, proof, segment_id, Tier::Disk);
             cache.memory.insert_chunk(chunk.clone());
             cache.takedowns.record_insertion(self.blob);
             Some(chunk)
@@ -293,13 +290,8 @@ impl Reader {
         if let Some(misses) = &mut self.misses {
             misses.read_ahead.received_at = Some(Instant::now());
         }
-        let is_client = self.requester == Requester::Client;
-        let earlier_reader_count = cache.memory.record_reader(chunk, is_client);
+        let earlier_reader_count = cache.memory.record_reader(chunk);
         let tier = chunk.get_tier(earlier_reader_count);
-        self.uses.rotate_left(1);
-        if let Some(chunk_use) = std::mem::replace(&mut self.uses[1], chunk.begin_use()) {
-            cache.memory.end_use(chunk_use);
-        }
         let is_new_segment = previous_index
             .is_none_or(|previous| previous / CHUNKS_PER_SEGMENT != index / CHUNKS_PER_SEGMENT);
         // Hits on a hot chunk are sampled, because they all take the same lock.
@@ -307,18 +299,10 @@ impl Reader {
         if tier != Tier::Fill && is_new_segment && is_sampled {
             cache.disk.record_hit(chunk.segment_id);
         }
-        if is_client {
+        if self.requester == Requester::Client {
             let length = chunk.get_end() - offset;
             METRICS.read_bytes[tier as usize]
                 .inc_by(length.min(self.range.end.saturating_sub(offset)));
-        }
-    }
-}
-
-impl Drop for Reader {
-    fn drop(&mut self) {
-        for chunk_use in self.uses.iter_mut().filter_map(Option::take) {
-            self.cache.0.memory.end_use(chunk_use);
         }
     }
 }

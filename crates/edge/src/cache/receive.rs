@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt};
 use splitkey_link::fill::{Layout, SegmentResponse};
 use splitkey_store::{Proof, VerifyError};
 
-use super::{Fetch, memory::Provenance};
+use super::{Fetch, metrics::Tier};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReceiveError {
@@ -35,7 +35,7 @@ impl Fetch {
             let length = (chunk_range.end - chunk_range.start) as usize;
             let data = read_exact(&mut stream, &mut piece, length).await?;
             proof.verify_data(chunk_range.start, &data)?;
-            self.publish_chunk(chunk_range.start, data, &proof, Provenance::Fill);
+            self.publish_chunk(chunk_range.start, data, &proof, Tier::Fill);
             report_chunk(length);
         }
         Ok(())

@@ -8,7 +8,7 @@
 use std::{
     collections::hash_map::Entry,
     fs::{self, File},
-    io::{self, ErrorKind, IoSlice, Seek, SeekFrom, Write},
+    io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -18,7 +18,9 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, ResolveFlags, fallocate, openat2};
+use rustix::fs::{
+    CWD, FallocateFlags, Mode, OFlags, ResolveFlags, fallocate, fcntl_setfl, openat2,
+};
 
 const MAX_PACK_SIZE: u32 = 128 << 20;
 const SLOT_COUNT: u16 = 1024;
@@ -26,8 +28,6 @@ const SLOT_SIZE: usize = 16;
 const TABLE_SIZE: u32 = SLOT_COUNT as u32 * SLOT_SIZE as u32;
 /// Records are padded to a multiple of this, so that erasing one frees all its blocks.
 const BLOCK_SIZE: usize = 4096;
-/// A write of 2 MiB would take a huge page, which a virtual machine is slow to provide.
-const MAX_WRITE_LENGTH: usize = 256 << 10;
 const OPEN_FILE_COUNT: usize = 192;
 /// Left to the previous process in a restart in place. One of release 0.2 overwrites existing packs.
 const RESERVED_PACK_ID_COUNT: u32 = 8192;
@@ -142,13 +142,22 @@ impl Storage {
 
     /// Appends as many of `records`, each a segment ID and the record's parts, as fit into one pack.
     /// Returns their locations, which are none if the pack was full. Calls may overlap.
-    pub fn append_records(&self, records: &[(u64, &[Bytes])]) -> io::Result<Vec<Location>> {
-        static PADDING: [u8; BLOCK_SIZE] = [0; _];
+    pub fn append_records(
+        &self,
+        records: &[(u64, &[Bytes])],
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Vec<Location>> {
+        let get_length = |parts: &[Bytes]| {
+            (parts.iter().map(Bytes::len).sum::<usize>()).next_multiple_of(BLOCK_SIZE)
+        };
+        let buffer_start = align_buffer(
+            buffer,
+            records.iter().map(|(_, parts)| get_length(parts)).sum(),
+        );
         let (file, start) = self.take_tail()?;
-        let (mut tail, mut locations, mut slices) = (start, Vec::new(), Vec::new());
+        let (mut tail, mut locations) = (start, Vec::new());
         for &(segment_id, parts) in records {
-            let unpadded_length: usize = parts.iter().map(Bytes::len).sum();
-            let length = unpadded_length.next_multiple_of(BLOCK_SIZE) as u32;
+            let length = get_length(parts) as u32;
             if tail.slot_index == SLOT_COUNT || tail.offset + length > MAX_PACK_SIZE {
                 break;
             }
@@ -157,14 +166,18 @@ impl Storage {
                 length,
                 ..tail
             });
-            slices.extend(parts.iter().map(|part| IoSlice::new(part)));
-            slices.push(IoSlice::new(&PADDING[..length as usize - unpadded_length]));
+            let buffer_end = buffer.len() + length as usize;
+            parts.iter().for_each(|part| buffer.extend_from_slice(part));
+            buffer.resize(buffer_end, 0);
             (tail.slot_index, tail.offset) = (tail.slot_index + 1, tail.offset + length);
         }
         // The slots come first, so that a crash leaves no content that a takedown cannot find.
         let table: Vec<_> = locations.iter().flat_map(Location::encode_slot).collect();
-        let result = (file.write_all_at(&table, start.get_slot_offset()))
-            .and_then(|()| write_slices(&file, start.offset.into(), &mut slices));
+        let result = (file.write_all_at(&table, start.get_slot_offset())).and_then(|()| {
+            // The content is in the memory tier, so it bypasses the page cache where that is possible.
+            let _ = fcntl_setfl(&file, OFlags::DIRECT);
+            file.write_all_at(&buffer[buffer_start..], start.offset.into())
+        });
         if result.is_ok() {
             self.add_references(start.pack_id, locations.len());
         } else {
@@ -311,18 +324,10 @@ fn list_directory(path: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(path).into_iter().flatten().flatten()
 }
 
-fn write_slices(mut file: &File, offset: u64, mut slices: &mut [IoSlice]) -> io::Result<()> {
-    file.seek(SeekFrom::Start(offset))?;
-    while !slices.is_empty() {
-        let (mut slice_count, mut length) = (0, 0);
-        while slice_count < slices.len() && length < MAX_WRITE_LENGTH {
-            length += slices[slice_count].len();
-            slice_count += 1;
-        }
-        match file.write_vectored(&slices[..slice_count])? {
-            0 => return Err(ErrorKind::WriteZero.into()),
-            length => IoSlice::advance_slices(&mut slices, length),
-        }
-    }
-    Ok(())
+/// Returns the offset in `buffer`, now empty from there, at which `length` more bytes are aligned for `O_DIRECT`.
+fn align_buffer(buffer: &mut Vec<u8>, length: usize) -> usize {
+    buffer.clear();
+    buffer.reserve(length + BLOCK_SIZE);
+    buffer.resize(buffer.as_ptr().addr().wrapping_neg() % BLOCK_SIZE, 0);
+    buffer.len()
 }

@@ -30,8 +30,8 @@ pub(in crate::cache) struct Write {
     pub proof: Arc<Proof>,
     /// No other edge is known to have the segment.
     pub is_only_copy: bool,
-    /// Is told whether the segment is on disk.
-    pub report_result: Box<dyn FnOnce(bool) + Send>,
+    /// Is called when the segment is on disk, or will not be.
+    pub report_end: Box<dyn FnOnce() + Send>,
 }
 
 pub(super) struct WriteQueue {
@@ -74,7 +74,7 @@ impl DiskTier {
         if queue.size >= queue.capacity {
             drop(queue);
             self.report_error(&io::Error::other("the disk is slower than the fills"));
-            return (write.report_result)(false);
+            return (write.report_end)();
         }
         queue.size += write.segment.size();
         queue.writes.push_back(write);
@@ -88,16 +88,17 @@ impl DiskTier {
 
     fn run_writer(&self) {
         self.packs_listed_at.wait();
+        let mut buffer = Vec::new();
         loop {
             let mut batch = self.write_queue.lock().take_batch();
             if batch.is_empty() {
                 return;
             }
             if !self.is_read_only() {
-                self.write_batch(&mut batch);
+                self.write_batch(&mut batch, &mut buffer);
             }
             for write in batch {
-                (write.report_result)(self.contains(write.segment_id));
+                (write.report_end)();
             }
             if self.write_queue.lock().size < BATCH_SIZE {
                 std::thread::sleep(BATCH_DELAY);
@@ -105,14 +106,14 @@ impl DiskTier {
         }
     }
 
-    fn write_batch(&self, batch: &mut [Write]) {
+    fn write_batch(&self, batch: &mut [Write], buffer: &mut Vec<u8>) {
         for write in &mut *batch {
             let trailer = Trailer::encode(&write.segment, &write.chunks, &write.proof);
             write.chunks.push(trailer.into());
         }
         let mut remaining = Vec::from_iter(&*batch);
         remaining.retain(|write| !self.contains(write.segment_id));
-        let mut result = self.append_writes(&mut remaining);
+        let mut result = self.append_writes(&mut remaining, buffer);
         if let Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =
             result.as_ref().map_err(io::Error::kind)
         {
@@ -122,7 +123,7 @@ impl DiskTier {
                 let evicted = shard.write().evict_to(max_size, &self.is_owned);
                 self.erase_records(&evicted);
             }
-            result = self.append_writes(&mut remaining);
+            result = self.append_writes(&mut remaining, buffer);
         }
         if let Err(error) = result {
             remaining.iter().for_each(|_| self.report_error(&error));
@@ -131,10 +132,12 @@ impl DiskTier {
     }
 
     /// Removes from `writes` those that it has stored.
-    fn append_writes(&self, writes: &mut Vec<&Write>) -> io::Result<()> {
+    fn append_writes(&self, writes: &mut Vec<&Write>, buffer: &mut Vec<u8>) -> io::Result<()> {
         while !writes.is_empty() {
             let records = (writes.iter()).map(|write| (write.segment_id, &write.chunks[..]));
-            let locations = self.storage.append_records(&Vec::from_iter(records))?;
+            let locations = self
+                .storage
+                .append_records(&Vec::from_iter(records), buffer)?;
             for (write, location) in writes.drain(..locations.len()).zip(locations) {
                 self.insert_record(location, write.is_only_copy);
             }
