@@ -5,7 +5,10 @@ use std::{
     fs::{self, File},
     io,
     net::Ipv4Addr,
-    os::unix::fs::FileExt,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::fs::FileExt,
+    },
     path::Path,
     process::Command,
     sync::Arc,
@@ -13,7 +16,7 @@ use std::{
 
 use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
-use aws_lc_rs::{hmac, tls_prf};
+use aws_lc_rs::{aead, hkdf, hmac, tls_prf};
 use openssl::{pkey::PKey, ssl::SslRef};
 use parking_lot::Mutex;
 use splitkey::config::load_config;
@@ -21,11 +24,13 @@ use splitkey_edge::config::EdgeConfig;
 use splitkey_harness::{
     Client, Cluster, ClusterOptions, Content, Mode, Node, RunCommand, wait_until,
 };
-use splitkey_link::{Credentials, Endpoint, Role, digest::MANIFEST_ALPN};
+use splitkey_link::{
+    ClientStream, Credentials, Endpoint, Protocol, Role, ServerStream, digest::MANIFEST_ALPN,
+};
 use splitkey_origin::config::OriginConfig;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpListener,
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
 };
 use tokio_util::io::InspectReader;
 
@@ -178,13 +183,64 @@ async fn record_connections(
             let origin_stream = edge_credentials
                 .connect(&origin, Role::Origin, protocol)
                 .await?;
+            if protocol == Protocol::Fill {
+                return record_fills(edge_stream, origin_stream, &transcripts).await;
+            }
             let (edge_reader, edge_writer) = tokio::io::split(edge_stream);
             let (origin_reader, origin_writer) = tokio::io::split(origin_stream);
-            anyhow::Ok(tokio::try_join!(
+            tokio::try_join!(
                 record_bytes(edge_reader, origin_writer, &transcripts),
                 record_bytes(origin_reader, edge_writer, &transcripts),
-            )?)
+            )?;
+            Ok(())
         });
+    }
+}
+
+/// Opens the origin's frames and seals them for the edge, as docs/protocol.md specifies.
+async fn record_fills(
+    edge: ServerStream,
+    origin: ClientStream,
+    transcripts: &Transcripts,
+) -> Result<()> {
+    const LABEL: &[u8] = b"EXPORTER-splitkey-fill-responses";
+    let [edge_key, origin_key] = [
+        (edge.get_ref().1).export_keying_material([0; 32], LABEL, None)?,
+        (origin.get_ref().1).export_keying_material([0; 32], LABEL, None)?,
+    ]
+    .map(|secret| {
+        let secret = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &secret);
+        aead::LessSafeKey::new(
+            secret
+                .expand(&[&[0; 8]], &aead::AES_128_GCM)
+                .unwrap()
+                .into(),
+        )
+    });
+    let clone_socket =
+        |socket: BorrowedFd| TcpStream::from_std(socket.try_clone_to_owned()?.into());
+    let mut writer = clone_socket(edge.get_ref().0.as_fd())?;
+    let mut reader = clone_socket(origin.get_ref().0.as_fd())?;
+    let forward_frames = async {
+        for frame_index in 0..=u16::MAX {
+            let nonce = u128::from(frame_index).to_be_bytes();
+            let create_nonce = || aead::Nonce::try_assume_unique_for_key(&nonce[4..]);
+            let header = reader.read_u64().await?;
+            let create_aad = || aead::Aad::from(header.to_be_bytes());
+            let mut sealed = vec![0; header as usize % (1 << 24) + 16];
+            reader.read_exact(&mut sealed).await?;
+            let mut payload =
+                (origin_key.open_in_place(create_nonce()?, create_aad(), &mut sealed)?).to_vec();
+            transcripts.lock().push(payload.clone());
+            edge_key.seal_in_place_append_tag(create_nonce()?, create_aad(), &mut payload)?;
+            writer.write_u64(header).await?;
+            writer.write_all(&payload).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = record_bytes(edge, origin, transcripts) => Ok(result.map(drop)?),
+        result = forward_frames => result,
     }
 }
 
