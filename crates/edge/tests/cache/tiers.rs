@@ -235,6 +235,8 @@ async fn segment_is_read_at_once_from_the_page_cache_and_without_a_fill_from_dis
         ReadWriteFlags::NOWAIT,
     )
     .is_ok();
+    // The write has bypassed the page cache.
+    fs::read(&fixture.list_files()[0]).unwrap();
     let cache = fixture.open_cache(64, 64);
     wait_until(|| cache.get_statistics().disk_used_bytes > 0).await;
     let first_poll = assert_serves(&cache, content).now_or_never();
@@ -641,18 +643,15 @@ async fn pushed_blob_is_read_at_once_ends_its_fill_and_is_stored() {
 }
 
 #[tokio::test]
-async fn small_segment_stays_in_memory_only_once_it_is_popular() {
+async fn filled_segments_stay_in_memory_after_their_write() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(1024, 64);
     let contents = [1000, 2 * SEGMENT_SIZE].map(|size| fixture.insert_content(size).1);
     assert_eq!(fixture.count_fills(&cache, &contents).await, 3);
-    // Each of the 16 bulk chunks is charged 512 bytes beyond its content.
-    let bulk_size = 2 * SEGMENT_SIZE + 16 * 512;
-    assert_eq!(cache.get_statistics().memory_used_bytes, bulk_size);
-    for _ in 0..7 {
-        assert_eq!(fixture.count_fills(&cache, &contents).await, 0);
-    }
-    assert!(cache.get_statistics().memory_used_bytes > bulk_size + 1000);
+    assert_eq!(fixture.list_records(&cache).await.len(), 3);
+    // Each of the 17 chunks is charged 512 bytes beyond its content.
+    let expected_size = 1000 + 2 * SEGMENT_SIZE + 17 * 512;
+    assert_eq!(cache.get_statistics().memory_used_bytes, expected_size);
 }
 
 #[tokio::test]
@@ -660,13 +659,10 @@ async fn content_that_the_disk_cannot_keep_stays_in_memory() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(8, 256);
     let contents = fixture.insert_contents(120, 250_000);
-    for _ in 0..2 {
-        fixture.count_fills(&cache, &contents).await;
+    for expected_fill_count in [120, 0, 0] {
+        assert_eq!(
+            fixture.count_fills(&cache, &contents).await,
+            expected_fill_count
+        );
     }
-    let earlier_count = fixture.fetch_count.load(SeqCst);
-    for _ in 0..5 {
-        fixture.count_fills(&cache, &contents).await;
-    }
-    // Those that were on disk during the second pass may be filled once more.
-    assert!(fixture.fetch_count.load(SeqCst) <= earlier_count + 33);
 }

@@ -142,6 +142,7 @@ impl Storage {
 
     /// Appends as many of `records`, each a segment ID and the record's parts, as fit into one pack.
     /// Returns their locations, which are none if the pack was full. Calls may overlap.
+    /// `buffer` is scratch space.
     pub fn append_records(
         &self,
         records: &[(u64, &[Bytes])],
@@ -324,7 +325,8 @@ fn list_directory(path: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(path).into_iter().flatten().flatten()
 }
 
-/// Returns the offset in `buffer`, now empty from there, at which `length` more bytes are aligned for `O_DIRECT`.
+/// Leaves only padding in `buffer`, so that `length` appended bytes are aligned for `O_DIRECT`.
+/// Returns the padding's length.
 fn align_buffer(buffer: &mut Vec<u8>, length: usize) -> usize {
     buffer.clear();
     buffer.reserve(length + BLOCK_SIZE);
