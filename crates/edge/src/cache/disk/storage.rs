@@ -182,6 +182,7 @@ impl Storage {
         if result.is_ok() {
             self.add_references(start.pack_id, locations.len());
         } else {
+            let _ = fcntl_setfl(&file, OFlags::empty());
             let _ = file.set_len(start.offset.into());
             let _ = file.write_all_at(&vec![0; table.len()], start.get_slot_offset());
         }
