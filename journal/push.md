@@ -69,6 +69,9 @@ and goodput fell from 348 to 155 MB/s until they had.
 | Write the set at shutdown, or once a minute | Not built: a kill loses the newest and hottest entries |
 | **Append each report to a file, and rewrite it at each start and when it has doubled** | Chosen. Each origin appends only its own additions, since the origins exchange their sets after a start |
 
+With the original warm-up, goodput under overload is 355 MB/s again. A kill still loses the additions of the last report interval. That scenario kills the origins right after a warm-up
+of some tens of milliseconds, and in four runs 4.2, 0, 0 and 0.2 MB left again. The first of them had 319 of 350 MB/s before the overload.
+
 ## The cost of reports and lookups
 
 A profile of three origins on `large-corpus` at 500,000 files (0.76x nginx, shared Zen 5) had 21% in the control threads, nearly all of it the HTTP/2 of 240 reports a second, and 9% in the
