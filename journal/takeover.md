@@ -38,6 +38,23 @@ of over 2 MiB announces the close. apt is exempt by `User-Agent`, so that a larg
 Only the edge's `Close` or the end of the download drops a descriptor everywhere. A timeout must not: a home that resumes after a
 pause would end a download that has moved.
 
+## Descriptors that outlived their download
+
+`short_and_multipart_ranges_…` timed out once in several hundred runs. 400 runs on busy cores did not repeat that. Pausing a random origin for 0.3 to 1.2 s, again and again,
+did: the test waited for a descriptor that only the idle timeout of 10 minutes would drop. This is the probable cause of the first timeout, whose log was not examined.
+
+| Build | Timeouts |
+|---|---|
+| 641a6ea | 1 of 100 |
+| An origin remembers an end that arrives while it still uses the descriptor, and a failed update's ends are sent again. Both were found by reading | 3 of 400 |
+| An edge that had every tag, and so left a silent or draining origin, sends `Attach` and `Close` to any origin when the client has finished | 1 of 800 |
+
+Keeping the old route until the end was not chosen, because that origin's `send_timeout` could then abort a complete download. The notice is sent once. It is lost if no link accepts, or
+if the home has not shared the descriptor yet; the last timeout was not traced to either. It came, like the three before it, from the test's reference downloads, which now run last.
+
+One run on 641a6ea failed its comparison of bodies. The reference was an earlier response whose status was not checked, so a 503 during the pauses would explain it. The test now compares
+with the seeded content; no byte differed in the 1,200 later runs, and none of them got a 503 either.
+
 ## Credits after a move
 
 If credits for the previous origin's tags earned nothing, a moved download would run its reserve down to zero before it got a new

@@ -129,19 +129,10 @@ fn short_and_multipart_ranges_of_an_image_survive_a_crash_of_each_origin_in_turn
         ),
         (Mode::Sha256, multipart_range, multipart_body),
     ];
-    for (mode, range, expected_body) in &cases {
-        let response = cluster
-            .connect(0, *mode)?
-            .get("/image", &[("Range", range)])?;
-        assert_eq!(response.status, 206);
-        assert!(response.body == *expected_body);
-    }
-    // Those downloads may have had descriptors too.
-    wait_for_descriptors(&cluster.origins, 0)?;
     let mut downloads = Vec::new();
-    for (mode, range, expected_body) in cases {
-        let headers = [("Range", &*range)];
-        let mut client = cluster.connect(0, mode)?;
+    for (mode, range, expected_body) in &cases {
+        let headers = [("Range", &**range)];
+        let mut client = cluster.connect(0, *mode)?;
         client.send_request("GET", "/image", &headers)?;
         let head = client.read_head()?;
         assert_eq!(
@@ -156,9 +147,18 @@ fn short_and_multipart_ranges_of_an_image_survive_a_crash_of_each_origin_in_turn
         wait_for_descriptors([origin], 2)?;
     }
     for (mut client, expected_body) in downloads {
-        assert!(client.read_bytes(expected_body.len() as u64)? == expected_body);
+        assert!(client.read_bytes(expected_body.len() as u64)? == *expected_body);
     }
-    wait_for_descriptors(&cluster.origins, 0)
+    wait_for_descriptors(&cluster.origins, 0)?;
+    // These come last: one that ends while origins are paused may leave its descriptor to expire.
+    for (mode, range, expected_body) in &cases {
+        let response = cluster
+            .connect(0, *mode)?
+            .get("/image", &[("Range", range)])?;
+        assert_eq!(response.status, 206);
+        assert!(response.body == *expected_body);
+    }
+    Ok(())
 }
 
 #[test]
