@@ -125,4 +125,4 @@ preceded the first tags of a large file, with which its fill began. The link was
 - Padding every link had cost 0.5 MB for each worker, edge and distant origin, spread over the first half minute, on the paths that pushes use. With it gone, cold small files take 1.05 and 1.07 times the warm time, at 100 and 20 ms.
 - What remains over the warm 3.9 s is one round trip for each batch with a large file, slow start, and about 0.5 s in which a 2 MB file shares its connection with the read-ahead of the 38 MB behind it.
   Serving a connection's requests in order would remove that, but would make one client's first chunk wait for another's read-ahead. It was not built.
-- Two further runs were discarded because their machine was slow: its warm times were 1.1 to 2 times the others'.
+- Two further series were discarded because their machines were slow: warm times were up to twice the others'.

@@ -68,3 +68,16 @@ With six busy loops instead of two:
 - In the traces, every remaining copy is the other case: the slow owner asked first, and delivered nothing for 1 to 12 s or failed a handshake. Waiting once more removes most of these,
   but doubles the time to bypass a paused or withholding holder, so it was rejected. To repeat it, delete the `Redirected` arm in `Hedging::poll_fetch` at commit 20e0b57.
 - The 20 s wait stays, because without it starved edges hedge a hundred times as often.
+
+## At 300 edges
+
+`scripts/scale run cold-tail` at commit 20e0b57 without LTO, on 42 machines of 4 cores without AVX-512. Most machines ran ten edges, their clients and a network tunnel. 14 of the 30 regions were nearest to one site.
+
+| Run | Packages under 1 MB: p50, p99, p99.9, ms | Over 1.5 s | Of those, on saturated machines | Longest image stall | Fill received from origins |
+|---|---|---|---|---|---|
+| First | 87; 2,224; 5,429 | 209 | 189, on four | 8.9 s | 5.45 GB |
+| With the edges' memory touched beforehand | 70; 1,016; 4,288 | 70 | 64, on two of those | 8.8 s | 5.45 GB |
+| Without those two machines | 62; 568; 2,620 | 28 | 20, on another | 5.6 s | 5.43 GB |
+
+The fear was that the busiest site's gateways would saturate. They stayed under 3.2 cores, and no package at any gateway took 1.2 s. The tail belonged to single machines at 3.9 of 4 cores, one with 58% steal time.
+Four of the last run's other eight slow packages can be retries after a 503 from saturated origins. Simultaneous requests from four sites cost little: with pushes, 5.7 GB left the origins for a corpus of 5.5 GB.

@@ -10,6 +10,8 @@ const IDLE_CAPACITY: usize = 4096;
 /// Refusals pass at most this many bytes, which must be moved. Only an edge that does not read its
 /// link has a longer backlog, and it must not cause a large copy with each `Open` frame.
 const MAX_PASSED_LENGTH: usize = 256 << 10;
+/// Until the queue is next empty, this many other frames may pass a longer backlog: one pipeline's.
+const MAX_LONG_PASS_COUNT: u8 = 10;
 
 #[derive(Default)]
 pub(crate) struct FrameQueue {
@@ -21,6 +23,8 @@ pub(crate) struct FrameQueue {
     committed_length: usize,
     /// The unsent bytes up to the end of the last refusal.
     urgent_length: usize,
+    /// The frames that have passed more than `MAX_PASSED_LENGTH` since the queue was last empty.
+    long_pass_count: u8,
     /// Indexed by `SentKind`.
     unsent_lengths: [usize; SentKind::COUNT],
     /// The socket or the uplink cap has held frames back since the queue was last empty.
@@ -36,11 +40,21 @@ impl FrameQueue {
     }
 
     /// Queues a link frame before all frames that have not begun, and after earlier such frames.
+    /// Beyond `MAX_LONG_PASS_COUNT`, queues it last.
     pub fn push_ahead(&mut self, frame: OriginFrame) {
         let end = self.buffer.len();
         self.push(SentKind::Control, LINK_ID, frame);
-        let length = self.buffer.len() - end;
-        self.buffer[self.sent_length + self.committed_length..].rotate_right(length);
+        let (offset, length) = (
+            self.sent_length + self.committed_length,
+            self.buffer.len() - end,
+        );
+        if end - offset > MAX_PASSED_LENGTH {
+            if self.long_pass_count == MAX_LONG_PASS_COUNT {
+                return;
+            }
+            self.long_pass_count += 1;
+        }
+        self.buffer[offset..].rotate_right(length);
         self.committed_length += length;
     }
 
@@ -80,6 +94,9 @@ impl FrameQueue {
         self.sent_length += length;
         if self.sent_length >= self.buffer.len() / 2 {
             self.buffer.drain(..std::mem::take(&mut self.sent_length));
+        }
+        if self.buffer.is_empty() {
+            self.long_pass_count = 0;
         }
         let mut overhead = add_link_overhead(length) - length;
         for (unsent_length, counter) in self.unsent_lengths.iter_mut().zip(&METRICS.sent_bytes) {
@@ -136,6 +153,24 @@ mod tests {
         queue.push_ahead(first);
         queue.push_ahead(second);
         assert_eq!(queue.get_unsent(), &expected_bytes[10..]);
+    }
+
+    #[test]
+    fn few_frames_move_a_long_backlog_until_it_has_been_sent() {
+        let (mut queue, mut pong) = (FrameQueue::default(), Vec::new());
+        OriginFrame::Pong(1).encode(LINK_ID, &mut pong);
+        for _ in 0..2 {
+            queue.push(
+                SentKind::Fill,
+                LINK_ID,
+                OriginFrame::Blob(&vec![0; MAX_PASSED_LENGTH]),
+            );
+            (0..100).for_each(|_| queue.push_ahead(OriginFrame::Pong(1)));
+            let leading_frames =
+                (queue.get_unsent().chunks(pong.len())).take_while(|frame| *frame == pong);
+            assert_eq!(leading_frames.count(), usize::from(MAX_LONG_PASS_COUNT));
+            queue.consume(queue.get_unsent().len());
+        }
     }
 
     #[test]
