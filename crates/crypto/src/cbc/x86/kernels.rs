@@ -30,6 +30,13 @@ fn convert_to_block(vector: __m128i) -> Block {
     unsafe { transmute(vector) }
 }
 
+/// Loads the blocks of lanes `2 * pair` and `2 * pair + 1`.
+#[inline(always)]
+fn load_pair(blocks: &[Block; LANE_COUNT], pair: usize) -> __m256i {
+    // SAFETY: both types are 32 bytes of plain data.
+    unsafe { transmute(blocks.as_chunks::<2>().0[pair]) }
+}
+
 /// Loads the blocks of lanes `4 * group` to `4 * group + 3`.
 #[inline(always)]
 fn load_group(blocks: &[Block; LANE_COUNT], group: usize) -> __m512i {
@@ -85,6 +92,62 @@ pub unsafe fn encrypt_sse<const COUNT: usize>(
         }
     }
     state.chaining_values[..COUNT].copy_from_slice(&blocks.map(convert_to_block));
+}
+
+/// Encrypts `length` bytes in each of the first `2 * PAIR_COUNT` lanes.
+///
+/// # Safety
+/// Every pointer must be valid for `length` bytes, a multiple of 16.
+#[target_feature(enable = "avx2,vaes")]
+pub unsafe fn encrypt_vaes_256<const PAIR_COUNT: usize>(
+    state: &mut LaneState,
+    inputs: &[*const u8; LANE_COUNT],
+    outputs: &[*mut u8; LANE_COUNT],
+    length: usize,
+) {
+    let mut chains: [_; PAIR_COUNT] =
+        array::from_fn(|pair| load_pair(&state.chaining_values, pair));
+    let mut plaintexts = [[_mm256_setzero_si256(); PAIR_COUNT]; 4];
+    for line_offset in (0..length).step_by(64) {
+        let block_count = ((length - line_offset) / 16).min(4);
+        // Records are 16 KiB apart and so compete for one L1 set: each line is read at once.
+        for (pair, inputs) in inputs.as_chunks::<2>().0[..PAIR_COUNT].iter().enumerate() {
+            let [low, high] = inputs.map(|input| input.wrapping_add(line_offset).cast::<__m128i>());
+            _mm_prefetch::<_MM_HINT_T0>(low.wrapping_byte_add(192).cast());
+            _mm_prefetch::<_MM_HINT_T0>(high.wrapping_byte_add(192).cast());
+            seq_macro::seq!(INDEX in 0..4 {
+                if INDEX < block_count {
+                    // SAFETY: the block ends within `length`.
+                    plaintexts[INDEX][pair] = unsafe { _mm256_loadu2_m128i(high.add(INDEX), low.add(INDEX)) };
+                }
+            });
+        }
+        for (index, plaintexts) in plaintexts[..block_count].iter().enumerate() {
+            let keys = black_box(&state.round_keys);
+            for (pair, chain) in chains.iter_mut().enumerate() {
+                *chain = _mm256_xor_si256(
+                    *chain,
+                    _mm256_xor_si256(plaintexts[pair], load_pair(&keys[0], pair)),
+                );
+            }
+            seq_macro::seq!(ROUND in 1..10 {
+                for (pair, chain) in chains.iter_mut().enumerate() {
+                    *chain = _mm256_aesenc_epi128(*chain, load_pair(&keys[ROUND], pair));
+                }
+            });
+            for (pair, chain) in chains.iter_mut().enumerate() {
+                *chain = _mm256_aesenclast_epi128(*chain, load_pair(&keys[10], pair));
+                let [low, high] = [2 * pair, 2 * pair + 1]
+                    .map(|lane| outputs[lane].wrapping_add(line_offset + 16 * index));
+                // SAFETY: the block ends within `length`.
+                unsafe { _mm256_storeu2_m128i(high.cast(), low.cast(), *chain) };
+            }
+        }
+    }
+    for (values, chain) in (state.chaining_values.as_chunks_mut::<2>().0.iter_mut()).zip(chains) {
+        // SAFETY: both types are 32 bytes of plain data.
+        *values = unsafe { transmute::<__m256i, [Block; 2]>(chain) };
+    }
 }
 
 /// Encrypts `length` bytes in each of the first `4 * GROUP_COUNT` lanes.

@@ -18,9 +18,18 @@ const SSE_LANE_COUNT: usize = 8;
 /// Bounds one kernel call, and with it the scratch buffer to which vacant lanes write.
 const MAX_STEP_LENGTH: usize = 4096;
 
-/// A key schedule. Its existence proves that the CPU supports `level`, which is at least `Sse`.
+/// The widest AES instructions to use.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Width {
+    #[default]
+    Bits128,
+    Bits256,
+    Bits512,
+}
+
+/// A key schedule. Its existence proves that the CPU supports `width`.
 pub(super) struct KernelKey {
-    level: Level,
+    width: Width,
     round_keys: Zeroizing<[Block; ROUND_KEY_COUNT]>,
 }
 
@@ -30,7 +39,11 @@ impl KernelKey {
         // SAFETY: `backend` proves that the CPU has AES-NI.
         let round_keys = Zeroizing::new(unsafe { kernels::expand_key(key) });
         Self {
-            level: backend.0,
+            width: match backend.0 {
+                Level::Avx512 => Width::Bits512,
+                Level::Avx2 if is_x86_feature_detected!("vaes") => Width::Bits256,
+                _ => Width::Bits128,
+            },
             round_keys,
         }
     }
@@ -43,7 +56,7 @@ pub(super) struct Lanes<'a> {
     /// Each lane's job and the number of its bytes that are encrypted.
     jobs: [Option<(CbcJob<'a>, usize)>; LANE_COUNT],
     occupied_mask: u32,
-    has_vaes: bool,
+    width: Width,
 }
 
 impl<'a> Lanes<'a> {
@@ -53,8 +66,8 @@ impl<'a> Lanes<'a> {
                 && job.output.len().is_multiple_of(AES_BLOCK_LENGTH),
             "the lengths of body and output must be multiples of {AES_BLOCK_LENGTH}"
         );
-        self.has_vaes |= key.level == Level::Avx512;
-        let lane_count = if self.has_vaes {
+        self.width = self.width.max(key.width);
+        let lane_count = if self.width > Width::Bits128 {
             LANE_COUNT
         } else {
             SSE_LANE_COUNT
@@ -100,13 +113,16 @@ impl<'a> Lanes<'a> {
                 (inputs[lane], outputs[lane]) = (input.as_ptr(), output.as_mut_ptr());
             }
         }
-        let kernel = match (used_count, self.has_vaes) {
+        let kernel = match (used_count, self.width) {
             (..=2, _) => kernels::encrypt_sse::<2>,
-            (..=4, false) => kernels::encrypt_sse::<4>,
-            (_, false) => kernels::encrypt_sse::<SSE_LANE_COUNT>,
-            (..=4, true) => kernels::encrypt_vaes::<1>,
-            (..=8, true) => kernels::encrypt_vaes::<2>,
-            (_, true) => kernels::encrypt_vaes::<4>,
+            (..=4, Width::Bits128) => kernels::encrypt_sse::<4>,
+            (_, Width::Bits128) => kernels::encrypt_sse::<SSE_LANE_COUNT>,
+            (..=4, Width::Bits256) => kernels::encrypt_vaes_256::<2>,
+            (..=8, Width::Bits256) => kernels::encrypt_vaes_256::<4>,
+            (_, Width::Bits256) => kernels::encrypt_vaes_256::<8>,
+            (..=4, Width::Bits512) => kernels::encrypt_vaes::<1>,
+            (..=8, Width::Bits512) => kernels::encrypt_vaes::<2>,
+            (_, Width::Bits512) => kernels::encrypt_vaes::<4>,
         };
         // SAFETY: the jobs' keys prove that the CPU supports the kernel. Every pointer is valid for
         // `length` bytes, a multiple of the block length.
