@@ -14,9 +14,10 @@ use std::{
     sync::Arc,
 };
 
+use aegis::aegis128l::Aegis128L;
 use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
-use aws_lc_rs::{aead, hkdf, hmac, tls_prf};
+use aws_lc_rs::{hmac, tls_prf};
 use openssl::{pkey::PKey, ssl::SslRef};
 use parking_lot::Mutex;
 use splitkey::config::load_config;
@@ -205,36 +206,26 @@ async fn record_fills(
 ) -> Result<()> {
     const LABEL: &[u8] = b"EXPORTER-splitkey-fill-responses";
     let [edge_key, origin_key] = [
-        (edge.get_ref().1).export_keying_material([0; 32], LABEL, None)?,
-        (origin.get_ref().1).export_keying_material([0; 32], LABEL, None)?,
-    ]
-    .map(|secret| {
-        let secret = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &secret);
-        aead::LessSafeKey::new(
-            secret
-                .expand(&[&[0; 8]], &aead::AES_128_GCM)
-                .unwrap()
-                .into(),
-        )
-    });
+        (edge.get_ref().1).export_keying_material([0; 16], LABEL, None)?,
+        (origin.get_ref().1).export_keying_material([0; 16], LABEL, None)?,
+    ];
     let clone_socket =
         |socket: BorrowedFd| TcpStream::from_std(socket.try_clone_to_owned()?.into());
     let mut writer = clone_socket(edge.get_ref().0.as_fd())?;
     let mut reader = clone_socket(origin.get_ref().0.as_fd())?;
     let forward_frames = async {
-        for frame_index in 0..=u16::MAX {
-            let nonce = u128::from(frame_index).to_be_bytes();
-            let create_nonce = || aead::Nonce::try_assume_unique_for_key(&nonce[4..]);
+        for nonce in (0..).map(u128::to_be_bytes) {
             let header = reader.read_u64().await?;
-            let create_aad = || aead::Aad::from(header.to_be_bytes());
-            let mut sealed = vec![0; header as usize % (1 << 24) + 16];
-            reader.read_exact(&mut sealed).await?;
-            let mut payload =
-                (origin_key.open_in_place(create_nonce()?, create_aad(), &mut sealed)?).to_vec();
+            let (mut payload, mut tag) = (vec![0; header as usize % (1 << 24)], [0; 32]);
+            reader.read_exact(&mut payload).await?;
+            reader.read_exact(&mut tag).await?;
+            let header = header.to_be_bytes();
+            Aegis128L::new(&origin_key, &nonce).decrypt_in_place(&mut payload, &tag, &header)?;
             transcripts.lock().push(payload.clone());
-            edge_key.seal_in_place_append_tag(create_nonce()?, create_aad(), &mut payload)?;
-            writer.write_u64(header).await?;
-            writer.write_all(&payload).await?;
+            tag = Aegis128L::new(&edge_key, &nonce).encrypt_in_place(&mut payload, &header);
+            writer
+                .write_all(&[&header[..], &payload, &tag].concat())
+                .await?;
         }
         Ok(())
     };

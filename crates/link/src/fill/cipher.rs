@@ -1,25 +1,20 @@
 //! The frames of a fill connection's responses. Does no I/O.
 //!
 //! A frame is encrypted as a whole, under a key that is exported from the connection's TLS session.
-//! So a chunk is sealed straight from the cache, and opened in the buffer that the receiver keeps.
-//! TLS records would cost four more copies (journal/fill-transport.md).
+//! So a chunk is opened in the buffer that the receiver keeps, where TLS records cost three copies.
+//! AEGIS-128L is several times as fast as AES-GCM without AVX-512 (journal/fill-transport.md).
 
 use std::io;
 
-use aws_lc_rs::{
-    aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce},
-    hkdf::{HKDF_SHA256, Prk},
-};
+use aegis::aegis128l::{Aegis128L, Key};
 
 use super::CHUNK_SIZE;
 
 /// A chunk, and the longest proof.
 pub(super) const MAX_PAYLOAD_LENGTH: usize = CHUNK_SIZE as usize + 4096;
 pub(super) const HEADER_LENGTH: usize = 8;
-pub(super) const TAG_LENGTH: usize = 16;
+pub(super) const TAG_LENGTH: usize = 32;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-splitkey-fill-responses";
-/// At most 17 GiB, where RFC 8446 section 5.5 allows a key 360 GiB.
-const FRAMES_PER_KEY: u64 = 1 << 16;
 const END_KIND: u8 = 0xff;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,22 +63,19 @@ impl Header {
 
 /// The server seals with it, and the client opens. Each creates one per connection.
 pub(super) struct FrameCipher {
-    secret: Prk,
-    key: LessSafeKey,
-    frame_count: u64,
+    key: Key,
+    frame_count: u128,
 }
 
 impl FrameCipher {
     pub fn from_session<Side>(session: &rustls::ConnectionCommon<Side>) -> io::Result<Self> {
-        let secret = session.export_keying_material([0; 32], EXPORTER_LABEL, None);
-        Ok(Self::from_secret(&secret.map_err(io::Error::other)?))
+        let key = session.export_keying_material(Key::default(), EXPORTER_LABEL, None);
+        Ok(Self::from_key(key.map_err(io::Error::other)?))
     }
 
-    fn from_secret(secret: &[u8; 32]) -> Self {
-        let secret = Prk::new_less_safe(HKDF_SHA256, secret);
+    fn from_key(key: Key) -> Self {
         Self {
-            key: derive_key(&secret, 0),
-            secret,
+            key,
             frame_count: 0,
         }
     }
@@ -101,12 +93,12 @@ impl FrameCipher {
             kind,
             payload_length: payload.len(),
         };
-        let (header, nonce) = (header.encode(), self.take_nonce());
+        let (header, payload_start) = (header.encode(), output.len() + HEADER_LENGTH);
         output.reserve(HEADER_LENGTH + payload.len() + TAG_LENGTH);
         output.extend_from_slice(&header);
-        (self.key)
-            .seal_out_of_place_append(nonce, Aad::from(header), payload, &[], output)
-            .expect("the payload is within the limit of AES-GCM");
+        output.extend_from_slice(payload);
+        let tag = (self.start_frame()).encrypt_in_place(&mut output[payload_start..], &header);
+        output.extend_from_slice(&tag);
     }
 
     /// Decrypts `payload` in place.
@@ -116,29 +108,17 @@ impl FrameCipher {
         payload: &mut [u8],
         tag: &[u8; TAG_LENGTH],
     ) -> io::Result<()> {
-        let nonce = self.take_nonce();
-        (self.key)
-            .open_in_place_separate_tag(nonce, Aad::from(header.encode()), tag, payload)
-            .map(drop)
-            .map_err(|_| io::Error::other("a fill frame fails authentication"))
+        (self
+            .start_frame()
+            .decrypt_in_place(payload, tag, &header.encode()))
+        .map_err(|_| io::Error::other("a fill frame fails authentication"))
     }
 
-    /// Also selects the key for that nonce.
-    fn take_nonce(&mut self) -> Nonce {
-        if self.frame_count > 0 && self.frame_count.is_multiple_of(FRAMES_PER_KEY) {
-            self.key = derive_key(&self.secret, self.frame_count / FRAMES_PER_KEY);
-        }
-        let mut nonce = [0; NONCE_LEN];
-        nonce[4..].copy_from_slice(&self.frame_count.to_be_bytes());
+    /// The nonce is the frame's number.
+    fn start_frame(&mut self) -> Aegis128L<TAG_LENGTH> {
         self.frame_count += 1;
-        Nonce::assume_unique_for_key(nonce)
+        Aegis128L::new(&self.key, &(self.frame_count - 1).to_be_bytes())
     }
-}
-
-fn derive_key(secret: &Prk, key_index: u64) -> LessSafeKey {
-    let info: [&[u8]; 1] = [&key_index.to_be_bytes()];
-    let material = secret.expand(&info, &AES_128_GCM);
-    LessSafeKey::new(material.expect("HKDF can produce 16 bytes").into())
 }
 
 #[cfg(test)]
@@ -150,7 +130,7 @@ mod tests {
     };
 
     fn seal_frames(count: u64) -> Vec<Vec<u8>> {
-        let mut cipher = FrameCipher::from_secret(&[1; 32]);
+        let mut cipher = FrameCipher::from_key([1; 16]);
         Vec::from_iter((0..count).map(|_| {
             let mut frame = Vec::new();
             cipher.seal_frame(7, KIND, b"content", &mut frame);
@@ -166,19 +146,19 @@ mod tests {
         Ok((header, payload))
     }
 
-    /// The expected frames were computed from docs/protocol.md with Python's `cryptography`.
+    /// The expected frames were computed from docs/protocol.md with libsodium.
     #[test]
-    fn frames_match_the_specification_across_a_change_of_key() {
-        let frames = seal_frames(FRAMES_PER_KEY + 1);
+    fn frames_match_the_specification() {
+        let frames = seal_frames(2);
         assert_eq!(
             hex::encode(&frames[0]),
-            "00000007030000076157ec0674ac26afc09a91de2a6c421b4774dc71e315b0"
+            "0000000703000007acafdca1ad9932bd3fe62f8b49c56fe460b235e80c27e02101abe292f077659968d482abea2a76"
         );
         assert_eq!(
-            hex::encode(frames.last().unwrap()),
-            "000000070300000725e58cd5d2e4321cfbeb7302450c38047b346586d18b0f"
+            hex::encode(&frames[1]),
+            "000000070300000737d5d8ef2ce68dcecfc148517403e53276f5d53b9928190284603dadb9358a335f5bc26b5bf44d"
         );
-        let mut cipher = FrameCipher::from_secret(&[1; 32]);
+        let mut cipher = FrameCipher::from_key([1; 16]);
         for frame in frames {
             let (header, payload) = open_frame(&mut cipher, &frame).unwrap();
             assert_eq!((header.request_id, header.kind), (7, KIND));
@@ -188,14 +168,14 @@ mod tests {
 
     #[test]
     fn altered_reordered_and_replayed_frames_are_refused() {
-        let (frames, create_cipher) = (seal_frames(2), || FrameCipher::from_secret(&[1; 32]));
+        let (frames, create_cipher) = (seal_frames(2), || FrameCipher::from_key([1; 16]));
         for bit_index in 0..8 * frames[0].len() {
             let mut frame = frames[0].clone();
             frame[bit_index / 8] ^= 1 << (bit_index % 8);
             assert!(open_frame(&mut create_cipher(), &frame).is_err());
         }
         assert!(open_frame(&mut create_cipher(), &frames[1]).is_err());
-        assert!(open_frame(&mut FrameCipher::from_secret(&[2; 32]), &frames[0]).is_err());
+        assert!(open_frame(&mut FrameCipher::from_key([2; 16]), &frames[0]).is_err());
         let mut cipher = create_cipher();
         assert!(open_frame(&mut cipher, &frames[0]).is_ok());
         assert!(open_frame(&mut cipher, &frames[0]).is_err());
