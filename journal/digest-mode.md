@@ -72,3 +72,15 @@ the stream at write boundaries instead, and gave 1.48, 1.67 and 1.34 against 1.4
 A flipped bit was expected to reach the response body as a rustls error. hyper sometimes replaces it with
 the text "connection error", so `get` exited with "network failure" instead of "tampering". The first
 end-to-end test caught it. The body now waits for the connection's own result.
+
+## A regression that was none
+
+An idle 8-core machine later gave 1.20x nginx. The edge's digest code had not changed since release 0.2.0. Both builds alternated on a shared Zen 5 guest,
+in six runs of two rounds each, with images of 128 or 256 MiB:
+
+| | Edge GB per CPU-second | To nginx |
+|---|---|---|
+| Release 0.2.0 | 1.55 (1.42-1.66) | 1.61 (1.40-1.98) |
+| Commit 641a6ea | 1.58 (1.34-1.80) | 1.93 (1.35-2.04) |
+
+nginx gave 0.72 to 1.29 GB per CPU-second from one round to the next, and the ratio follows it: the rounds in which nginx passed 1.25 had 1.2x.

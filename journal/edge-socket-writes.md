@@ -93,3 +93,32 @@ CPU-second), and 6.9 times with CUBIC and the cheaper client (2.62 against 2.96)
 
 A connection's limit on unsent bytes starts at 64 KiB, so its first writes fill few CBC lanes. Starting at 512 KiB gained nothing clear on `bench-deployed packages --scale 0.2 --phases hits`
 (Zen 3): 1.86, 1.80 and 1.88 times plain nginx, against 1.61, 1.87 and 1.87.
+
+Three whole runs could not resolve it. With [variants that alternate within one run](read-schedule.md#method), on Zen 5, it gave 1.07, 1.10 and 1.02 on `packages` hits, with slots of 0.1, 1.5 and 0.5 s,
+and 1.09 on the relay thread of the warm long tail. A connection now starts with its share of 32 MiB per worker, which is 64 KiB again from 512 connections on.
+
+## What is left on package hits
+
+| Share of the edge's samples | |
+|---|---|
+| CBC | 25% |
+| Allocating, zeroing, filling and freeing socket pages | 26% |
+| TCP's transmission, with the receiver's side of loopback | 19% |
+| Sleeping and waking; timer interrupts; link reads and writes; polls before writes | 6%; 5%; 5%; 3% |
+
+The first three are the roofline, so at most 1.4 times today's rate is possible. CBC runs at 7.7 GB/s there. Alone it reaches 14.5 from memory, and 8.4 to 13.9 beside eleven copies of itself, so the difference is the other cores' load.
+In that loop no other prefetch distance, hint or order, and no software pipeline, gained over 2%. In the product, each ±0.01 to 0.02:
+
+| Variant | Bytes per CPU-second |
+|---|---|
+| No `getsockopt` once the send buffer is large | 1.00 |
+| Batches of 28 records | 0.99 |
+| Four consecutive writes per socket | 1.03, 1.01 |
+| Limit on unsent bytes of 256 KiB | 0.99 |
+| 1 MiB, with writes of 15; 31 records | 1.02; 1.01 |
+| 2 MiB, with writes of 63 records | 1.04, 1.03, 0.98 |
+| Non-temporal prefetch of the plaintext | 1.00 |
+| Prefetch of the output | 0.99 |
+| That, and a different distance for each lane, into L2 | 0.94 |
+
+`vmsplice` would avoid the socket pages, but nothing reports when a local receiver has released a page, so a reused buffer could corrupt a response. It was not built.
