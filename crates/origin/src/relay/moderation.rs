@@ -15,12 +15,17 @@ use splitkey_link::frame::ReadTime;
 const INTERVALS_PER_SAMPLE: u32 = 8;
 const MIN_INPUTS_PER_INTERVAL: u32 = 3;
 
+/// Output waits this long for a barrier's responses, so that both share a write.
+const MAX_OUTPUT_DELAY: Duration = Duration::from_millis(1);
+
 pub(super) struct Moderation {
     interval: Duration,
     is_active: bool,
     sample_start_time: Instant,
     input_count: u32,
     next_read_time: Instant,
+    /// Whether the last barrier took less than [`MAX_OUTPUT_DELAY`].
+    is_barrier_fast: bool,
 }
 
 impl Moderation {
@@ -32,6 +37,7 @@ impl Moderation {
             sample_start_time: now,
             input_count: 0,
             next_read_time: now,
+            is_barrier_fast: false,
         }
     }
 
@@ -49,6 +55,10 @@ impl Moderation {
         }
     }
 
+    pub fn record_barrier_latency(&mut self, latency: Duration) {
+        self.is_barrier_fast = latency < MAX_OUTPUT_DELAY;
+    }
+
     /// Returns the time until which an idle worker ignores its links.
     pub fn get_next_read_time(&self, now: Instant) -> Option<Instant> {
         Some(self.next_read_time).filter(|time| self.is_active && now < *time)
@@ -62,6 +72,12 @@ impl Moderation {
             unix_time: unix_time.as_micros() as u64,
             interval: interval.filter(|_| self.is_active).unwrap_or(0),
         }
+    }
+
+    /// Returns the time until which output waits for the barrier that began at `barrier_start_time`.
+    pub fn get_write_time(&self, barrier_start_time: Instant, now: Instant) -> Option<Instant> {
+        Some(barrier_start_time + MAX_OUTPUT_DELAY)
+            .filter(|time| self.is_active && self.is_barrier_fast && now < *time)
     }
 }
 
@@ -96,5 +112,20 @@ mod tests {
             );
             assert_eq!(disabled.get_next_read_time(now), None);
         }
+    }
+
+    #[test]
+    fn output_waits_only_for_nearby_origins() {
+        let mut moderation = Moderation::new(INTERVAL, Instant::now());
+        let now = Instant::now();
+        moderation.is_active = true;
+        moderation.record_barrier_latency(Duration::from_micros(200));
+        assert_eq!(
+            moderation.get_write_time(now, now),
+            Some(now + MAX_OUTPUT_DELAY)
+        );
+        assert_eq!(moderation.get_write_time(now, now + MAX_OUTPUT_DELAY), None);
+        moderation.record_barrier_latency(Duration::from_millis(10));
+        assert_eq!(moderation.get_write_time(now, now), None);
     }
 }

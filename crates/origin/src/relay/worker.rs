@@ -92,6 +92,8 @@ pub(super) struct Worker {
     barriers: VecDeque<PendingBarrier>,
     input_clock: InputClock,
     last_batch_size: usize,
+    /// When the oldest of `barriers` began.
+    barrier_start_time: Instant,
     moderation: Moderation,
     /// Runs `lookups` on its blocking threads.
     runtime: Handle,
@@ -131,6 +133,7 @@ impl Worker {
             barriers: VecDeque::new(),
             input_clock: InputClock::default(),
             last_batch_size: 0,
+            barrier_start_time: now,
             moderation: Moderation::new(input_interval, now),
             runtime: Handle::current(),
             lookups: FuturesUnordered::new(),
@@ -170,7 +173,9 @@ impl Worker {
                 self.remove_link(index, &error);
             }
             let has_tag_work = self.engine.run(now);
-            let write_delay = self.write_links(now);
+            let write_time = (self.moderation.get_write_time(self.barrier_start_time, now))
+                .filter(|_| !self.barriers.is_empty());
+            let write_delay = write_time.map_or_else(|| self.write_links(now), |time| time - now);
             let mut timeout = write_delay.min(self.engine.get_deadline() - now);
             if let Some((time, _)) = self.deferred_lookups.front() {
                 timeout = timeout.min(*time - now);
@@ -415,6 +420,9 @@ impl Worker {
             while let Some(Err(refused)) = batch.take().map(|batch| barrier.add_batch(batch)) {
                 (barrier, batch) = (self.start_barrier(), Some(refused));
             }
+            if self.barriers.is_empty() {
+                self.barrier_start_time = now;
+            }
             self.barriers.push_back(barrier);
         }
         let schedule = self.barrier_handle.run();
@@ -423,6 +431,7 @@ impl Worker {
         {
             self.engine.set_has_quorum(barrier.get_state().is_some());
             self.barriers.pop_front();
+            (self.moderation).record_barrier_latency(now - self.barrier_start_time);
             self.disconnect_revoked_edges();
             self.engine.complete_barrier(barrier, now);
         }
