@@ -95,7 +95,8 @@ A connection's limit on unsent bytes starts at 64 KiB, so its first writes fill 
 (Zen 3): 1.86, 1.80 and 1.88 times plain nginx, against 1.61, 1.87 and 1.87.
 
 Three whole runs could not resolve it. With [variants that alternate within one run](read-schedule.md#method), on Zen 5, it gave 1.07, 1.10 and 1.02 on `packages` hits, with slots of 0.1, 1.5 and 0.5 s,
-and 1.09 on the relay thread of the warm long tail. A connection now starts with its share of 32 MiB per worker, which is 64 KiB again from 512 connections on.
+and 1.09 on the relay thread of the long tail, both warm and on hits. Whole runs of `packages` still show no gain: the finished build had 0.95 (0.91-1.04) and 0.98 (0.93-1.05)
+times the efficiency of commit 641a6ea, with equal profiles. A connection now starts with its share of 32 MiB per worker, which is 64 KiB again from 512 connections on.
 
 ## What is left on package hits
 

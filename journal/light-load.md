@@ -36,7 +36,7 @@ Every row has the loads on the worker. Its capacity was 3,071 sessions a second,
 
 Concentration gains nothing on this traffic, and the ranges do not separate the output's wait from the row above it.
 Measured alone later, in six alternating rounds on a busy machine, an origin without that wait had 0.99 (0.84-1.18) and
-0.98 (0.76-1.06) times the efficiency. The wait was removed.
+0.98 (0.76-1.06) times the efficiency. The wait was removed, and [later restored](read-schedule.md#the-loss-against-release-020).
 
 ### Loads and lookups on the worker
 
