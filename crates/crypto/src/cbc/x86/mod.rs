@@ -115,9 +115,8 @@ impl<'a> Lanes<'a> {
         }
         let kernel = match (used_count, self.width) {
             (..=2, _) => kernels::encrypt_sse::<2>,
-            (..=4, Width::Bits128) => kernels::encrypt_sse::<4>,
+            (..=4, Width::Bits128 | Width::Bits256) => kernels::encrypt_sse::<4>,
             (_, Width::Bits128) => kernels::encrypt_sse::<SSE_LANE_COUNT>,
-            (..=4, Width::Bits256) => kernels::encrypt_vaes_256::<2>,
             (..=8, Width::Bits256) => kernels::encrypt_vaes_256::<4>,
             (_, Width::Bits256) => kernels::encrypt_vaes_256::<8>,
             (..=4, Width::Bits512) => kernels::encrypt_vaes::<1>,
