@@ -55,7 +55,7 @@ Edge bytes per CPU-second as a ratio to nginx caches. `splitkey-load bench-deplo
 
 - The guess was that the thread hops were the cost. Removing them gains nothing.
 - Frames gain 8 to 26% on the cold long tail and up to 12% on cold packages. They are the faster design, and were not shipped: origins and edges of release 0.2 need HTTP/2 anyway,
-  and a second transport needs its own limits, flow control and revocation for untrusted peers. They are the next step for cold CPU.
+  and a second transport needs its own limits, flow control and revocation for untrusted peers. They were shipped later (fill-transport.md).
 - The scheduler, the packs and a 64 KiB read buffer under rustls were not timed apart, and together gain no CPU on packages. A large file still crosses 2.15 links and disks, against one for an nginx cache,
   so parity per hop gives about 0.8. Warm figures are 0 to 17% lower than release 0.2's; the builds also differ in the relay, and the cause was not isolated.
 

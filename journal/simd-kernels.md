@@ -96,3 +96,15 @@ GB per CPU-second on cached content, shared Zen 5 machine. Rows 1 and 3 to 5 ran
 - The first guess was that the compiler did not unroll the loop over the three states. Forcing that changed nothing.
 - The 4.6 GB/s came from the development profile. With one code generation unit, as in a release, the old triple gave 6.7 to 7.2.
 - SHA-1 and the SHA-NI kernels are unchanged within 4%. 16 operations on four pipelines bound SHA-256 at 4 bytes per cycle, 13.6 GB/s at 3.4 GHz.
+
+## CBC with 256-bit VAES
+
+Zen 3 has VAES without AVX-512, and used the eight AES-NI lanes. `kernel_throughput CBC` on a busy Zen 5, GB per CPU-second for records of 16 KiB, cached; streaming:
+
+| Records | AES-NI | 256-bit VAES | 512-bit VAES |
+|---|---|---|---|
+| 4 | 4.07; 3.70 | 3.44; 3.23 | 4.47; 4.10 |
+| 8 | 6.48; 4.24 | 6.52; 5.57 | 8.45; 7.13 |
+| 16 | 6.56; 4.29 | 8.12; 7.12 | 13.4; 8.68 |
+
+Up to four lanes keep AES-NI. The kernel was not timed alone on Zen 3.
