@@ -94,7 +94,7 @@ fn corrupt_file(path: &Path, random: &mut StdRng) -> std::io::Result<()> {
     }
     let file = fs::File::options().write(true).open(path)?;
     let offset = random.random_range(..bytes.len());
-    match random.random_range(0..4) {
+    let result = match random.random_range(0..4) {
         0 => file.write_all_at(
             &[bytes[offset] ^ 1 << random.random_range(0..8)],
             offset as u64,
@@ -102,5 +102,12 @@ fn corrupt_file(path: &Path, random: &mut StdRng) -> std::io::Result<()> {
         1 => file.set_len(offset as u64),
         2 => file.write_all_at(&vec![0; (bytes.len() - offset).min(4096)], offset as u64),
         _ => fs::remove_file(path),
+    };
+    match result {
+        // A pack has holes, which cannot be written while the disk is full.
+        Err(error) if error.kind() == std::io::ErrorKind::StorageFull => {
+            file.set_len(offset as u64)
+        }
+        result => result,
     }
 }
