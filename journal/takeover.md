@@ -45,15 +45,16 @@ did: the test waited for a descriptor that only the idle timeout of 10 minutes w
 
 | Build | Timeouts |
 |---|---|
-| 641a6ea | 1 of 100 |
+| 641a6ea | 5 of 600. One of them waited for a count of 2, not 0, and was not traced |
 | An origin remembers an end that arrives while it still uses the descriptor, and a failed update's ends are sent again. Both were found by reading | 3 of 400 |
 | An edge that had every tag, and so left a silent or draining origin, sends `Attach` and `Close` to any origin when the client has finished | 1 of 800 |
+| The same, with the reference downloads last | 0 of 600. In one run, at a load average of 320, a connection closed before its response began |
 
 Keeping the old route until the end was not chosen, because that origin's `send_timeout` could then abort a complete download. The notice is sent once. It is lost if no link accepts, or
 if the home has not shared the descriptor yet; the last timeout was not traced to either. It came, like the three before it, from the test's reference downloads, which now run last.
 
 One run on 641a6ea failed its comparison of bodies. The reference was an earlier response whose status was not checked, so a 503 during the pauses would explain it. The test now compares
-with the seeded content; no byte differed in the 1,200 later runs, and none of them got a 503 either.
+with the seeded content; no byte differed in the 2,300 later runs, 500 of them on 641a6ea. None of them got a 503 either, so the explanation is not confirmed.
 
 ## Credits after a move
 
