@@ -182,15 +182,17 @@ class Verification:
         return all(task.result() for task in tasks)
 
     def run_steps(self, start_time: float) -> bool:
-        failure_count, boot_seconds = 0, time.time() - start_time
+        boot_seconds = time.time() - start_time
+        # It outlasts a power loss.
+        failure_file = self.output_directory / "has-failed-step"
         for step in (step for step in self.steps if step.start_seconds > boot_seconds):
             time.sleep(max(0, start_time + step.start_seconds - time.time()))
             try:
                 self.run_step(step)
             except Exception as error:  # noqa: BLE001
                 print(f"FAILED {step}: {error!r}")
-                failure_count += 1
-        return failure_count == 0
+                failure_file.touch()
+        return not failure_file.exists()
 
     def run_step(self, step: Step) -> None:
         data_directory, selected_nodes = (
@@ -221,6 +223,8 @@ class Verification:
                     nodes.kill_node(node, data_directory, step.action == "erase")
                 time.sleep(step.duration_seconds)
                 self.start_nodes(selected_nodes)
+                # find_pid reads the command line, which is empty until exec has finished.
+                time.sleep(1)
             case "pause":
                 for node in selected_nodes:
                     nodes.pause_node(node, data_directory, step.duration_seconds)
