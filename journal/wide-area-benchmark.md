@@ -40,3 +40,67 @@ A cold run needs empty caches on nine edges, and the client's machine cannot res
 - Running two rounds from one shell command let the edges' machines restart twice before the client had begun, so the second "cold" run was warm. A cold run that fills nothing is now an error.
 - With `/dev/null` as its status file, apt locked `/dev/lock-frontend`, and concurrent benchmarks collided.
 - Two fleets in one emulation doubled the cold apt time of both (13 s against 6 s). The probable cause is that their edges pad their connections at the same moment, on the same paths. Compare two builds that pad in separate runs.
+
+## Figures at commit 8166834
+
+Seconds at commit 8166834, as the median (range) of three alternating rounds of the benchmark, with default settings except `fill.nearest_site_limit = "4 MiB"`. Each layout ran on seven virtual machines (AMD EPYC Zen 5, 2 or 3 cores, BBR, MTU 1500, tunnelled network), with the client limited to 400 Mbit/s. Release 0.2.0 ran at the same time on seven others. "Cold" means that no edge has ever had the file. Bold figures miss their target.
+
+### Three origins, 100 ms from the edge
+
+| Job | splitkey | `nginx-edge` | Ratio | Release 0.2.0, and its ratio |
+|---|---|---|---|---|
+| apt, cold | 8.07 (7.61-10.4) | 17.1 (16.9-17.3) | 0.47 | 7.05, 0.41 |
+| apt, warm | 3.98 (3.95-4.04) | 2.93 (2.92-2.94) | 1.36 | 3.92, 1.34 |
+| 50 small packages, cold | 6.45 (6.41-6.54) | 8.12 (8.07-8.18) | 0.79 | 11.8, 1.38 |
+| 50 small packages, warm; floor 5.77 | 6.02 (6.01-6.21) | 0.70 (0.70-0.77) | 8.6 | 6.14, 8.3 |
+| One package, cold | 0.42 (0.41-0.60) | 0.20 (0.20-0.21) | 2.1 | 0.53, 2.5 |
+| One package, warm; floor 0.34 | 0.39 (0.38-0.41) | 0.08 (0.07-0.08) | 5.0 | 0.39, 5.3 |
+| Image, cold | 6.87 (6.71-7.73) | 9.23 (9.12-9.45) | 0.74 | 6.59, 0.71 |
+| Image, warm | 6.15 (6.06-6.16) | 5.69 (5.68-5.72) | 1.08 | 6.15, 1.09 |
+
+### Two origins on each of three continents, the nearest 20 ms from the edge
+
+| Job | splitkey | `nginx-edge` | Ratio | Release 0.2.0, and its ratio |
+|---|---|---|---|---|
+| apt, cold; target ratio 1 | 5.83 (5.27-6.13) | 4.93 (4.91-5.56) | **1.18** | 11.0, 1.67 |
+| apt, warm | 3.07 (3.07-3.32) | 2.94 (2.93-3.01) | 1.05 | 3.15, 1.06 |
+| apt, other list, cold | 5.78 (5.26-7.39) | 7.35 (6.81-7.71) | 0.79 | 13.1, 1.73 |
+| apt, other list, warm | 3.60 (3.53-3.65) | 3.27 (3.24-3.29) | 1.10 | 3.86, 1.10 |
+| 50 small packages, cold | 2.19 (2.04-2.34) | 2.16 (2.15-2.20) | 1.02 | 3.48, 1.45 |
+| 50 small packages, warm; floor 1.61 | 1.93 (1.81-1.94) | 0.80 (0.70-0.80) | 2.4 | 2.00, 2.4 |
+| One package, cold | 0.16 (0.14-0.18) | 0.11 (0.09-0.12) | 1.52 | 0.19, 1.92 |
+| One package, warm; floor 0.10 | 0.15 (0.14-0.17) | 0.08 (0.07-0.10) | 1.88 | 0.16, 1.88 |
+| Image, cold | 6.53 (6.30-6.69) | 5.74 (5.72-5.77) | 1.14 | 10.1, 1.69 |
+| Image, warm | 5.78 (5.78-5.91) | 5.69 (5.68-5.96) | 1.02 | 5.87, 1.01 |
+
+## Figures at commit 20e0b57
+
+Without LTO, on separate machines (Zen 5, 2 to 4 cores). Three runs at 100 ms; with regions four, and two of release 0.2.0.
+
+| Job | splitkey | `nginx-edge` | Ratio | Release 0.2.0 |
+|---|---|---|---|---|
+| apt, cold | 6.13 (6.12-6.93) | 17.0 (16.9-17.2) | 0.36 | 6.94 (6.81-7.32) |
+| apt, warm | 4.00 (3.97-4.03) | 2.92 (2.90-3.00) | 1.37 | 3.92 (3.91-4.00) |
+| 50 small packages, cold | 6.35 (6.29-6.65) | 5.80 (5.76-5.94) | 1.09 | 11.4 (11.4-11.5) |
+| 50 small packages, warm; floor 5.77 | 6.13 (6.07-6.35) | 0.72 (0.67-0.74) | 8.56 | 6.06 (6.02-6.12) |
+| One package, cold | 0.41 (0.39-0.59) | 0.18 (0.16-0.19) | 2.28 | 0.52 (0.50-0.53) |
+| One package, warm; floor 0.34 | 0.39 (0.37-0.41) | 0.08 (0.07-0.10) | 5.06 | 0.39 (0.38-0.41) |
+| Image, cold | 6.26 (6.26-6.63) | 9.39 (9.07-9.69) | 0.67 | 6.50 (6.48-6.72) |
+| Image, warm | 6.07 (6.00-6.83) | 5.68 (5.66-5.70) | 1.07 | 6.12 (6.00-6.24) |
+
+| Job | splitkey | `nginx-edge` | Ratio | Release 0.2.0 |
+|---|---|---|---|---|
+| apt, cold | 3.60 (3.30-4.03) | 4.96 (4.70-6.38) | 0.73 | 7.07 (6.52-7.63) |
+| apt, warm | 3.16 (3.04-3.37) | 2.95 (2.91-3.76) | 1.07 | 3.19 (3.04-3.35) |
+| apt, other list, cold | 5.36 (4.47-6.52) | 7.63 (7.18-8.44) | 0.70 | 6.17 (6.15-6.19) |
+| apt, other list, warm | 3.58 (3.51-3.61) | 3.26 (3.24-3.30) | 1.10 | 3.61 (3.54-3.69) |
+| apt, cached on another continent | 5.17 (4.95-5.54) | 4.88 (4.65-6.58) | 1.06 | 4.58 (4.50-4.66) |
+| 50 small packages, cold | 1.91 (1.83-2.20) | 1.93 (1.80-2.10) | 0.99 | 3.61 (3.57-3.66) |
+| 50 small packages, warm; floor 1.61 | 1.86 (1.83-2.14) | 0.74 (0.69-0.90) | 2.50 | 2.02 (2.02-2.03) |
+| One package, cold | 0.15 (0.15-0.18) | 0.10 (0.09-0.14) | 1.61 | 0.20 (0.20-0.20) |
+| One package, warm; floor 0.10 | 0.16 (0.14-0.21) | 0.08 (0.07-0.14) | 1.95 | 0.15 (0.14-0.15) |
+| Image, cold | 5.95 (5.79-59.5) | 5.76 (5.69-6.02) | 1.03 | 6.66 (6.39-6.93) |
+| Image, warm | 5.90 (5.75-5.99) | 5.73 (5.67-6.00) | 1.03 | 5.77 (5.76-5.77) |
+
+The image that took 59.5 s went through an edge whose machine had lost 131 CPU-seconds to its host, more than it had used. No fill connection had been busy for more than 12 s
+in all, and the next run on the same machines took 5.88 s.
