@@ -42,6 +42,8 @@ Seconds for cold apt, in `scripts/benchmark-wide-area emulate --layout spread`, 
 The first client near the second site is slower: all its large files cross an ocean, instead of two thirds, and over two connections in a row.
 Sites that ask at the same moment, as in a prefetch, take a copy each. Each origin keeps 16 bytes, plus the hash table's slack, per segment that has left.
 
+On separate machines, `apt-remote` takes 5.59 s against release 0.2.0's 4.81 s.
+
 ## Edges that lack CPU
 
 `experiments/fill-scheduler/starve-edges`, on otherwise idle machines of 4 cores. Copies that left the origins; one segment is 0.03:
@@ -81,3 +83,7 @@ With six busy loops instead of two:
 
 The fear was that the busiest site's gateways would saturate. They stayed under 3.2 cores, and no package at any gateway took 1.2 s. The tail belonged to single machines at 3.9 of 4 cores, one with 58% steal time.
 Four of the last run's other eight slow packages can be retries after a 503 from saturated origins. Simultaneous requests from four sites cost little: with pushes, 5.7 GB left the origins for a corpus of 5.5 GB.
+
+So the runs in docs/wide-area.md have 8 cores per origin and region, and differ in machines and layout from the run in fill-scheduler.md that gave 0.77 s. The guess that more cores would remove the tail was wrong.
+One machine used 1.2 to 2.2 cores in the first run and 5.5 to 7.4 in the next two. Between those it used 0.7 cores with no edge running, against 0.0 earlier, which points to its host.
+The monitor counts steal time as use and does not record it apart, so that is not proven. Why images stalled for up to 5 s even in the first run was not traced. Its stalls over 2 s all began in its first 10 s.

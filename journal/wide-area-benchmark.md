@@ -104,3 +104,15 @@ Without LTO, on separate machines (Zen 5, 2 to 4 cores). Three runs at 100 ms; w
 
 The image that took 59.5 s went through an edge whose machine had lost 131 CPU-seconds to its host, more than it had used. No fill connection had been busy for more than 12 s
 in all, and the next run on the same machines took 5.88 s.
+
+## Did warm serial requests get slower?
+
+At commit ecc0806, separate machines gave 6.20 s against release 0.2.0's 5.99 s, and with regions 2.09 s against 1.85 s. Commit 20e0b57 had given 1.86 s against 2.02 s.
+Both LTO builds then alternated in one emulation, with four warm runs per round, on otherwise idle machines:
+
+| Layout | Runs of each | ecc0806 | Release 0.2.0 |
+|---|---|---|---|
+| `eu` | 24 | 6.11 (6.05-6.28) | 6.06 (6.04-6.11) |
+| `spread` | 32 | 1.89 (1.85-2.18) | 1.88 (1.85-2.13) |
+
+So most of the difference was noise. At 100 ms, half of the connections take about 1 ms longer per request; the cause was not isolated.
