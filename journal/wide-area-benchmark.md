@@ -105,6 +105,35 @@ Without LTO, on separate machines (Zen 5, 2 to 4 cores). Three runs at 100 ms; w
 The image that took 59.5 s went through an edge whose machine had lost 131 CPU-seconds to its host, more than it had used. No fill connection had been busy for more than 12 s
 in all, and the next run on the same machines took 5.88 s.
 
+## Figures at commit ecc0806, beside release 0.2.0
+
+The runs of docs/wide-area.md. Release 0.2.0 ran on the same machines, before or after.
+
+| Job | splitkey | `nginx-edge` | Ratio | Release 0.2.0 |
+|---|---|---|---|---|
+| apt, cold | 6.23 (6.00-7.01) | 17.1 (16.8-17.3) | 0.37 | 7.08 (7.03-7.62) |
+| apt, warm | 3.98 (3.97-4.08) | 2.95 (2.92-3.42) | 1.35 | 3.93 (3.90-3.98) |
+| 50 small packages, cold | 6.39 (6.31-6.51) | 5.90 (5.87-6.41) | 1.08 | 11.6 (11.5-11.7) |
+| 50 small packages, warm; floor 5.77 | 6.20 (6.14-6.22) | 0.71 (0.70-0.78) | 8.67 | 5.99 (5.98-6.04) |
+| One package, cold | 0.48 (0.40-0.49) | 0.17 (0.17-0.17) | 2.83 | 0.50 (0.49-0.50) |
+| One package, warm; floor 0.34 | 0.39 (0.38-0.42) | 0.07 (0.07-0.10) | 5.31 | 0.38 (0.38-0.39) |
+| Image, cold | 6.36 (6.29-6.99) | 9.34 (9.07-9.67) | 0.68 | 6.61 (6.47-6.77) |
+| Image, warm | 6.20 (6.08-6.21) | 5.68 (5.67-5.86) | 1.09 | 6.02 (6.00-6.14) |
+
+| Job | splitkey | `nginx-edge` | Ratio | Release 0.2.0 |
+|---|---|---|---|---|
+| apt, cold | 3.58 (3.41-4.98) | 4.78 (4.55-5.31) | 0.75 | 6.51 (6.13-7.30) |
+| apt, warm | 3.09 (3.09-3.16) | 2.95 (2.92-3.16) | 1.05 | 3.12 (3.11-3.24) |
+| apt, other list, cold | 5.39 (4.68-6.47) | 7.45 (6.66-8.15) | 0.72 | 6.51 (6.31-6.73) |
+| apt, other list, warm | 3.57 (3.47-3.58) | 3.26 (3.21-3.28) | 1.09 | 3.53 (3.53-3.54) |
+| apt, cached on another continent | 5.59 (5.31-6.04) | 4.97 (4.59-6.95) | 1.12 | 4.81 (4.48-5.00) |
+| 50 small packages, cold | 1.92 (1.88-1.95) | 1.85 (1.75-1.93) | 1.04 | 3.68 (3.15-3.70) |
+| 50 small packages, warm; floor 1.61 | 2.09 (1.89-2.11) | 0.80 (0.68-0.99) | 2.61 | 1.85 (1.82-1.98) |
+| One package, cold | 0.18 (0.14-0.19) | 0.09 (0.09-0.16) | 1.96 | 0.17 (0.17-0.19) |
+| One package, warm; floor 0.10 | 0.15 (0.13-0.20) | 0.08 (0.07-0.12) | 1.92 | 0.15 (0.14-0.17) |
+| Image, cold | 5.85 (5.82-5.94) | 5.70 (5.68-5.79) | 1.03 | 6.21 (6.04-6.62) |
+| Image, warm | 5.81 (5.77-6.09) | 5.68 (5.66-5.68) | 1.02 | 5.78 (5.75-5.89) |
+
 ## Did warm serial requests get slower?
 
 At commit ecc0806, separate machines gave 6.20 s against release 0.2.0's 5.99 s, and with regions 2.09 s against 1.85 s. Commit 20e0b57 had given 1.86 s against 2.02 s.
