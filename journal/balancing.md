@@ -98,3 +98,9 @@ Together, in `scenario.py SPLITKEY SPLITKEY_LOAD 4500 2GB overload` (three origi
 
 The collapse is gone, but the stalls miss the target. Utilization was 0.94 to 1.06 from 10 to 40 s: the origins admit up to 0.95, and the refusals then take part of that capacity.
 Each refused 100 to 200 times a second on a third of a core. A refusal budget in proportion to the capacity has not been tried.
+
+## A burst of slow clients at an idle origin
+
+`bench slow-clients --workers 1 -- --clients 5000` admits only about 3,700 at commit ecc0806, where release 0.2.0 admitted all. The clients read 25 kB/s, and for over 20 s no credit gave a rate.
+Each download counted with the default of 10 Mbit/s, and refusals began at 3.4 GB/s of committed demand. With the first measured rates, demand fell to 0.094 GB/s and the refusals stopped.
+Treating silence as a low rate would admit them, but a download is also silent while its edge or origin is overloaded. It was left as it is.

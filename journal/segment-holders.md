@@ -86,4 +86,5 @@ Four of the last run's other eight slow packages can be retries after a 503 from
 
 So the runs in docs/wide-area.md have 8 cores per origin and region, and differ in machines and layout from the run in fill-scheduler.md that gave 0.77 s. The guess that more cores would remove the tail was wrong.
 One machine used 1.2 to 2.2 cores in the first run and 5.5 to 7.4 in the next two. Between those it used 0.7 cores with no edge running, against 0.0 earlier, which points to its host.
-The monitor counts steal time as use and does not record it apart, so that is not proven. Why images stalled for up to 5 s even in the first run was not traced. Its stalls over 2 s all began in its first 10 s.
+The monitor counts steal time as use and does not record it apart, so that is not proven (it does now).
+That machine's network interface had dropped 564 packets after the second run and 4,090 after the third, where the other busy ones dropped at most 2. Why images stalled for up to 5 s even in the first run was not traced. Its stalls over 2 s all began in its first 10 s.

@@ -55,6 +55,7 @@ if the home has not shared the descriptor yet; the last timeout was not traced t
 
 One run on 641a6ea failed its comparison of bodies. The reference was an earlier response whose status was not checked, so a 503 during the pauses would explain it. The test now compares
 with the seeded content; no byte differed in the 2,300 later runs, 500 of them on 641a6ea. None of them got a 503 either, so the explanation is not confirmed.
+The failed run's log supports it: one origin knew no leader for 1.8 s before the restarts, and a read barrier times out after 1.5 s.
 
 ## Credits after a move
 

@@ -63,6 +63,7 @@ def sample_machine(edges: list[Node]) -> Sample:
     sample["tcp_memory_bytes"] = tcp_pages * os.sysconf("SC_PAGE_SIZE")
     ticks = [int(field) for field in read_rows("/proc/stat")[0][1:9]]
     sample["cpu_seconds"] = (sum(ticks) - sum(ticks[3:5])) / os.sysconf("SC_CLK_TCK")
+    sample["steal_seconds"] = ticks[7] / os.sysconf("SC_CLK_TCK")
     for edge in edges:
         for name, value in fetch_metrics(edge).items():
             if name.startswith(EDGE_METRIC_PREFIXES):
