@@ -4,7 +4,8 @@
 
 ## Further runs of commit ecc0806
 
-During the comparison with nginx, the guest's CPUs waited for the host for 28 to 46% of their CPU time. In two of its `packages` phases, and perhaps more, some requests were refused and retried;
+During the comparison with nginx, the guest's CPUs waited for the host for 28 to 46% of their CPU time. Only `small-files` was repeated, because its origin ratio had fallen; that wait was then 0.3%.
+In two of its `packages` phases, and perhaps more, some requests were refused and retried;
 which binary refused them was not recorded. The other workloads ran beside test suites on the guest's other 16 CPUs. Ranges on that page cover every run, except these:
 
 | Run | Result |
@@ -12,7 +13,7 @@ which binary refused them was not recorded. The other workloads ran beside test 
 | `bench-digest`, a second time | Origin 195x (176-300), edge 1.53x (1.24-1.97). 1 GiB in 1.33 s against curl's 2.78; 59 kB in 24 ms against 22 |
 | `hot-image`, alternating with release 0.2.0 | Origins 3.97 and 3.76 GB per CPU-second against 3.95 and 4.61; edges 2.51 and 2.61 against 2.56 and 2.86 |
 | `small-files --capacity 4000` on Zen 5, three rounds | Origins 0.089 GB per CPU-second (0.082-0.103), commit 641a6ea 0.090 (0.084-0.092), release 0.2.0 0.103 (0.100-0.117). Session p99 43, 60 and 143 ms. The loss predates 641a6ea, and its cause was not isolated |
-| `slow-clients --workers 1 -- --clients 5000` | Release 0.2.0 admits all. This commit admits 3,758, or 3,738 without an outage reserve, and commit 641a6ea 3,806 |
+| `slow-clients --workers 1 -- --clients 5000` | Release 0.2.0 admits all. This commit admits 3,758, or 3,738 without an outage reserve, and commit 641a6ea 3,806. The refusals are `tag_work`, at a demand of 0.015 cores. Probably the clients, which pause until all are connected, count at the assumed 10 Mbit/s: 3,800 of them make 4.75 GB/s |
 
 ## Before fill became frames
 
