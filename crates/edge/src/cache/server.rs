@@ -101,6 +101,7 @@ async fn serve_segment(
     let permit = budget.acquire_many_owned(charge).await;
     let pieces =
         encode_unit(cache, layout, Requester::Peer { is_for_gateway }).map_err(move |error| {
+            // The stream owns the permit, so the budget is held until the response ends.
             let _permit = &permit;
             io::Error::other(error)
         });

@@ -312,30 +312,29 @@ impl Fill {
     }
 
     fn handle_result(&mut self, attempt: &Attempt, result: Result<(), RequestError>) {
-        let mut failure = result.as_ref().err().map(RequestError::classify);
-        if let Err(RequestError::Rpc(rpc::Error::Status {
-            status: HOLDER_STATUS,
-            message: name,
-        })) = &result
-            && attempt.step == Step::Origin
-        {
-            failure = Some(Failure::Redirected);
-            let (view, peers) = (
-                self.upstream.get_view(),
-                OwnerSet::choose_holders(self.fetch.segment()),
-            );
-            if let Some(holder) = view.find_holder(RendezvousSeed::from_name(name), peers) {
-                self.hedging.lock().set_holder(holder.clone());
-            }
-            self.accepts_holder = false;
-        }
-        if let Err(error) = result {
-            self.last_error = Some(format!("{}: {error}", attempt.node.endpoint.name));
-        }
-        let result = failure.map_or(Ok(()), Err);
+        let result = result.map_err(|error| self.handle_error(attempt, &error));
         let mut hedging = self.hedging.lock();
         let health = &mut self.upstream.0.health.lock();
         hedging.handle_result(attempt.index, result, health, Instant::now());
+    }
+
+    fn handle_error(&mut self, attempt: &Attempt, error: &RequestError) -> Failure {
+        self.last_error = Some(format!("{}: {error}", attempt.node.endpoint.name));
+        match error {
+            RequestError::Rpc(rpc::Error::Status {
+                status: HOLDER_STATUS,
+                message: name,
+            }) if attempt.step == Step::Origin => {
+                let view = self.upstream.get_view();
+                let peers = OwnerSet::choose_holders(self.fetch.segment());
+                if let Some(holder) = view.find_holder(RendezvousSeed::from_name(name), peers) {
+                    self.hedging.lock().set_holder(holder.clone());
+                }
+                self.accepts_holder = false;
+                Failure::Redirected
+            }
+            _ => error.classify(),
+        }
     }
 
     fn request_unit(
