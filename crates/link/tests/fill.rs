@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use http::StatusCode;
 use splitkey_link::{
-    Authority, Credentials, Endpoint, NodeListener, Protocol, Role,
+    Authority, ClientStream, Credentials, Endpoint, NodeListener, Protocol, Role,
     fill::{Client, Layout, Purpose, SEGMENT_ROUTE, SegmentRequest, SegmentResponse},
     rpc::{Error, Rejection, Routes},
 };
@@ -115,6 +115,11 @@ impl Server {
 
     fn create_client(&self) -> Client {
         Client::new(self.issue_credentials(Role::Edge, "client"))
+    }
+
+    async fn open_raw_stream(&self) -> io::Result<ClientStream> {
+        let credentials = self.issue_credentials(Role::Edge, "client");
+        (credentials.connect(&self.endpoint, Role::Edge, Protocol::Fill)).await
     }
 
     async fn send_request(
@@ -252,8 +257,7 @@ async fn open_requests_are_limited_over_all_connections_of_a_credential() -> Res
 #[tokio::test]
 async fn unread_responses_are_freed_after_the_timeout() -> Result<()> {
     let server = Server::start()?;
-    let credentials = server.issue_credentials(Role::Edge, "client");
-    let mut stream = (credentials.connect(&server.endpoint, Role::Edge, Protocol::Fill)).await?;
+    let mut stream = server.open_raw_stream().await?;
     // As docs/protocol.md specifies it: segment 0 of a blob of 2 MiB whose hash is zeros.
     const SIZE: [u8; 4] = [0x80, 0x80, 0x80, 1];
     for request_id in 0..100 {
@@ -279,12 +283,10 @@ async fn unread_responses_are_freed_after_the_timeout() -> Result<()> {
 #[tokio::test]
 async fn malformed_request_closes_the_connection() -> Result<()> {
     let server = Server::start()?;
-    let credentials = server.issue_credentials(Role::Edge, "client");
     let past_the_end = [&[42, 0, 1, 0][..], &[0; 32], &[10, 1, 0, 10, 0, 0, 0]].concat();
     let excess_cancellation = [2, 0, 0];
     for message in [&[0][..], &[3, 0, 1, 9], &past_the_end, &excess_cancellation] {
-        let mut stream =
-            (credentials.connect(&server.endpoint, Role::Edge, Protocol::Fill)).await?;
+        let mut stream = server.open_raw_stream().await?;
         stream.write_all(message).await?;
         stream.flush().await?;
         assert_eq!(stream.get_mut().0.read(&mut [0]).await?, 0);
@@ -295,8 +297,7 @@ async fn malformed_request_closes_the_connection() -> Result<()> {
 #[tokio::test]
 async fn request_for_no_padding_gets_an_empty_response() -> Result<()> {
     let server = Server::start()?;
-    let credentials = server.issue_credentials(Role::Edge, "client");
-    let mut stream = (credentials.connect(&server.endpoint, Role::Edge, Protocol::Fill)).await?;
+    let mut stream = server.open_raw_stream().await?;
     stream.write_all(&[4, 7, 1, 1, 0]).await?;
     stream.flush().await?;
     // The header of a frame that ends request 7 with a status.
