@@ -1,0 +1,88 @@
+"""K5 (P4): PHP, Perl, and Python or Java with certain fields exit 0 with a prefix after one cut.
+
+Trigger: the connection closes once, 1 MiB into a file of 4 MiB. Expected: a failure or the whole file. Got: exit 0 with a prefix.
+
+`--control` leaves the connections whole. Absent clients are skipped.
+"""
+
+import os
+import shutil
+import sys
+
+sys.dont_write_bytecode = True
+from client_support import IS_CONTROL, TruncatingProxy, run_program
+from harness import MIB, Cluster, create_content, report_result
+
+PYTHON_SOURCE = """
+import http.client, shutil, sys, urllib.request
+*fields, url = sys.argv[1:]
+if fields == ["HTTP/1.0"]:
+    http.client.HTTPConnection._http_vsn, http.client.HTTPConnection._http_vsn_str, fields = 10, "HTTP/1.0", []
+with open("output", "wb") as file:
+    shutil.copyfileobj(urllib.request.urlopen(urllib.request.Request(url, headers=dict(field.split(": ") for field in fields))), file)
+"""
+JAVA_SOURCE = """
+public class Download {
+    public static void main(String[] arguments) throws Exception {
+        var connection = new java.net.URL(arguments[arguments.length - 1]).openConnection();
+        for (int index = 0; index + 2 < arguments.length; index += 2) connection.setRequestProperty(arguments[index], arguments[index + 1]);
+        java.nio.file.Files.copy(connection.getInputStream(), java.nio.file.Path.of("output"));
+    }
+}
+"""
+PYTHON = [sys.executable, "-c", PYTHON_SOURCE]
+JAVA = ["java", "-Djavax.net.ssl.trustStore=trust.p12", "-Djavax.net.ssl.trustStorePassword=changeit", "Download.java"]
+COMMANDS = {
+    "PHP file_get_contents": [
+        "php",
+        "-r",
+        '$body = file_get_contents($argv[1]); if ($body === false) exit(1); file_put_contents("output", $body);',
+    ],
+    "Perl getstore": ["perl", "-MLWP::Simple", "-e", 'exit !is_success(getstore($ARGV[0], "output"))'],
+    "Python": PYTHON,
+    "Python with Via": [*PYTHON, "Via: 1.1 cache"],
+    "Python with X-Forwarded-For": [*PYTHON, "X-Forwarded-For: 127.0.0.1"],
+    "Python with HTTP/1.0": [*PYTHON, "HTTP/1.0"],
+    "Python with its own fields": [*PYTHON, "User-Agent: tool/1", "Accept-Encoding: gzip"],
+    "Java": JAVA,
+    "Java with X-Forwarded-For": [*JAVA, "X-Forwarded-For", "127.0.0.1"],
+    "Java with its own fields": [*JAVA, "User-Agent", "tool/1", "Accept", "*/*"],
+}
+
+failures = []
+with Cluster() as cluster:
+    content, output_path = create_content(1, 4 * MIB), cluster.directory / "output"
+    cluster.publish_files({"image.iso": content})
+    (cluster.directory / "Download.java").write_text(JAVA_SOURCE)
+    if shutil.which("keytool"):
+        run_program(
+            "keytool",
+            "-importcert",
+            "-noprompt",
+            "-file",
+            cluster.ca_certificate,
+            "-keystore",
+            "trust.p12",
+            "-storepass",
+            "changeit",
+            cwd=cluster.directory,
+        )
+    proxy = TruncatingProxy(cluster.edges[0]["port"])
+    environment = {
+        **os.environ,
+        "SSL_CERT_FILE": cluster.ca_certificate,
+        "PERL_LWP_SSL_CA_FILE": cluster.ca_certificate,
+    }
+    for name, command in COMMANDS.items():
+        if not shutil.which(command[0]):
+            continue
+        output_path.unlink(missing_ok=True)
+        proxy.schedule_cuts(MIB, 0 if IS_CONTROL else 1)
+        exit_code = run_program(
+            *command, f"https://localhost:{proxy.port}/image.iso", cwd=cluster.directory, env=environment
+        ).returncode
+        saved = output_path.read_bytes() if output_path.exists() else b""
+        print(f"{name}: exit {exit_code} with {len(saved)} of {len(content)} bytes")
+        if saved != content and (exit_code == 0 or IS_CONTROL):
+            failures.append(name)
+report_result(not failures, f"wrong file from {failures}" if failures else "every client failed or had the whole file")

@@ -1,0 +1,43 @@
+"""CACHE-3, P5: a small file that several edges request at once leaves the origins once per origin, not once per site.
+
+Trigger: default settings and no fault; 8 origins in one site and 30 edges. Each of 30 new files of 500 kB is requested at
+every edge at the same time.
+Expected: one copy of each file, which is an origin share of about 3.5%.
+Got: several copies. Each origin decides to push before the others' reports arrive.
+The bytes are the kernel's `bytes_acked` of the link ports (needs `ss`). --control requests each file at one edge first.
+"""
+
+import asyncio
+import time
+
+from fleet_helpers import IS_CONTROL, UplinkMeter
+from harness import Cluster, Connection, classify_response, create_content, report_result, require_condition
+
+files = {f"/{index}.deb": create_content(index, 500_000) for index in range(30)}
+total_size = sum(map(len, files.values()))
+
+
+async def measure_sent_bytes(cluster):
+    connections = [await Connection.open(cluster, edge) for edge in cluster.edges]
+    meters = list(map(UplinkMeter, cluster.origins))
+    start_bytes = sum(meter.get_sent_bytes() for meter in meters)
+    for path, content in files.items():
+        if IS_CONTROL:
+            await connections[0].get_response(path)
+            await asyncio.sleep(0.5)
+        responses = await asyncio.gather(*(connection.get_response(path) for connection in connections))
+        require_condition(
+            {classify_response(response, content) for response in responses} == {"ok"}, f"{path} is not served"
+        )
+    return sum(meter.get_sent_bytes() for meter in meters) - start_bytes
+
+
+with Cluster(origin_count=8, edge_count=30, region_count=3) as cluster:
+    cluster.publish_files(files)
+    time.sleep(5)
+    copy_count = asyncio.run(measure_sent_bytes(cluster)) / total_size
+    origin_share = copy_count / len(cluster.edges)
+report_result(
+    origin_share < 0.05,
+    f"the origins sent {copy_count:.2f} copies of each file, {origin_share:.1%} of the bytes delivered",
+)

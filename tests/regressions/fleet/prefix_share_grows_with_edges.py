@@ -1,0 +1,44 @@
+"""ADM-3: one client address takes more than 8/9 of a budget by using several edges.
+
+Trigger: one address opens connections through 8 edges; admission.max_connections is 900.
+Expected: it gets at most 800 (8/9), which leaves about 88 to the next prefix.
+Got: 886 (64/65), which leaves it 6. The share of a prefix is counted per edge, so N edges give 8N/(8N+1).
+--control uses one edge.
+"""
+
+import asyncio
+
+from fleet_helpers import IS_CONTROL
+from harness import CONNECTION_ERRORS, Cluster, Connection, report_result
+
+MAX_CONNECTIONS = 900
+
+
+async def open_until_refused(cluster, edges, source_address):
+    connections, refusal_count = [], 0
+    for index in range(2 * MAX_CONNECTIONS):
+        try:
+            connection = await asyncio.wait_for(Connection.open(cluster, edges[index % len(edges)], source_address), 15)
+            await connection.get_response("/hello.txt")
+            connections.append(connection)
+        except CONNECTION_ERRORS:
+            refusal_count += 1
+            if refusal_count == 2 * len(edges):
+                break
+    return connections
+
+
+async def count_connections(cluster):
+    first = await open_until_refused(cluster, cluster.edges[:1] if IS_CONTROL else cluster.edges, "127.0.1.1")
+    second = await open_until_refused(cluster, cluster.edges[-1:], "127.0.2.1")
+    for connection in first + second:
+        connection.close()
+    return len(first), len(second)
+
+
+with Cluster(edge_count=8, origin_settings=[f"admission.max_connections={MAX_CONNECTIONS}"]) as cluster:
+    first_count, second_count = asyncio.run(count_connections(cluster))
+report_result(
+    first_count <= MAX_CONNECTIONS * 8 // 9,
+    f"one address holds {first_count} of {MAX_CONNECTIONS} connections (8/9 is {MAX_CONNECTIONS * 8 // 9}); a second prefix is refused after {second_count}",
+)

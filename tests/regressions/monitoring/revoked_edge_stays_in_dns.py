@@ -1,0 +1,49 @@
+"""DNS-1, CRED-2: DNS names a revoked edge for as long as the server's poll of the fleet is blocked.
+
+Trigger: the origins have host names, as in the documented configuration, and the DNS server's system resolver stops
+answering. Its connections to the origins stay up. edge-0 is then revoked, and its operator forwards the port to edge-1,
+so that probes pass.
+Expected: no answer names edge-0 later than 1 s after `revoke` returns.
+Got: it is named for about 28 s (10 s per origin host name), although the revocation has reached the server.
+With --control, the resolver keeps answering.
+Needs root, for its own network and mount namespaces.
+"""
+
+import os
+import subprocess
+import sys
+import time
+
+from harness import Cluster, report_result, require_condition
+from steering import DnsServer, StubResolver, TcpProxy, assign_edge_addresses
+
+if "IS_IN_NAMESPACE" not in os.environ:
+    os.execvpe("unshare", ["unshare", "-n", "-m", sys.executable, *sys.argv], {**os.environ, "IS_IN_NAMESPACE": "1"})
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+with Cluster(origin_count=3, edge_count=3) as cluster:
+    resolver = StubResolver(53, {(f"{origin['name']}.example.org.", "A"): ["127.0.0.1"] for origin in cluster.origins})
+    (cluster.directory / "resolv.conf").write_text("nameserver 127.0.0.1\n")
+    subprocess.run(["mount", "--bind", cluster.directory / "resolv.conf", "/etc/resolv.conf"], check=True)
+    assign_edge_addresses(cluster)
+    origin_addresses = {
+        origin["name"]: origin["link_address"].replace("127.0.0.1", f"{origin['name']}.example.org")
+        for origin in cluster.origins
+    }
+    server = DnsServer(cluster, origin_addresses=origin_addresses).start_server()
+    server.wait_for_edges(cluster.edges)
+    resolver.is_silent = "--control" not in sys.argv
+    time.sleep(3)
+
+    edge, other_edge = cluster.edges[:2]
+    result = cluster.run_command("revoke", edge["name"])
+    require_condition(result.returncode == 0, result.output)
+    revocation_time = last_named_time = time.monotonic()
+    cluster.kill_node(edge)
+    TcpProxy(edge["port"], f"{other_edge['ip']}:{other_edge['port']}", address=edge["ip"])
+    while time.monotonic() - last_named_time < 6 and time.monotonic() - revocation_time < 120:
+        if edge["ip"] in server.list_addresses():
+            last_named_time = time.monotonic()
+        time.sleep(0.05)
+delay = last_named_time - revocation_time
+report_result(delay < 1.5, f"the revoked edge was last named {delay:.1f} s after `revoke` returned")

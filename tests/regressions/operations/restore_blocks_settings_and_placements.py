@@ -1,0 +1,52 @@
+"""BAK-1, BAK-5, REP-5: a restored site refuses every `settings` and `edges set` command.
+
+Trigger: all origins restart together twice (for a sole origin, any two restarts), the operator runs `settings` and
+`edges set`, backs the site up, loses all origins and restores.
+Expected: both commands work on the restored site; docs/backup.md tells the operator to repeat later changes of settings.
+Got: each attempt exits 1 with "another command has changed ... since this one began", and the backup's settings stay.
+--control leaves out the backup and the restore.
+"""
+
+import time
+
+from harness import Cluster, log_line, report_result, require_condition
+from procedures import (
+    IS_CONTROL,
+    apply_settings,
+    crash_and_start_origins,
+    fetch_when_available,
+    restore_site,
+    run_checked,
+)
+
+LOCATION = '[[location]]\nprefix = "/"\n'
+
+with Cluster(origin_count=3) as cluster:
+    for _ in range(2):
+        crash_and_start_origins(cluster)
+    require_condition(fetch_when_available(cluster, "/")[0] == 200, "the listing is not served")
+    time.sleep(2)
+    require_condition(
+        apply_settings(cluster, LOCATION + "listings = true\n").returncode == 0, "the first settings were refused"
+    )
+    run_checked(cluster, "edges set", "edge-0", "--region", "europe")
+    if not IS_CONTROL:
+        run_checked(cluster, "backup", cluster.directory / "backup")
+        restore_site(cluster, cluster.directory / "backup")
+    for attempt in range(5):
+        time.sleep(2)
+        for index in range(10):
+            cluster.publish_files({"counter": f"{attempt} {index}".encode()})
+        results = {
+            "settings": apply_settings(cluster, LOCATION + "listings = false\n"),
+            "edges set": cluster.run_command("edges set", "edge-0", "--region", "asia"),
+        }
+        failures = {command: result.output for command, result in results.items() if result.returncode}
+        log_line(f"attempt {attempt}: {failures}")
+        if not failures:
+            break
+    status = fetch_when_available(cluster, "/")[0]
+report_result(
+    not failures and status == 403,
+    f"commands refused after {attempt + 1} attempts: {sorted(failures)}; the listing has status {status}, expected 403",
+)

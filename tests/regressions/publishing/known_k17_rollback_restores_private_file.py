@@ -1,0 +1,23 @@
+"""K17, PUB-5 (EXC-19): `rollback` publishes a file again that has become private.
+
+Trigger: chmod 600 and a publish withdraw a file. A later bad publish is rolled back to a generation from before the chmod.
+Expected: the file stays 404, or the rollback is refused. Got: exit 0 without a warning, and 200.
+--control rolls back to the generation that withdrew the file.
+"""
+
+from harness import Cluster, report_result, require_condition, write_files
+from site_helpers import IS_CONTROL, get_generation, get_status, run_checked, run_logged
+
+with Cluster() as cluster:
+    source_directory = cluster.directory / "debian"
+    write_files(source_directory, {"Packages": b"good", "signing.key": b"private key"})
+    run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
+    generation = get_generation(cluster)
+    (source_directory / "signing.key").chmod(0o600)
+    run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
+    require_condition(get_status(cluster, "/debian/signing.key") == 404, "the publish did not withdraw the file")
+    write_files(source_directory, {"Packages": b"bad"})
+    run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
+    result = run_logged(cluster, "rollback", generation + IS_CONTROL, "--prefix", "/debian")
+    status = get_status(cluster, "/debian/signing.key")
+    report_result(status == 404, f"rollback exited {result.returncode}, and the private file gives {status}")

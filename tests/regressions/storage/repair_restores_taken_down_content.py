@@ -1,0 +1,48 @@
+"""PUB-15: origins fetch taken-down content again, and keep it after the last response has ended.
+
+Trigger: `takedown` while one client downloads the file through a cold edge. The two origins without that response delete the
+blob. The edge's next fills reach them, the failed reads count as damage, and repair copies the blob back from the third origin.
+Expected: no origin has the content 1 s after the download ends.
+Got: two origins have the whole file until their next audit (10 min).
+
+--control finishes the download before the takedown. All settings are defaults.
+"""
+
+import time
+
+from harness import MIB, Cluster, SlowDownload, create_content, log_line, report_result, require_condition
+from storage_helpers import IS_CONTROL, get_blob_path, wait_until
+
+with Cluster(origin_count=3) as cluster:
+    content = create_content("leaked", 100 * MIB)
+    cluster.publish_files({"leaked.bin": content})
+    blob_paths = {origin["name"]: get_blob_path(origin, content) for origin in cluster.origins}
+
+    def list_holders():
+        return [name for name, path in blob_paths.items() if path.exists()]
+
+    require_condition(wait_until(lambda: len(list_holders()) == 3, 30) is not None, "every origin has the file")
+    download = SlowDownload(cluster, cluster.edges[0], "/leaked.bin", content, bytes_per_second=1_000_000)
+    time.sleep(1)
+    if IS_CONTROL:
+        download.finish_download()
+    takedown_time = time.time()
+    result = cluster.run_command("takedown", "/leaked.bin")
+    require_condition(result.returncode == 0, result.output)
+    wait_until(lambda: len(list_holders()) <= 1, 2)
+    log_line("after the takedown, the content is on", list_holders())
+    download.bytes_per_second = download.bytes_per_second and 10_000_000
+    download.thread.join()
+    log_line("the download has ended:", download.outcome)
+    duration = wait_until(lambda: not list_holders(), 60)
+    if duration is not None:
+        report_result(duration < 5, f"the content was deleted {duration:.1f} s after the last response")
+    rewritten = [
+        name
+        for name in list_holders()
+        if blob_paths[name].stat().st_mtime > takedown_time and blob_paths[name].read_bytes()[: len(content)] == content
+    ]
+    report_result(
+        False,
+        f"60 s after the last response, the content is on {list_holders()}; written again after the takedown on {rewritten}",
+    )

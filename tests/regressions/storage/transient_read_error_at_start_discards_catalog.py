@@ -1,0 +1,43 @@
+"""REP-2: one transient EIO at start makes a sole origin discard its intact catalog.
+
+Trigger: after a crash, the first read of `catalog/snapshot` fails once with EIO (strace). The origin is then started again with no fault.
+Expected: the failed start changes nothing, and the next one serves the confirmed publishes.
+Got: the snapshot is unlinked and the log is emptied, so every later start refuses requests. The intact files remain only as
+`*.damaged`, which the documentation says may be deleted.
+
+--control runs strace without the error. All settings are defaults.
+"""
+
+import time
+from pathlib import Path
+
+from harness import Cluster, log_line, report_result, require_condition
+from storage_helpers import IS_CONTROL, fetch_responses, start_wrapped_node, wait_until
+
+with Cluster() as cluster:
+    origin = cluster.origins[0]
+    directory = Path(origin["data_directory"]) / "catalog"
+    cluster.publish_files(
+        {f"{index % 100}/libexample-package-{index}_1.2.3-4_amd64.deb": b"hello\n" for index in range(12_000)}
+    )
+    require_condition(wait_until((directory / "snapshot").exists, 20) is not None, "a snapshot is written")
+    for index in range(15):
+        cluster.publish_files({"version": b"%d" % index})
+    cluster.publish_files(
+        {f"{index % 100}/libexample-package-{index}_1.2.3-5_amd64.deb": b"hello\n" for index in range(12_000)}
+    )
+    time.sleep(3)
+    cluster.kill_node(origin)
+    injection = [] if IS_CONTROL else ["-e", "inject=read:error=EIO:when=1"]
+    start_wrapped_node(
+        cluster, origin, ["strace", "-f", "-qq", "-o", "/dev/null", f"-P{directory}/snapshot", *injection]
+    )
+    time.sleep(5)
+    cluster.kill_node(origin)
+    cluster.start_node(origin)
+    has_recovered = wait_until(lambda: fetch_responses(cluster, ["/version"]) == [(200, b"14")], 30, 1) is not None
+    if not has_recovered:
+        log_line({path.name: path.stat().st_size for path in directory.iterdir()})
+        result = cluster.run_command("recover", "--accept-data-loss")
+        log_line(f"recover --accept-data-loss: exit {result.returncode}: {result.output}")
+    report_result(has_recovered, f"the confirmed publishes are served after a start with no fault: {has_recovered}")
