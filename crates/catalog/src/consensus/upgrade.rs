@@ -67,13 +67,26 @@ impl Node {
         Ok(())
     }
 
+    /// Raises the catalog to the newest format that every member supports. Fails unless that is
+    /// [`FormatVersion::LATEST`].
+    async fn raise_format(&self) -> anyhow::Result<()> {
+        let mut result = Ok(());
+        for version in FormatVersion::iter_known().rev() {
+            match self.require_format(version).await {
+                Ok(()) => break,
+                error => result = result.and(error),
+            }
+        }
+        result
+    }
+
     /// As the leader, raises the format as soon as possible, so that an origin that fails later
     /// blocks no command.
     pub async fn run_format_upgrade(&self) {
         let mut previous_failure = None;
         loop {
             if self.get_leadership().is_some() {
-                let result = self.require_format(FormatVersion::LATEST).await;
+                let result = self.raise_format().await;
                 let failure = result.err().map(|error| format!("{error:#}"));
                 if let Some(failure) = &failure
                     && Some(failure) != previous_failure.as_ref()

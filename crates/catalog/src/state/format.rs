@@ -17,11 +17,13 @@ impl FormatVersion {
     pub const FIRST: Self = Self(1);
     /// The format of release 0.2.0.
     pub const SECOND: Self = Self(2);
+    /// The format of release 0.3.0.
     pub const THIRD: Self = Self(3);
+    pub const FOURTH: Self = Self(4);
     /// The newest format that this build reads and writes.
-    pub const LATEST: Self = Self::THIRD;
+    pub const LATEST: Self = Self::FOURTH;
 
-    pub(crate) fn iter_known() -> impl Iterator<Item = Self> {
+    pub(crate) fn iter_known() -> impl DoubleEndedIterator<Item = Self> {
         (Self::FIRST.0..=Self::LATEST.0).map(Self)
     }
 

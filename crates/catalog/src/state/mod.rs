@@ -31,7 +31,7 @@ pub use command::{
     PublicationId, Rejection,
 };
 pub use extensions::*;
-use extensions::{Extensions, ExtensionsV3};
+use extensions::{Extensions, ExtensionsV3, ExtensionsV4};
 pub use format::FormatVersion;
 use generations::Generation;
 pub use generations::{Expiry, GenerationSummary, sanitize_description};
@@ -70,6 +70,7 @@ pub struct CatalogState {
     format_version: FormatVersion,
     extensions: Extensions,
     extensions_v3: ExtensionsV3,
+    extensions_v4: ExtensionsV4,
 }
 
 impl CatalogState {
@@ -84,6 +85,11 @@ impl CatalogState {
     /// Whether commands have their effect of format 3, and may change `extensions_v3`.
     pub fn has_third_format(&self) -> bool {
         self.format_version >= FormatVersion::THIRD
+    }
+
+    /// Whether commands have their effect of format 4, and may change `extensions_v4`.
+    pub fn has_fourth_format(&self) -> bool {
+        self.format_version >= FormatVersion::FOURTH
     }
 
     /// Returns a date that no response has exceeded so far.

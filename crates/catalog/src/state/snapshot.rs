@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Coordination, Entry, Extensions, ExtensionsV3, FormatVersion,
-    Generation, Provenance, PublicationId, Tree,
+    CatalogPath, CatalogState, Coordination, Entry, Extensions, ExtensionsV3, ExtensionsV4,
+    FormatVersion, Generation, Provenance, PublicationId, Tree,
     history::{FormerContent, SymlinkTargets},
     prefix_set::PrefixSet,
     publication::PublicationDetails,
@@ -25,7 +25,8 @@ use super::{
 
 const BATCH_SIZE: usize = 256 * 1024;
 
-/// The variants after `End` need format 2, and those after `Extensions` format 3.
+/// The variants after `End` need format 2, those after `Extensions` format 3, and those after
+/// `Holds` format 4.
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
     /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
@@ -69,6 +70,7 @@ enum Record<'a> {
     /// Applies to the previous `PublicationDetails`.
     OpenedInEpoch(u64),
     Holds(PrefixSet),
+    ExtensionsV4(Box<ExtensionsV4>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -210,6 +212,9 @@ impl CatalogState {
             writer.write_record(&Record::Holds(self.site.holds.clone()))?;
             writer.write_record(&Record::ExtensionsV3(self.extensions_v3.clone().into()))?;
         }
+        if self.has_fourth_format() {
+            writer.write_record(&Record::ExtensionsV4(self.extensions_v4.clone().into()))?;
+        }
         writer.write_record(&Record::End {
             immutable_prefixes: self.site.immutable_prefixes.clone(),
             coordination: self.coordination.clone(),
@@ -338,6 +343,7 @@ impl CatalogState {
                 context.publication_details.last_mut()?.1.opened_in_epoch = Some(epoch)
             }
             Record::Holds(holds) => site.holds = holds,
+            Record::ExtensionsV4(extensions) => self.extensions_v4 = *extensions,
             Record::End {
                 immutable_prefixes,
                 coordination,

@@ -47,6 +47,11 @@ pub(super) struct ExtensionsV3 {
     settings_history: Arc<site_settings::SettingsHistory>,
 }
 
+/// The state that format 4 added. Each field must be cheap to clone, and must keep its default value
+/// until [`CatalogState::has_fourth_format`], because earlier snapshots omit it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ExtensionsV4 {}
+
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ExtensionCommand {
