@@ -217,7 +217,7 @@ class Machine:
     def publish_repositories(self, fleet: Fleet) -> None:
         wait_until("the origins listen", lambda: all(fetch_all_metrics(fleet.origins)))
         config = f"--config={self.plan.get_admin_config(fleet)}"
-        run_checked([str(fleet.binary), "bootstrap", config])
+        run_checked([str(fleet.binary), "bootstrap", "--first", config])
         wait_until_ready(fleet.origins)
         run_checked(
             [str(fleet.binary), "publish", config, str(self.repositories)],

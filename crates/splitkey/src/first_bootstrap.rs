@@ -1,7 +1,8 @@
 //! Tells the first bootstrap under a cluster CA from one that follows the loss of every catalog.
 //!
 //! Empty disks cannot tell, and clients may hold validators and partial files from the lost
-//! cluster. So a marker is written together with the CA, and the first bootstrap removes it.
+//! cluster. So an operator must say so. `splitkey dev`, the only administrator of its site, writes
+//! a marker together with the CA instead, and its first bootstrap removes it.
 
 use std::{
     fs, io,
@@ -58,21 +59,31 @@ impl FirstBootstrapMarker {
         }
     }
 
-    /// Creates the cluster unless it exists, removes the marker, and waits until every origin is
-    /// ready. Returns whether it created the cluster.
+    /// Calls [`bootstrap_cluster`] and removes the marker.
     pub async fn bootstrap_cluster(
         &self,
-        Admin { rpc, origins, .. }: &Admin,
+        admin: &Admin,
         history: SiteHistory,
         timeout: Duration,
     ) -> anyhow::Result<bool> {
-        let is_new = admin::create_cluster(rpc, origins, history, timeout).await?;
+        let is_new = bootstrap_cluster(admin, history, timeout).await?;
         let path = self.directory.join(MARKER_FILE);
         if path.exists() {
             fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
-        let waits = (origins.iter()).map(|origin| admin::wait_until_ready(rpc, origin, timeout));
-        futures::future::try_join_all(waits).await?;
         Ok(is_new)
     }
+}
+
+/// Creates the cluster unless it exists, and waits until every origin is ready. Returns whether it
+/// created the cluster.
+pub async fn bootstrap_cluster(
+    Admin { rpc, origins, .. }: &Admin,
+    history: SiteHistory,
+    timeout: Duration,
+) -> anyhow::Result<bool> {
+    let is_new = admin::create_cluster(rpc, origins, history, timeout).await?;
+    let waits = (origins.iter()).map(|origin| admin::wait_until_ready(rpc, origin, timeout));
+    futures::future::try_join_all(waits).await?;
+    Ok(is_new)
 }

@@ -1,10 +1,10 @@
-use std::{path::Path, time::Duration};
+use std::time::Duration;
 
 use splitkey_catalog::admin::SiteHistory;
 
 use crate::{
     admin::{Admin, AdminArguments},
-    first_bootstrap::FirstBootstrapMarker,
+    first_bootstrap::bootstrap_cluster,
 };
 
 #[derive(clap::Args)]
@@ -14,22 +14,19 @@ pub struct Arguments {
     /// How long to wait for every origin to start, and then to become ready
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// No earlier cluster has served this site; implied once in the directory that `init` made
+    /// No earlier cluster has served this site, so files keep their dates and can be resumed
     #[arg(long)]
     first: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = &arguments.admin.config;
-    let admin = Admin::load(config).await?;
-    let marker = FirstBootstrapMarker::new(config.parent().unwrap_or(Path::new(".")));
+    let admin = Admin::load(&arguments.admin.config).await?;
+    // No file can show that this is the first: another administrator may have run an earlier one.
     let history = match arguments.first {
         true => SiteHistory::None,
-        false => marker.get_site_history(),
+        false => SiteHistory::Lost,
     };
-    let is_new = marker
-        .bootstrap_cluster(&admin, history, arguments.timeout)
-        .await?;
+    let is_new = bootstrap_cluster(&admin, history, arguments.timeout).await?;
     match (is_new, history) {
         (true, SiteHistory::None) => print_outcome!("Created the cluster."),
         (true, SiteHistory::Lost) => print_outcome!(

@@ -11,7 +11,6 @@ use crate::{
         ADMIN_CONFIG_FILE, Enrollment, ORIGIN_LINK_PORT, create_private_directory, parse_address,
         parse_name,
     },
-    first_bootstrap::FirstBootstrapMarker,
     issuance::{self, CA_PRIVATE_KEY_FILE, DEFAULT_LIFETIME},
     table::format_table,
 };
@@ -42,7 +41,6 @@ pub fn run(Arguments { directory, origins }: Arguments) -> anyhow::Result<()> {
         lifetime: DEFAULT_LIFETIME,
     };
     issuance::write_authority(&directory, &enrollment.authority)?;
-    FirstBootstrapMarker::new(&directory).create()?;
     enrollment.write_node(&directory, Role::Admin, "admin", &Grant::None, &[])?;
     let describe_file = |name: &str, purpose: &str| {
         [
@@ -69,7 +67,7 @@ pub fn run(Arguments { directory, origins }: Arguments) -> anyhow::Result<()> {
         ));
     }
     print_outcome!(
-        "Created:\n{}Next, give each origin the site's certificates, start them and run `splitkey bootstrap`.",
+        "Created:\n{}Next, give each origin the site's certificates, start them and run `splitkey bootstrap --first`.",
         format_table(&rows)
     );
     Ok(())
