@@ -92,6 +92,8 @@ struct Round<Waiter> {
     /// Replies to this probe and to later ones were sampled after all waiters arrived.
     sequence: u64,
     start_time: Instant,
+    /// `start_time` on the lease's clock.
+    lease_start_time: Instant,
     hedge_time: Instant,
     /// The peers whose replies should complete a proof; `None` once all have been asked. A change of
     /// the peers leaves wrong indexes here, which moves the hedge and affects no proof.
@@ -111,8 +113,10 @@ pub struct Driver<Waiter> {
     rounds: VecDeque<Round<Waiter>>,
     actions: Vec<Action<Waiter>>,
     sequence: u64,
-    /// The start of the latest round that a majority proved.
+    /// The start of the latest round that a majority proved, on the lease's clock.
     lease_start_time: Option<Instant>,
+    /// The time that [`Instant`] has not counted. The lease's clock is ahead by this much.
+    suspended_duration: Duration,
     /// While set, callers queue up for the next round.
     next_round_time: Option<Instant>,
     next_sampling_time: Instant,
@@ -131,6 +135,7 @@ impl<Waiter> Driver<Waiter> {
             actions: Vec::new(),
             sequence: 0,
             lease_start_time: None,
+            suspended_duration: Duration::ZERO,
             next_round_time: None,
             next_sampling_time: now,
             next_retry_time: now,
@@ -139,6 +144,10 @@ impl<Waiter> Driver<Waiter> {
 
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.config.barrier_timeout = timeout;
+    }
+
+    pub fn record_suspension(&mut self, duration: Duration) {
+        self.suspended_duration += duration;
     }
 
     /// Drops all waiters and peers.
@@ -295,6 +304,7 @@ impl<Waiter> Driver<Waiter> {
 
     /// The leader may dissolve a group with a lease once no member's lease can be valid.
     fn has_valid_lease(&self, local: LocalState, now: Instant) -> bool {
+        let now = now + self.suspended_duration;
         (local.read_groups.get_layout().lease)
             .is_none_or(|lease| self.lease_start_time.is_some_and(|time| now < time + lease))
     }
@@ -318,6 +328,7 @@ impl<Waiter> Driver<Waiter> {
             scope,
             sequence: self.sequence,
             start_time: now,
+            lease_start_time: now + self.suspended_duration,
             hedge_time: now + (2 * latency + HEDGE_MARGIN).min(self.config.election_timeout / 2),
             awaited_peers: Some(peers.clone()),
             positions: vec![local.position],
@@ -393,7 +404,7 @@ impl<Waiter> Driver<Waiter> {
     fn finish_round(&mut self, index: usize, verdict: Verdict) -> usize {
         let round = self.rounds.remove(index).expect("the round exists");
         if verdict == Verdict::ProvenByMajority {
-            self.lease_start_time = self.lease_start_time.max(Some(round.start_time));
+            self.lease_start_time = self.lease_start_time.max(Some(round.lease_start_time));
         }
         if !round.batch.waiters.is_empty() {
             (self.actions).push(Action::FinishRound(round.batch.waiters, verdict));

@@ -10,6 +10,7 @@ pub mod rule;
 #[cfg(test)]
 mod simulation;
 mod sockets;
+mod suspension;
 mod timer;
 
 use std::{
@@ -37,6 +38,7 @@ use self::{
     reply_watcher::ReplyWatcher,
     rule::is_fresh,
     sockets::{Connection, Sockets},
+    suspension::ClockSample,
     timer::Timer,
 };
 use super::{
@@ -70,6 +72,7 @@ struct State {
     sockets: Sockets,
     ownership: Ownership,
     next_estimation_time: Instant,
+    clocks: ClockSample,
     is_closed: bool,
 }
 
@@ -96,6 +99,7 @@ impl Barrier {
                 sockets,
                 ownership: Ownership::default(),
                 next_estimation_time: now,
+                clocks: ClockSample::read_clocks(now),
                 is_closed: false,
             }),
             next_round_time: Mutex::default(),
@@ -218,9 +222,11 @@ impl Barrier {
             driver,
             sockets,
             next_estimation_time,
+            clocks,
             ..
         } = &mut *state;
         let (now, applied) = (Instant::now(), self.store.get_applied());
+        driver.record_suspension(clocks.measure_suspension(now));
         let mut has_replies = false;
         sockets.read_replies(|peer, sequence, position| {
             has_replies = true;

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use futures::future::{join_all, select_ok};
 use splitkey_link::rpc::RequestId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use self::plan::{Candidate, plan_layout};
 use super::{
@@ -40,7 +40,7 @@ enum Exemption<'a> {
     None,
     /// An operator has declared their members stopped.
     Stopped(&'a Regions),
-    /// If they are silent, the change waits until their leases have ended.
+    /// If they are silent, the change waits until they answer or their leases have ended.
     Evicted(&'a Regions),
 }
 
@@ -183,7 +183,14 @@ impl Node {
             _ if silent.is_empty() => {}
             // Every majority barrier that starts from now on sees the `Prepare`.
             (Exemption::Evicted(evicted), Some(lease)) if silent.is_subset(evicted) => {
-                sleep(lease.mul_f64(LEASE_WAIT_FACTOR)).await
+                let wait_for_groups = async {
+                    let mut silent = silent;
+                    while !silent.is_empty() {
+                        let is_asked = |region: &String| silent.contains(region);
+                        silent = self.list_silent_groups(&applied, is_asked).await;
+                    }
+                };
+                let _ = timeout(lease.mul_f64(LEASE_WAIT_FACTOR), wait_for_groups).await;
             }
             _ => {
                 self.write_group_command(raft, ReadGroupCommand::Abort(number))
