@@ -121,6 +121,11 @@ impl Listeners {
             .collect()
     }
 
+    /// Returns whether a predecessor still accepts the connections.
+    pub fn has_predecessor(&self) -> bool {
+        *self.phase.borrow() == Phase::Standby
+    }
+
     /// Stops accepting for good.
     pub fn release(&self) {
         self.phase.send_replace(Phase::Released);

@@ -6,11 +6,13 @@ machine that was made before the growth, and the other two return intact.
 Expected: the confirmed file, or a refusal.
 Got: origin-0 forms a cluster of its own and serves the replaced file.
 
+With --running, the other two keep running. With --alone, they stay stopped, so origin-0 cannot learn of them.
 --control restores only the data directory, and keeps the current configuration.
 """
 
 import collections
 import shutil
+import sys
 from pathlib import Path
 
 from consensus_helpers import IS_CONTROL, ConsensusCluster, wait_until
@@ -47,13 +49,13 @@ with ConsensusCluster(3, 1) as cluster:
     )
     log_line(cluster.publish_files({"file": b"new"}).output)
 
-    for origin in cluster.origins:
+    for origin in [first] if "--running" in sys.argv else cluster.origins:
         cluster.kill_node(origin)
     cluster.erase_disk(first)
     shutil.copytree(image, first["data_directory"])
     if not IS_CONTROL:
         config.write_text(old_config)
-    for origin in cluster.origins:
+    for origin in [first] if {"--running", "--alone"} & set(sys.argv) else cluster.origins:
         cluster.start_node(origin)
     cluster.fetch_until_answered("/file", 20)
     responses = collections.Counter(

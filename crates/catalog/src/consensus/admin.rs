@@ -183,7 +183,11 @@ impl Catalog {
         [
             self.create_route(Ping, |_, _, ()| async { Ok(()) }),
             self.create_route(CheckLeader, |node, _, ()| async move {
-                node.find_leader().map(drop).context("no leader")
+                node.find_leader().context("no leader")?;
+                // A removed origin still names its leader for an election timeout.
+                let applied = node.wait_for_barrier().await?;
+                let member = (applied.progress.membership).get_node(&node.get_position().node_id);
+                member.map(drop).context("not a member")
             }),
             self.create_route(CheckReady, |node, _, ()| async move {
                 Ok(node.check_ready().await?)

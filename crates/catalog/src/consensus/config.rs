@@ -29,13 +29,16 @@ pub struct ConsensusConfig {
     pub voter_replacement_timeout: Duration,
     /// Lets the leader dissolve a read group that has been silent for this long, so that publishing
     /// continues without an operator. Off by default, because freshness then depends on clocks: a
-    /// suspended machine can serve a replaced file after it resumes. Set it where an unattended
-    /// publish matters more and machines are never suspended (journal/regional-barriers.md).
+    /// virtual machine whose clocks all stand still during a pause can serve a replaced file after it
+    /// resumes. Set it where an unattended publish matters more (journal/regional-barriers.md).
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub read_group_lease: Option<Duration>,
     /// The top-level key `region` of the origin's configuration.
     #[serde(skip)]
     pub region: Option<String>,
+    /// Set in a restart in place, whose disk cannot be an old copy.
+    #[serde(skip)]
+    pub has_predecessor: bool,
 }
 
 impl Default for ConsensusConfig {
@@ -47,6 +50,7 @@ impl Default for ConsensusConfig {
             voter_replacement_timeout: Duration::from_secs(30),
             read_group_lease: None,
             region: None,
+            has_predecessor: false,
         }
     }
 }

@@ -45,6 +45,9 @@ pub enum IncarnationRequest {
     Fence(Fence),
     /// Release 0.2.0 closes the connection at this request.
     Recover(RecoveryOverride),
+    /// Ends the incarnation, and makes the next recovery wait for this origin. Release 0.3.0 closes
+    /// the connection at this request.
+    AwaitOrigin(Endpoint),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,7 +96,7 @@ pub struct Fence {
 pub struct RecoveryOverride {
     /// Origins that are stopped for good.
     pub lost_origins: BTreeSet<String>,
-    /// Proceed even if the lost, empty and damaged disks are a majority of the voters, or if two
+    /// Proceed even if the lost, empty and damaged disks are half of the voters or more, or if two
     /// logs have diverged.
     pub accept_data_loss: bool,
 }

@@ -49,8 +49,9 @@ pub struct Node {
     pub leaving_origin: Mutex<Option<(String, Option<RequestId>)>>,
     /// Why the last attempt at recovery did not proceed.
     pub recovery_failure: Mutex<Option<String>>,
-    /// The origins that have been members together with an incarnation of this process.
-    pub observed_members: Mutex<BTreeSet<String>>,
+    /// The origins that a recovery waits for even if they are not members. Until an incarnation of this
+    /// process has joined the cluster, its disk may be from before any of them was added.
+    pub awaited_origins: Mutex<Vec<Endpoint>>,
     /// Held by the leader from a `Prepare` to its `Commit`.
     pub change_lock: AsyncMutex<()>,
     /// The read groups that did not acknowledge this leader's last `Prepare`.
@@ -91,6 +92,7 @@ impl Node {
             election_timeout: Mutex::new(config.election_timeout),
             leadership_start: Mutex::default(),
             storage,
+            awaited_origins: Mutex::new(transport.configured.clone()),
             endpoint: transport.resolve_endpoint(&endpoint).clone(),
             transport,
             config,
@@ -105,7 +107,6 @@ impl Node {
             unchecked_incarnation: Mutex::default(),
             leaving_origin: Mutex::default(),
             recovery_failure: Mutex::default(),
-            observed_members: Mutex::default(),
             raft: Mutex::default(),
             restart_lock: AsyncMutex::default(),
         })
@@ -196,6 +197,8 @@ impl Node {
     /// openraft reads its timeouts only at its start. This restart keeps the node ID, because the vote
     /// and the log stay in memory.
     pub async fn set_election_timeout(&self, timeout: Duration) -> anyhow::Result<()> {
+        // Raft would stay stopped for as long as the disk refuses writes.
+        self.storage.log.flush().await;
         let set_timeout = async {
             *self.election_timeout.lock() = timeout;
             // A request that arrives during a write may have to wait for an election.
@@ -258,13 +261,21 @@ impl Node {
     }
 
     pub async fn discard_storage(&self, node_id: NodeId) -> anyhow::Result<()> {
-        self.observed_members.lock().clear();
-        self.restart_incarnation(node_id, self.storage.discard())
-            .await?;
+        let discard = async {
+            self.storage.discard().await;
+            self.extend_awaited_origins(&self.transport.configured);
+        };
+        self.restart_incarnation(node_id, discard).await?;
         tracing::warn!(
             "discarded a catalog whose membership diverged from the cluster's; the files remain as *.diverged"
         );
         Ok(())
+    }
+
+    pub fn extend_awaited_origins(&self, origins: &[Endpoint]) {
+        let mut awaited = self.awaited_origins.lock();
+        awaited.retain(|origin| !origins.contains(origin));
+        awaited.extend_from_slice(origins);
     }
 
     pub async fn start_raft(&self) {

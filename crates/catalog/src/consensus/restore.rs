@@ -66,6 +66,7 @@ pub async fn restore_catalog(
     storage.log.flush().await;
     let mut state_machine = storage.state.acquire_state_machine().await;
     (state_machine.install_snapshot(&snapshot.meta, snapshot.snapshot)).await?;
+    storage.log.flush().await;
     storage.close();
     Ok(())
 }

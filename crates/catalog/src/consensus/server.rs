@@ -5,7 +5,7 @@ use std::{os::fd::AsFd, sync::Arc};
 use futures::{StreamExt, stream::FuturesOrdered};
 use openraft::{
     RaftLogReader,
-    raft::{AppendEntriesRequest, SnapshotResponse},
+    raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse},
 };
 use serde::Serialize;
 use splitkey_link::ServerStream;
@@ -33,6 +33,21 @@ async fn send_reply(
     connection.send_message(&reply).await
 }
 
+/// Passes on a leader's contact without a log position, so that the reply waits for no disk write.
+async fn submit_heartbeat(
+    raft: &Raft,
+    vote: Vote,
+    leader_commit: Option<LogId>,
+) -> anyhow::Result<AppendResult<Types>> {
+    let request = AppendEntriesRequest {
+        vote,
+        prev_log_id: None,
+        entries: Vec::new(),
+        leader_commit,
+    };
+    Ok(raft.append_entries(request).await?)
+}
+
 impl Node {
     pub async fn serve_connection(self: Arc<Self>, mut stream: ServerStream) -> anyhow::Result<()> {
         // Moves the socket to this thread's reactor, so that a busy listener delays no heartbeat.
@@ -53,10 +68,7 @@ impl Node {
             };
             match request {
                 Request::AppendEntries(node_id, request) => {
-                    let raft = self.find_incarnation(node_id);
-                    appends.push_back(async move {
-                        Ok(AppendReply::from(raft?.append_entries(request).await?))
-                    });
+                    appends.push_back(self.append_entries(node_id, request))
                 }
                 Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
@@ -95,6 +107,33 @@ impl Node {
         Ok(raft.ok_or(RequestError::IncarnationStopped)?)
     }
 
+    /// An applied entry is committed already, so it may be acknowledged before it is durable here.
+    /// That lets an origin whose disk refuses writes follow the leader past a snapshot.
+    fn has_applied(&self, log_id: Option<LogId>) -> bool {
+        let applied = self.storage.state.get_applied();
+        applied.progress.history.has_prefix(log_id)
+    }
+
+    /// After a new vote, openraft accepts entries that are not durable yet.
+    async fn append_entries(
+        &self,
+        node_id: NodeId,
+        request: AppendEntriesRequest<Types>,
+    ) -> anyhow::Result<AppendReply> {
+        let raft = self.find_incarnation(node_id)?;
+        if request.entries.is_empty() && self.has_applied(request.prev_log_id) {
+            let result = submit_heartbeat(&raft, request.vote, request.leader_commit).await?;
+            return Ok(result.map(|_| request.prev_log_id).into());
+        }
+        let result = raft.append_entries(request).await?;
+        if let Ok(log_id) = result
+            && !self.has_applied(log_id)
+        {
+            self.storage.log.wait_until_durable(log_id).await;
+        }
+        Ok(result.into())
+    }
+
     async fn serve_incarnation_request(
         &self,
         mut stream: ServerConnection,
@@ -129,6 +168,9 @@ impl Node {
             IncarnationRequest::DiscardStorage => {
                 send_reply(output, self.discard_storage(node_id).await).await?
             }
+            IncarnationRequest::AwaitOrigin(origin) => {
+                send_reply(output, self.await_origin(node_id, origin).await).await?
+            }
             IncarnationRequest::InstallSnapshot(vote) => {
                 let read_snapshot = move || {
                     (
@@ -154,6 +196,14 @@ impl Node {
         vote: Vote,
         applied: Applied,
     ) -> anyhow::Result<SnapshotResponse<Types>> {
+        if self.has_applied(applied.progress.log_id) {
+            return Ok(SnapshotResponse::new(
+                match submit_heartbeat(raft, vote, None).await? {
+                    Err(AppendError::HigherVote(higher_vote)) => higher_vote,
+                    _ => vote,
+                },
+            ));
+        }
         // openraft 0.10.2 keeps an uncommitted suffix that has a higher term than the snapshot but
         // ends before it (fixed upstream in da57e448e). A conflicting request truncates it.
         if let Some(last) = applied.progress.log_id {
@@ -181,7 +231,7 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{fs, net::TcpListener, path::Path, pin::pin, time::Duration};
 
     use anyhow::Context;
     use openraft::EntryPayload;
@@ -210,16 +260,14 @@ mod tests {
         );
     }
 
-    #[tokio::test]
-    async fn snapshot_replaces_a_shorter_log_with_a_higher_term() -> anyhow::Result<()> {
-        let (authority, directory) = (Authority::generate()?, tempfile::tempdir()?);
-        let credentials = authority.issue_parsed_credentials(
+    async fn start_follower(directory: &Path) -> anyhow::Result<(Catalog, Raft, TcpListener)> {
+        let credentials = Authority::generate()?.issue_parsed_credentials(
             Role::Origin,
             "origin",
             Duration::from_secs(3600),
         )?;
         // Without a silent origin to wait for, a recovery would replace this Raft node.
-        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let silent_listener = TcpListener::bind("127.0.0.1:0")?;
         let silent_origin = Endpoint {
             name: "silent".into(),
             address: silent_listener.local_addr()?.to_string(),
@@ -228,7 +276,7 @@ mod tests {
             Default::default(),
             Endpoint::default(),
             vec![silent_origin],
-            directory.path(),
+            directory,
             credentials,
         )?;
         let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
@@ -236,7 +284,50 @@ mod tests {
             catalog.node.get_raft().context("loading")
         })
         .await?;
+        Ok((catalog, raft, silent_listener))
+    }
 
+    #[tokio::test]
+    async fn new_vote_acknowledges_no_unwritten_entry() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (catalog, raft, _listener) = start_follower(directory.path()).await?;
+        // The log file cannot be created while a directory has its temporary name.
+        let blocking_path = directory.path().join("log.tmp");
+        fs::create_dir(&blocking_path)?;
+        let send_entries = |term, entries| {
+            let request = AppendEntriesRequest {
+                vote: Vote::new_committed(term, 1),
+                prev_log_id: None,
+                entries,
+                leader_commit: None,
+            };
+            catalog.node.append_entries(*raft.node_id(), request)
+        };
+        let entry = Entry {
+            log_id: create_log_id(1, 0),
+            payload: EntryPayload::Blank,
+        };
+        let mut reply = pin!(send_entries(1, vec![entry]));
+        let send_new_vote = async {
+            while catalog.node.storage.log.get_last_log_id().is_none() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            send_entries(2, Vec::new()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        };
+        tokio::select! {
+            _ = &mut reply => panic!("an unwritten entry was acknowledged"),
+            () = send_new_vote => {}
+        }
+        fs::remove_dir(blocking_path)?;
+        assert!(matches!(reply.await?, AppendReply::Accepted(Some(_))));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn snapshot_replaces_a_shorter_log_with_a_higher_term() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (catalog, raft, _listener) = start_follower(directory.path()).await?;
         append_entry(&raft, None, create_log_id(3, 0)).await;
         let mut applied = Applied::default();
         applied.progress.log_id = Some(create_log_id(2, 6));

@@ -74,9 +74,7 @@ impl Node {
                 self.storage
                     .log
                     .update_metadata(|metadata| metadata.condition = DiskCondition::Intact);
-                let members = progress.membership.nodes();
-                (self.observed_members.lock())
-                    .extend(members.map(|(_, member)| member.endpoint.name.clone()));
+                self.awaited_origins.lock().clear();
             }
             drop(applied);
             if let Some(raft) = self.get_raft() {
@@ -91,7 +89,7 @@ impl Node {
                 _ = receiver.changed() => {}
                 () = wait_for_leader_change => {}
             }
-            if self.storage.state.is_snapshot_due(&self.storage.log)
+            if self.storage.state.is_snapshot_due()
                 && let Some(raft) = self.get_raft()
             {
                 let _ = raft.trigger().snapshot().await;

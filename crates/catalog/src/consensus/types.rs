@@ -168,14 +168,61 @@ impl LogHistory {
         self.iter_leaders(epoch).next() == source.iter_leaders(epoch).next()
     }
 
+    /// Returns the ID of the entry at `index`.
+    pub fn find_log_id(&self, index: u64) -> Option<LogId> {
+        let (leader_id, _) = self
+            .0
+            .iter()
+            .find(|(_, last_index)| **last_index >= index)?;
+        Some(LogId::new(*leader_id, index))
+    }
+
     /// Returns whether a recovery or a bootstrap left the entry `log_id` of the log `source` out of
-    /// this one. An entry that a later leader of its own epoch replaced was never committed, and an
+    /// this one. An entry that the last leader of its own epoch replaced was never committed, and an
     /// entry of this log's last epoch may still arrive.
     pub fn has_dropped(&self, log_id: LogId, source: &Self) -> bool {
-        let last_leader = self.iter_leaders(get_epoch(&log_id.leader_id)).next_back();
-        let is_replaced = last_leader > Some(&log_id.leader_id);
+        let epoch = get_epoch(&log_id.leader_id);
+        let last_leader = self.iter_leaders(epoch).next_back();
+        // If `last_leader` committed nothing, a later leader may have committed the entry. After an
+        // accepted loss, that leader need not be in either log.
+        let is_replaced = last_leader > Some(&log_id.leader_id)
+            && last_leader >= source.iter_leaders(epoch).next_back()
+            && !self.has_accepted_loss_since(source);
         let may_arrive = last_leader == self.0.keys().next_back();
         !(self.has_prefix(Some(log_id))
             || self.has_epoch_of(log_id, source) && (is_replaced || may_arrive))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_log_id((epoch, term, index): (u64, u64, u64)) -> LogId {
+        LogId::new(
+            Vote::new(epoch * TERMS_PER_EPOCH + term, 1).leader_id,
+            index,
+        )
+    }
+
+    /// `suffix` has each leader's epoch, term and last index.
+    fn create_history(suffix: &[(u64, u64, u64)]) -> LogHistory {
+        let mut history = LogHistory::default();
+        for entry in [(1, 0, 0), (1, 1, 4)].iter().chain(suffix) {
+            history.insert(create_log_id(*entry));
+        }
+        history
+    }
+
+    #[test]
+    fn leader_that_committed_nothing_replaces_no_entry() {
+        let command = create_log_id((1, 1, 5));
+        let holder = create_history(&[(1, 1, 5)]);
+        let committer = create_history(&[(1, 1, 5), (1, 3, 6)]);
+        let recovered = create_history(&[(1, 2, 5), (2, 0, 6)]);
+        let forced = create_history(&[(1, 2, 5), (2, 0, 7)]);
+        assert!(!recovered.has_dropped(command, &holder));
+        assert!(recovered.has_dropped(command, &committer));
+        assert!(forced.has_dropped(command, &holder));
     }
 }

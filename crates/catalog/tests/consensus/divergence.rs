@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// Fails unless the origin stays out of the cluster and says why.
-async fn assert_diverged(cluster: &Cluster, index: usize) {
+pub async fn assert_diverged(cluster: &Cluster, index: usize) {
     assert_refused(cluster, index, "that the cluster has dropped").await;
     let error = admin::add_origin(
         &cluster.client,
@@ -83,10 +83,14 @@ async fn catalog_from_before_a_new_bootstrap_does_not_replace_the_new_one() {
     // Its epoch is the highest, so its log counts as the most up to date.
     cluster.stop_origins(0..3).await;
     cluster.start_origins(0..3).await;
-    assert_refused(&cluster, 2, "origin-0, origin-1 have diverged").await;
+    for index in 0..3 {
+        assert_refused(&cluster, index, "origin-0, origin-1 have diverged").await;
+    }
     cluster.stop_origins([2]).await;
     cluster.erase_disk(2);
     cluster.start_origins([2]).await;
+    assert_refused(&cluster, 0, "half or more of the voters").await;
+    force_recovery(&cluster, &[], true).await.unwrap();
     cluster.assert_key_everywhere("c").await;
 }
 
@@ -138,4 +142,28 @@ async fn disk_that_was_missing_during_a_forced_recovery_keeps_its_writes() {
     cluster.start_origins(0..3).await;
     assert!(cluster.has_key(1, "b").await);
     assert_diverged(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn diverged_majority_waits_until_the_loss_is_accepted() {
+    let mut cluster = create_cluster_with_dropped_write(false).await;
+    cluster.start_origins([0, 1]).await;
+    for index in [0, 1] {
+        assert_diverged(&cluster, index).await;
+    }
+    cluster.stop_origins(0..3).await;
+    cluster.erase_disk(2);
+    cluster.start_origins(0..3).await;
+    assert_refused(&cluster, 0, "--accept-data-loss").await;
+    force_recovery(&cluster, &[], true).await.unwrap();
+    cluster.assert_key_everywhere("a").await;
+}
+
+/// As after a rollback of all disks, which the origins cannot detect.
+#[tokio::test]
+async fn running_cluster_records_an_accepted_loss() {
+    let cluster = Cluster::start_bootstrapped(3).await;
+    let error = force_recovery(&cluster, &[], false).await.unwrap_err();
+    assert!(error.to_string().contains("needs no recovery"), "{error}");
+    force_recovery(&cluster, &[], true).await.unwrap();
 }

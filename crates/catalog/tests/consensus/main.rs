@@ -2,6 +2,7 @@ mod clients;
 mod cluster;
 mod delayed_requests;
 mod divergence;
+mod half_of_voters;
 mod handles;
 mod membership;
 mod obsolete_membership;

@@ -157,3 +157,34 @@ async fn recovered_cluster_serves_but_is_ready_only_after_the_blob_check() {
         cluster.wait_until_ready().await;
     }
 }
+
+#[tokio::test]
+async fn removed_origin_can_be_added_again_at_once() {
+    let cluster = Cluster::start_bootstrapped(3).await;
+    let (client, origins) = (&cluster.client, &cluster.endpoints);
+    for origin in origins.iter().cycle().take(9) {
+        admin::remove_origin(client, origins, &origin.name)
+            .await
+            .unwrap();
+        admin::add_origin(client, origins, origin).await.unwrap();
+        cluster.wait_until_ready().await;
+        wait_for_voters(&cluster, &[0, 1, 2]).await;
+    }
+}
+
+#[tokio::test]
+async fn recovery_does_not_wait_for_an_origin_removed_before_a_restart() {
+    let mut cluster = Cluster::start_bootstrapped(4).await;
+    cluster.stop_origins([3]).await;
+    admin::remove_origin(&cluster.client, &cluster.endpoints, "origin-3")
+        .await
+        .unwrap();
+    cluster.stop_origins([0]).await;
+    cluster.start_origins([0]).await;
+    cluster.write_key(0, "a").await;
+    cluster.wait_until_ready().await;
+    cluster.configured_count = 3;
+    cluster.stop_origins([1, 2]).await;
+    cluster.start_origins([1, 2]).await;
+    cluster.assert_key_everywhere("a").await;
+}

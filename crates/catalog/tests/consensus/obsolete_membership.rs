@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use splitkey_catalog::state::FormatVersion;
+
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, wait_until},
+    divergence::assert_diverged,
     membership::{add_origin, wait_for_voters},
     restarts::assert_refused,
 };
 
 /// Returns a cluster of the first `member_count` origins, which know of no others.
 async fn start_small_cluster(member_count: usize, origin_count: usize) -> Cluster {
-    let mut cluster = Cluster::create(origin_count, None).await;
+    let mut cluster = Cluster::create(origin_count, Some(Duration::ZERO)).await;
     cluster.configured_count = member_count;
     cluster.start_origins(0..member_count).await;
     cluster.bootstrap().await;
@@ -91,4 +94,76 @@ async fn replaced_voters_wait_for_the_learners_that_took_their_votes() {
     cluster.block_links([]);
     cluster.assert_key_everywhere("a").await;
     cluster.assert_key_everywhere("b").await;
+}
+
+/// Returns a cluster of three with the key "a". Origin 0 is stopped, with a disk from when it was
+/// the only origin.
+async fn create_cluster_with_old_image() -> Cluster {
+    let mut cluster = start_small_cluster(1, 3).await;
+    (cluster
+        .get_catalog(0)
+        .require_format(FormatVersion::LATEST)
+        .await)
+        .unwrap();
+    cluster.back_up_disk(0);
+    cluster.start_origins([1, 2]).await;
+    add_origin(&cluster, 1).await;
+    add_origin(&cluster, 2).await;
+    wait_for_voters(&cluster, &[0, 1, 2]).await;
+    cluster.stop_origins([0]).await;
+    cluster.write_key(1, "a").await;
+    cluster.restore_disk(0);
+    cluster
+}
+
+async fn start_with_old_configuration(cluster: &mut Cluster) {
+    cluster.configured_count = 1;
+    cluster.start_origins([0]).await;
+    cluster.configured_count = 3;
+}
+
+#[tokio::test]
+async fn old_disk_and_configuration_wait_for_running_origins() {
+    let mut cluster = create_cluster_with_old_image().await;
+    // The wait for an announcement grows with it, which keeps a busy machine from missing that.
+    cluster.config.election_timeout = Duration::from_secs(10);
+    start_with_old_configuration(&mut cluster).await;
+    cluster.assert_key_everywhere("a").await;
+}
+
+#[tokio::test]
+async fn added_origins_stop_one_that_has_recovered_alone() {
+    for has_own_write in [false, true] {
+        let mut cluster = create_cluster_with_old_image().await;
+        cluster.stop_origins([1, 2]).await;
+        start_with_old_configuration(&mut cluster).await;
+        cluster.wait_until_ready().await;
+        if has_own_write {
+            cluster.write_key(0, "b").await;
+        }
+        cluster.start_origins([1, 2]).await;
+        wait_until("the old state is no longer served", async || {
+            let state = cluster.get_catalog(0).read_barrier().await.ok();
+            state.is_none_or(|state| state.is_revoked("a"))
+        })
+        .await;
+        match has_own_write {
+            true => assert_refused(&cluster, 0, "have diverged from that of origin-0").await,
+            false => cluster.assert_key_everywhere("a").await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn leader_stops_an_origin_that_has_recovered_behind_a_partition() {
+    let mut cluster = create_cluster_with_old_image().await;
+    cluster.block_links([(1, 0), (2, 0)]);
+    start_with_old_configuration(&mut cluster).await;
+    cluster.write_key(0, "b").await;
+    cluster.block_links([]);
+    wait_until("the old state is no longer served", async || {
+        cluster.get_catalog(0).read_barrier().await.is_err()
+    })
+    .await;
+    assert_diverged(&cluster, 0).await;
 }

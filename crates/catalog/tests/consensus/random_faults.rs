@@ -111,6 +111,32 @@ async fn stop_clients(clients: &mut JoinSet<()>) {
     }
 }
 
+/// One intact disk of two is not a majority. Takes the operator's steps that a refusal names, but
+/// only if it blames the disk of the origin at `index` alone. No write may be lost all the same.
+async fn accept_loss_of_one_disk(cluster: &mut Cluster, index: usize) {
+    crate::cluster::wait_until("both origins have recovered", async || {
+        let Err(refusal) = cluster.get_catalog(1 - index).check_ready().await else {
+            return true;
+        };
+        if refusal
+            .0
+            .contains(&format!("of origin-{index} have diverged"))
+        {
+            cluster.stop_origins([index]).await;
+            cluster.erase_disk(index);
+            cluster.start_origins([index]).await;
+        } else if refusal
+            .0
+            .contains(&format!("voters (origin-{index}) are lost"))
+        {
+            // The refusal may be out of date.
+            let _ = crate::restarts::force_recovery(cluster, &[], true).await;
+        }
+        false
+    })
+    .await;
+}
+
 async fn run_random_faults(count: usize, regions: &[&'static str], seed: u64, period_count: usize) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::create(count, Some(Duration::from_millis(2))).await;
@@ -160,6 +186,12 @@ async fn run_random_faults(count: usize, regions: &[&'static str], seed: u64, pe
                 }
             }
             sleep(Duration::from_millis(1 << random.random_range(2..10))).await;
+        }
+        if count == 2 {
+            stop_clients(&mut clients[unreliable_index]).await;
+            accept_loss_of_one_disk(&mut cluster, unreliable_index).await;
+            clients[unreliable_index] =
+                start_clients(cluster.get_catalog(unreliable_index), &history);
         }
         cluster.wait_until_ready().await;
     }

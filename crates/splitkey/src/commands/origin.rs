@@ -93,7 +93,9 @@ impl Daemon for OriginNode {
         credentials: &Credentials,
         listeners: &Listeners,
     ) -> anyhow::Result<Self> {
-        Self::start(config, credentials, listeners)
+        let mut config = config.clone();
+        config.consensus.has_predecessor = listeners.has_predecessor();
+        Self::start(&config, credentials, listeners)
     }
 
     fn create_monitoring_router(&self) -> axum::Router {

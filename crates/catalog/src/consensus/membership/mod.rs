@@ -137,6 +137,9 @@ impl Node {
             if current.get_node(&report.node_id).is_some() {
                 return Ok(());
             }
+            if self.announce_to_origin(endpoint, &report).await {
+                continue;
+            }
             // Raft never compares applied entries. They differ if a forced recovery dropped some.
             let applied = self.wait_for_barrier().await?;
             if let Admission::Operator(id) = admission {
@@ -153,11 +156,7 @@ impl Node {
                 bail!(describe_divergence(name));
             }
             if needs_discard {
-                let request =
-                    Request::ToIncarnation(report.node_id, IncarnationRequest::DiscardStorage);
-                self.transport
-                    .call::<()>(endpoint, &request, CHANGE_TIMEOUT)
-                    .await?;
+                self.request_discard(endpoint, report.node_id).await?;
                 continue;
             }
             let member = Member {
@@ -184,6 +183,17 @@ impl Node {
                 Err(_) => sleep(RETRY_INTERVAL).await,
             }
         }
+    }
+
+    pub async fn request_discard(
+        &self,
+        endpoint: &Endpoint,
+        node_id: NodeId,
+    ) -> anyhow::Result<()> {
+        let request = Request::ToIncarnation(node_id, IncarnationRequest::DiscardStorage);
+        self.transport
+            .call(endpoint, &request, CHANGE_TIMEOUT)
+            .await
     }
 
     pub async fn run_promotion(&self) {

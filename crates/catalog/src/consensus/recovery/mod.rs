@@ -7,8 +7,12 @@
 pub mod plan;
 pub mod report;
 mod survey;
+mod unknown_origins;
 
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
@@ -19,7 +23,7 @@ use tokio::time::Instant;
 
 use self::{
     plan::{Plan, RecoveryError, plan_bootstrap, plan_recovery},
-    report::{Report, Reports, describe_divergence, list_diverged_origins},
+    report::{Report, Reports, describe_divergence, has_missed_commands, list_diverged_origins},
     survey::Survey,
 };
 use super::{
@@ -57,6 +61,7 @@ fn create_history_loss_command() -> anyhow::Result<Command> {
 impl Node {
     /// Attempts a recovery whenever there is no leader.
     pub async fn run_recovery(&self) {
+        let earliest_recovery_time = Instant::now() + self.get_discovery_delay();
         loop {
             let (mut failure, mut is_diverged) = (None, false);
             if self.find_leader().is_none() {
@@ -64,8 +69,18 @@ impl Node {
                 let options = RecoveryOverride::default();
                 let make_plan = |reports: &_| plan_recovery(reports, &options);
                 is_diverged = list_diverged_origins(&survey.reports).contains(&self.endpoint.name);
-                failure = match make_plan(&survey.reports) {
+                let plan = make_plan(&survey.reports);
+                let has_missed_history = match plan {
+                    Err(RecoveryError::QuorumIsRunning) => is_diverged,
+                    Err(RecoveryError::Diverged { .. }) => {
+                        has_missed_commands(&survey.reports, &self.endpoint.name)
+                    }
+                    _ => false,
+                };
+                let has_announced = self.announce_to_origins(&survey).await;
+                failure = match plan {
                     _ if self.find_leader().is_some() => None,
+                    Ok(_) if Instant::now() < earliest_recovery_time => None,
                     Ok(plan) if plan.coordinator == self.endpoint.name => {
                         let result = self
                             .start_epoch(survey, false, SiteHistory::None, make_plan)
@@ -79,6 +94,15 @@ impl Node {
                     }
                     Err(failure) => Some(failure.to_string()),
                 };
+                // Clients have seen a history that this disk lacks, so a recovery that depends on the
+                // disk must record the loss.
+                if has_missed_history && failure.is_some() && !has_announced {
+                    (self.storage.log).update_metadata(|metadata| {
+                        if metadata.condition == DiskCondition::Intact {
+                            metadata.condition = DiskCondition::Damaged;
+                        }
+                    });
+                }
             }
             METRICS.is_diverged.set(is_diverged.into());
             let previous = std::mem::replace(&mut *self.recovery_failure.lock(), failure.clone());
@@ -114,13 +138,14 @@ impl Node {
                 RecoveryError::NotLost(name.clone())
             );
         }
-        // A single origin restarts by itself, even from a backup, so only the record is left to make.
+        // Origins restart by themselves even from old disks, so only the record is left to make.
         if options.accept_data_loss
-            && survey.endpoints.len() == 1
+            && options.lost_origins.is_empty()
             && let Err(RecoveryError::QuorumIsRunning) = plan_recovery(&survey.reports, options)
         {
             let proposal = Proposal::new(&create_history_loss_command()?, None);
             let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
+            self.wait_for_read_groups().await?;
             return Ok(Recovered {
                 coordinator: self.endpoint.name.clone(),
                 generation: outcome.context("the loss was not recorded")??,
@@ -188,6 +213,9 @@ impl Node {
         make_plan: impl Fn(&Reports) -> Result<Plan, RecoveryError>,
     ) -> anyhow::Result<()> {
         let plan = make_plan(&reports)?;
+        let outdated = self.list_outdated_origins(&plan, &endpoints).await?;
+        let mut final_plan = plan.clone();
+        final_plan.remove_voters(&outdated);
         let epoch = 1 + reports
             .values()
             .map(|report| report.epoch)
@@ -225,10 +253,10 @@ impl Node {
 
             let mut history = self.storage.state.get_applied().progress.history.clone();
             self.storage.log.extend_history(&mut history);
-            let diverged = list_diverged_origins(&reports);
+            let excluded = [list_diverged_origins(&reports), outdated].concat();
             let get_node_id = |name: &str| {
                 let report = fenced.get(name)?;
-                (history.has_prefix(report.applied) && diverged.iter().all(|other| other != name))
+                (history.has_prefix(report.applied) && excluded.iter().all(|other| other != name))
                     .then_some(report.node_id)
             };
             let own_report = &fenced[&plan.coordinator];
@@ -250,7 +278,7 @@ impl Node {
             }
             self.storage.log.append_entry(Entry {
                 log_id: LogId::new(leader_id, index),
-                payload: EntryPayload::Membership(plan.build_membership(
+                payload: EntryPayload::Membership(final_plan.build_membership(
                     &self.endpoint,
                     index,
                     get_node_id,
@@ -261,13 +289,32 @@ impl Node {
         self.restart_incarnation(old_node_id, append_membership)
             .await??;
         METRICS.recoveries.inc_by((!is_bootstrap).into());
-        tracing::info!(epoch, voters = ?plan.voter_sets, "started a new epoch");
+        tracing::info!(epoch, voters = ?final_plan.voter_sets, "started a new epoch");
         Ok(self
             .get_raft()
             .context("another recovery has started")?
             .trigger()
             .elect(false)
             .await?)
+    }
+
+    /// Returns the participants whose release cannot apply this origin's log.
+    async fn list_outdated_origins(
+        &self,
+        plan: &Plan,
+        endpoints: &BTreeMap<String, Endpoint>,
+    ) -> anyhow::Result<Vec<String>> {
+        let version = self.storage.get_format_version();
+        let peers = (plan.participants.iter()).filter(|name| **name != plan.coordinator);
+        let probes = peers.map(async |name| {
+            let (request, timeout) = (Request::GetLatestFormat, self.transport.request_timeout);
+            let latest: FormatVersion = self
+                .transport
+                .call(&endpoints[name], &request, timeout)
+                .await?;
+            anyhow::Ok((latest < version).then(|| name.clone()))
+        });
+        Ok(try_join_all(probes).await?.into_iter().flatten().collect())
     }
 
     pub async fn handle_fence(&self, node_id: NodeId, fence: Fence) -> anyhow::Result<Report> {

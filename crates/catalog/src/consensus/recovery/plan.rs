@@ -19,6 +19,11 @@ pub enum RecoveryError {
         "no reachable origin has a catalog; if this is a new cluster, run `splitkey bootstrap`"
     )]
     NoCatalog,
+    #[error(
+        "no reachable origin has a readable catalog; repair the disk of {0} and restart it, or \
+         restore a backup"
+    )]
+    Unreadable(String),
     #[error("a majority of the voters is running and needs no recovery")]
     QuorumIsRunning,
     #[error(
@@ -27,15 +32,16 @@ pub enum RecoveryError {
     )]
     Unreachable(Vec<String>),
     #[error(
-        "the catalogs of a majority of the voters ({}) are lost or damaged, so confirmed publishes \
-         may be missing; restore a disk or run `splitkey recover --accept-data-loss`",
+        "the catalogs of half or more of the voters ({}) are lost, damaged or diverged, so \
+         confirmed publishes may be missing; restart an origin with its intact disk, or run \
+         `splitkey recover --accept-data-loss`",
         .0.join(", ")
     )]
     MajorityLost(Vec<String>),
     #[error(
         "the catalogs of {} have diverged from that of {newest}, and both may hold confirmed \
-         publishes; stop the origins of one side and move their catalog directories away, or run \
-         `splitkey recover --accept-data-loss` to continue with that of {newest}",
+         publishes; run `splitkey recover --accept-data-loss` to continue with that of {newest}, \
+         or first stop the origins of one side and move their catalog directories away",
         diverged.join(", ")
     )]
     Diverged {
@@ -53,7 +59,7 @@ pub enum RecoveryError {
 }
 
 /// The membership that starts a new epoch, by origin name.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Plan {
     pub coordinator: String,
     /// The origins that must be fenced: all that answered, whatever their role.
@@ -75,7 +81,13 @@ pub fn list_known_origins(reports: &Reports) -> BTreeMap<&str, &Endpoint> {
 }
 
 pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Plan, RecoveryError> {
-    let (coordinator, newest) = find_newest_report(reports).ok_or(RecoveryError::NoCatalog)?;
+    let (coordinator, newest) = find_newest_report(reports).ok_or_else(|| {
+        (reports.iter())
+            .find(|(_, report)| report.condition == DiskCondition::Damaged)
+            .map_or(RecoveryError::NoCatalog, |(name, _)| {
+                RecoveryError::Unreadable(name.clone())
+            })
+    })?;
     if reports
         .values()
         .any(|report| report.can_win_election(reports))
@@ -87,7 +99,7 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
         return Err(RecoveryError::NotLost(name.clone()));
     }
     let members = get_newest_members(&newest.membership);
-    let mut voter_sets = get_voter_names(&newest.membership);
+    let voter_sets = get_voter_names(&newest.membership);
 
     // Every reported membership may be obsolete, so the role that it gives a silent origin proves
     // nothing: a learner or a nonmember may have become a voter since.
@@ -105,12 +117,23 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
             .get(name)
             .is_none_or(|report| report.condition != DiskCondition::Intact)
     };
+    // Half of the voters hold every entry that this membership committed, but the other half may
+    // have recovered without them. An origin that is copying this log has not.
+    let is_catching_up = |name: &String| {
+        (reports.get(name)).is_some_and(|report| {
+            report.condition == DiskCondition::Empty && report.last_log_id.is_some()
+        })
+    };
+    let lacks_majority = |voters: &BTreeSet<String>, excluded: &[String]| {
+        is_majority(voters, |name| excluded.contains(name) || lacks_data(name))
+            || !is_majority(voters, |name| {
+                !excluded.contains(name) && (!lacks_data(name) || is_catching_up(name))
+            })
+    };
     // A diverged disk lacks what its origin has acknowledged with another disk.
-    let lacks_majority =
-        |voters| is_majority(voters, |name| diverged.contains(name) || lacks_data(name));
     let needs_operator = !diverged.iter().all(was_left_out)
         || (voter_sets.iter())
-            .any(|voters| lacks_majority(voters) && !is_majority(voters, lacks_data));
+            .any(|voters| lacks_majority(voters, &diverged) && !lacks_majority(voters, &[]));
     if needs_operator && !options.accept_data_loss {
         return Err(RecoveryError::Diverged {
             diverged,
@@ -118,9 +141,7 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
         });
     }
 
-    if let Some(voters) = voter_sets
-        .iter()
-        .find(|voters| is_majority(voters, lacks_data))
+    if let Some(voters) = voter_sets.iter().find(|voters| lacks_majority(voters, &[]))
         && !options.accept_data_loss
     {
         return Err(RecoveryError::MajorityLost(
@@ -132,16 +153,8 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
         ));
     }
 
-    voter_sets
-        .iter_mut()
-        .for_each(|voters| voters.retain(|name| !is_lost(name) && !diverged.contains(name)));
-    voter_sets.retain(|voters| !voters.is_empty());
-    voter_sets.dedup();
-    // Only a voter can be elected. The leader drops this extra set with its next membership change.
-    if !newest.is_voter(coordinator) {
-        voter_sets.push([coordinator.clone()].into());
-    }
-    Ok(Plan {
+    let excluded = Vec::from_iter(options.lost_origins.iter().cloned().chain(diverged));
+    let mut plan = Plan {
         coordinator: coordinator.clone(),
         participants: reports.keys().cloned().collect(),
         voter_sets,
@@ -149,7 +162,13 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
             .into_values()
             .map(|(_, member)| member.endpoint.clone())
             .collect(),
-    })
+    };
+    plan.remove_voters(&excluded);
+    // Only a voter can be elected. The leader drops this extra set with its next membership change.
+    if !newest.is_voter(coordinator) {
+        plan.voter_sets.push([coordinator.clone()].into());
+    }
+    Ok(plan)
 }
 
 /// Plans a new cluster of `origins`, which include `coordinator`.
@@ -183,6 +202,14 @@ pub fn plan_bootstrap(
 }
 
 impl Plan {
+    pub fn remove_voters(&mut self, names: &[String]) {
+        for voters in &mut self.voter_sets {
+            voters.retain(|name| !names.contains(name));
+        }
+        self.voter_sets.retain(|voters| !voters.is_empty());
+        self.voter_sets.dedup();
+    }
+
     /// Builds the membership entry at `index`. `coordinator` need not be among `self.members`.
     /// An origin for which `get_node_id` returns `None` gets a placeholder, so that the leader
     /// checks and admits it later.

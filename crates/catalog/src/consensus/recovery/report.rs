@@ -76,9 +76,10 @@ impl Report {
         else {
             return false;
         };
-        // A recovery that saw a majority of intact disks drops no committed command. If the origin
-        // took part in it, this disk is a backup that ends with an uncommitted entry.
-        let is_backup = own_history.has_same_bootstrap(history)
+        // A recovery that saw a majority of intact disks drops no committed command of the epochs
+        // that it knew. If the origin took part in it, this disk is a backup that ends with an
+        // uncommitted entry.
+        let is_backup = history.has_epoch_of(*command, own_history)
             && !history.has_accepted_loss_since(own_history)
             && (get_newest_members(membership).get(name))
                 .is_some_and(|(node_id, _)| !is_placeholder_id(*node_id));
@@ -95,6 +96,28 @@ impl Report {
         (was_absent || own.history.has_accepted_loss_since(&other.history))
             && (other.last_command)
                 .is_none_or(|command| own.history.has_epoch_of(command, &other.history))
+    }
+
+    /// Returns whether the member `other_name`, which sent `other`, could recover without the voter
+    /// `name`, which sent this report: its disk and its configuration file are from before `name`
+    /// was added.
+    pub fn is_unknown_to(&self, name: &str, other_name: &str, other: &Report) -> bool {
+        let (history, other_history) = (&self.details.history, &other.details.history);
+        let members = get_newest_members(&self.membership);
+        let admission =
+            (members.get(name)).and_then(|(_, member)| history.find_log_id(member.admission_index));
+        let is_known = get_newest_members(&other.membership).contains_key(name)
+            || (other.details.configured.iter()).any(|origin| origin.name == name)
+            // `other` has seen the origin's removal.
+            || other_history.has_prefix(admission);
+        let has_restarted =
+            members.contains_key(other_name) && self.membership.get_node(&other.node_id).is_none();
+        !is_known
+            && has_restarted
+            && self.is_voter(name)
+            && admission < self.last_log_id
+            && history.has_same_bootstrap(other_history)
+            && !other_history.has_accepted_loss_since(history)
     }
 }
 
@@ -127,6 +150,25 @@ pub fn list_diverged_origins(reports: &Reports) -> Vec<String> {
         .iter()
         .filter(|(name, report)| report.has_diverged_from(name, &details.history, membership));
     diverged.map(|(name, _)| name.clone()).collect()
+}
+
+/// Returns whether the side of a divergence that the origin `name` is not on may have committed
+/// commands in an epoch of its own.
+pub fn has_missed_commands(reports: &Reports, name: &str) -> bool {
+    let Some(Report {
+        details: cluster, ..
+    }) = find_cluster_report(reports)
+    else {
+        return false;
+    };
+    list_diverged_origins(reports).iter().any(|diverged| {
+        let (own, other) = match diverged == name {
+            true => (&reports[diverged].details, cluster),
+            false => (cluster, &reports[diverged].details),
+        };
+        (other.last_command)
+            .is_some_and(|command| !own.history.has_epoch_of(command, &other.history))
+    })
 }
 
 pub fn describe_divergence(name: &str) -> String {

@@ -45,13 +45,14 @@ impl Node {
             log.extend_history(&mut history);
             last_command = log.find_last_command();
         }
-        // The configuration file was read before any removal that this process has applied.
+        // The configuration file may have listed a removed origin when this process read it.
         let members = get_newest_members(progress.membership.membership());
-        let observed_members = self.observed_members.lock();
-        let configured = self.transport.configured.iter().filter(|endpoint| {
-            members.contains_key(endpoint.name.as_str())
-                || !observed_members.contains(&endpoint.name)
-        });
+        let awaited = self.awaited_origins.lock();
+        let configured = (self.transport.configured.iter())
+            .filter(|origin| {
+                members.contains_key(origin.name.as_str()) && !awaited.contains(origin)
+            })
+            .chain(&*awaited);
         Report {
             node_id: self.get_position().node_id,
             condition: metadata.condition,

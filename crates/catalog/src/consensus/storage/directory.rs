@@ -26,7 +26,7 @@ fn get_marker_path(directory: &Path, version: FormatVersion) -> PathBuf {
     directory.join(format!("FORMAT-{FORMAT_NAME}-{version}"))
 }
 
-fn find_marked_version(directory: &Path) -> Option<FormatVersion> {
+pub fn find_marked_version(directory: &Path) -> Option<FormatVersion> {
     FormatVersion::iter_known().find(|version| get_marker_path(directory, *version).exists())
 }
 
@@ -49,7 +49,8 @@ impl Directory {
         self.handle.sync_all()
     }
 
-    /// Atomically and durably replaces the file `name` with what `write_content` writes.
+    /// Atomically replaces the file `name` with what `write_content` writes, or leaves it unchanged
+    /// after an error. The replacement is durable once the directory is synced.
     pub fn replace_file(
         &self,
         name: &str,
@@ -61,7 +62,6 @@ impl Directory {
             .and_then(|()| file.sync_all())
             .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         fs::rename(temporary_path, self.path.join(name))?;
-        self.handle.sync_all()?;
         Ok(file)
     }
 
@@ -70,11 +70,6 @@ impl Directory {
         let path = self.path.join(name);
         let _ = fs::remove_file(path.with_extension(extension));
         let _ = fs::hard_link(&path, path.with_extension(extension));
-    }
-
-    /// A snapshot that survives a failure here is rejected again at the next start.
-    pub fn remove_snapshot(&self) {
-        let _ = fs::remove_file(self.path.join(SNAPSHOT_FILE));
     }
 
     pub fn report_write_error(&self, name: &str, error: &io::Error) {

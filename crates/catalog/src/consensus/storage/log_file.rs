@@ -1,6 +1,6 @@
 //! The log file: a frame with the length that is known to be durable, then one frame per
-//! [`Record`]. A bad frame past that length is a torn write, which was never acknowledged. One
-//! before it is damage.
+//! [`Record`]. That length is synced before a record is acknowledged, so a bad frame past it is a
+//! torn write. One before it is damage.
 
 use std::{
     collections::VecDeque,
@@ -9,18 +9,16 @@ use std::{
     os::unix::fs::FileExt,
 };
 
-use openraft::storage::IOFlushed;
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
 
 use super::{
-    directory::{Directory, LOG_FILE, WRITE_RETRY_INTERVAL},
+    directory::{Directory, LOG_FILE},
     frames::{FrameReader, FrameWriter, HEADER_LENGTH},
 };
 use crate::consensus::{
     encoding::{decode_message, encode_message},
-    types::{Entry, LogId, Types},
+    types::{Entry, LogId},
 };
 
 const FIRST_RECORD_OFFSET: u64 = HEADER_LENGTH + 8;
@@ -35,7 +33,7 @@ pub enum DiskCondition {
     /// It was found empty and has not caught up since.
     #[default]
     Empty,
-    /// It was found damaged and has not caught up since.
+    /// It was found damaged or diverged, and has not caught up since.
     Damaged,
     Intact,
 }
@@ -108,17 +106,20 @@ impl LogContent {
 pub struct LogFile {
     file: File,
     length: u64,
+    /// The bytes between the header's length and `length`, until they, the header and the file's
+    /// name are known to be durable.
+    unconfirmed_tail: Option<Vec<u8>>,
 }
 
-/// Returns the valid prefix of the log, and the file unless it is missing or damaged.
-pub(super) fn read_log(directory: &Directory) -> (LogContent, io::Result<LogFile>) {
-    let mut content = LogContent::default();
-    let file = LogFile::open(directory, &mut content);
-    (content, file)
+/// Returns whether the operating system failed a read, which says nothing about the file's content.
+pub(super) fn is_read_error(error: &io::Error) -> bool {
+    error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound
 }
 
 impl LogFile {
-    fn open(directory: &Directory, content: &mut LogContent) -> io::Result<Self> {
+    /// Sets `content` to the valid prefix of the log, also if it fails.
+    pub(super) fn open(directory: &Directory, content: &mut LogContent) -> io::Result<Self> {
+        *content = LogContent::default();
         let file = File::options()
             .read(true)
             .write(true)
@@ -126,30 +127,32 @@ impl LogFile {
         let mut reader = FrameReader::new(BufReader::new(&file));
         let durable_length = u64::from_le_bytes(decode_message(&reader.read_frame()?)?);
         let length = loop {
-            match reader.read_frame() {
-                Ok(payload) => content.apply_record(decode_message(&payload)?),
-                Err(error) if reader.offset < durable_length => return Err(error),
+            let record = match reader.read_frame() {
+                Ok(payload) => decode_message(&payload)?,
+                Err(error) if reader.offset < durable_length || is_read_error(&error) => {
+                    return Err(error);
+                }
                 Err(_) => break reader.offset,
+            };
+            // Release 0.3.0 wrote such an entry in a recovery from a log without its epoch.
+            if let Record::Entry(Entry { log_id, .. }) = &record
+                && Some(*log_id) <= content.get_last_log_id()
+            {
+                return Err(io::Error::other(format!("entry {log_id} is out of order")));
             }
+            content.apply_record(record);
         };
-        if file.metadata()?.len() > length {
-            file.set_len(length)?;
-        }
-        // After a process crash, entries may be in the page cache only, and Raft acknowledges
-        // entries that it already has without writing them again. A failed `fsync` of the previous
-        // process has marked their pages as clean, so they are written again before this one.
-        let mut unconfirmed = vec![0; length.saturating_sub(durable_length) as usize];
-        file.read_exact_at(&mut unconfirmed, durable_length)?;
-        file.write_all_at(&unconfirmed, durable_length)?;
-        file.sync_data()?;
-        // The previous process may have stopped between renaming a file and syncing the directory.
-        directory.handle.sync_all()?;
-        // A disk that refuses writes is not damaged, and the next append updates the header too.
-        let _ = write_frames(&file, 0, [length.to_le_bytes()]);
-        Ok(Self { file, length })
+        let mut tail = vec![0; (length - durable_length) as usize];
+        file.read_exact_at(&mut tail, durable_length)?;
+        Ok(Self {
+            file,
+            length,
+            unconfirmed_tail: Some(tail),
+        })
     }
 
-    fn create(directory: &Directory, records: &[Record]) -> io::Result<Self> {
+    /// Leaves the previous file in place after an error.
+    pub(super) fn create(directory: &Directory, records: &[Record]) -> io::Result<Self> {
         let mut length = 0;
         let file = directory.replace_file(LOG_FILE, |file| {
             length = write_frames(
@@ -159,17 +162,41 @@ impl LogFile {
             )?;
             write_frames(file, 0, [length.to_le_bytes()]).map(drop)
         })?;
-        reserve_space(&file, length);
-        Ok(Self { file, length })
+        Ok(Self {
+            file,
+            length,
+            unconfirmed_tail: Some(Vec::new()),
+        })
     }
 
-    /// A retry writes the same bytes again, because a failed `fsync` marks its pages as clean.
-    fn append(&mut self, records: &[Record]) -> io::Result<()> {
-        let length = write_frames(&self.file, self.length, records.iter().map(encode_message))?;
+    /// Makes the whole file durable, with `records` at its end. A retry writes the same bytes again,
+    /// because a failed `fsync` marks its pages as clean.
+    pub(super) fn append(&mut self, directory: &Directory, records: &[Record]) -> io::Result<()> {
+        // The previous process may have crashed before an `fsync`, or after one that failed.
+        if let Some(tail) = &self.unconfirmed_tail {
+            if self.file.metadata()?.len() > self.length {
+                self.file.set_len(self.length)?;
+            }
+            (self.file).write_all_at(tail, self.length - tail.len() as u64)?;
+            self.sync_length(self.length)?;
+            directory.handle.sync_all()?;
+            self.unconfirmed_tail = None;
+        }
+        if !records.is_empty() {
+            let payloads = records.iter().map(encode_message);
+            self.sync_length(write_frames(&self.file, self.length, payloads)?)?;
+        }
+        reserve_space(&self.file, self.length);
+        Ok(())
+    }
+
+    /// Syncs the first `length` bytes, and then a header that says so. With a single `fsync`, a torn
+    /// write could not be told from damage.
+    fn sync_length(&mut self, length: u64) -> io::Result<()> {
         self.file.sync_data()?;
         write_frames(&self.file, 0, [length.to_le_bytes()])?;
+        self.file.sync_data()?;
         self.length = length;
-        reserve_space(&self.file, length);
         Ok(())
     }
 }
@@ -194,44 +221,4 @@ fn write_frames(
     }
     file.write_all_at(&writer.output, offset)?;
     Ok(writer.offset)
-}
-
-pub enum WriteRequest {
-    Append(Record),
-    Replace(Vec<Record>),
-    /// Completes when all earlier requests are durable.
-    Notify(IOFlushed<Types>),
-}
-
-/// Writes requests in order, with one `fsync` for all that are queued. Without `file`, the first
-/// request must be a `Replace`.
-pub(super) fn run_writer(
-    directory: &Directory,
-    mut file: Option<LogFile>,
-    mut requests: mpsc::UnboundedReceiver<WriteRequest>,
-) {
-    let mut batch = Vec::new();
-    while requests.blocking_recv_many(&mut batch, 1024) > 0 {
-        let (mut records, mut callbacks) = (Vec::new(), Vec::new());
-        for request in batch.drain(..) {
-            match request {
-                WriteRequest::Append(record) => records.push(record),
-                WriteRequest::Replace(replacement) => (file, records) = (None, replacement),
-                WriteRequest::Notify(callback) => callbacks.push(callback),
-            }
-        }
-        while let Err(error) = match &mut file {
-            Some(file) => file.append(&records),
-            None => LogFile::create(directory, &records).map(|created| file = Some(created)),
-        } {
-            directory.report_write_error(LOG_FILE, &error);
-            if requests.is_closed() {
-                return;
-            }
-            std::thread::sleep(WRITE_RETRY_INTERVAL);
-        }
-        for callback in callbacks {
-            callback.io_completed(Ok(()));
-        }
-    }
 }

@@ -18,7 +18,8 @@ use tokio::sync::mpsc;
 
 use super::{
     directory::Directory,
-    log_file::{DiskCondition, LogContent, LogFile, Metadata, Record, WriteRequest, run_writer},
+    log_file::{DiskCondition, LogContent, LogFile, Metadata, Record},
+    log_writer::{LogWriter, WriteRequest},
 };
 use crate::consensus::{
     position::SharedPosition,
@@ -35,17 +36,30 @@ struct Log {
     content: LogContent,
     vote: Option<Vote>,
     position: SharedPosition,
-    writer: Option<(mpsc::UnboundedSender<WriteRequest>, JoinHandle<()>)>,
+    writer: Option<(mpsc::UnboundedSender<WriteRequest>, JoinHandle<Option<()>>)>,
+    /// The requests that replace damaged files. They wait for the first change, so that a start
+    /// which receives no other catalog leaves the files for the next one to read.
+    deferred_requests: Vec<WriteRequest>,
+    durable_log_id: Arc<Mutex<Option<LogId>>>,
 }
 
 impl Log {
-    fn send_request(&self, request: WriteRequest) {
+    fn send_request(&mut self, request: WriteRequest) {
         self.position.lock().last_log_id = self.content.get_last_log_id();
         let (writer, _) = self
             .writer
             .as_ref()
             .expect("the log is loaded before it is changed");
-        assert!(writer.send(request).is_ok(), "the log writer has panicked");
+        for request in self.deferred_requests.drain(..).chain([request]) {
+            assert!(writer.send(request).is_ok(), "the log writer has panicked");
+        }
+    }
+
+    fn request_notification(&mut self, callback: IOFlushed<Types>) {
+        self.send_request(WriteRequest::Notify(
+            callback,
+            self.content.get_last_log_id(),
+        ));
     }
 
     fn append_record(&mut self, record: Record) {
@@ -53,7 +67,7 @@ impl Log {
         self.send_request(WriteRequest::Append(record));
     }
 
-    fn rewrite_file(&self) {
+    fn rewrite_file(&mut self) {
         self.send_request(WriteRequest::Replace(self.content.to_records()));
     }
 
@@ -79,30 +93,43 @@ impl LogStore {
             vote: None,
             position,
             writer: None,
+            deferred_requests: Vec::new(),
+            durable_log_id: Arc::default(),
         };
         Self(Arc::new(Mutex::new(log)))
     }
 
-    /// Without `file`, the log file is replaced with `content`.
+    /// Without `file`, the first change or flush replaces the log file with `content`, and then runs
+    /// `repair_request`.
     pub(super) fn start_writer(
         &self,
         directory: Arc<Directory>,
         content: LogContent,
         file: Option<LogFile>,
+        repair_request: Option<WriteRequest>,
     ) {
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, requests) = mpsc::unbounded_channel();
         let mut log = self.0.lock();
         log.position.lock().last_log_id = content.get_last_log_id();
-        let needs_file = file.is_none();
-        let thread = std::thread::spawn(move || run_writer(&directory, file, receiver));
+        let replacement = (file.is_none()).then(|| WriteRequest::Replace(content.to_records()));
+        log.deferred_requests = replacement.into_iter().chain(repair_request).collect();
+        let writer = LogWriter {
+            directory,
+            file,
+            requests,
+            durable_log_id: log.durable_log_id.clone(),
+        };
+        let thread = std::thread::spawn(|| writer.run());
         (log.content, log.writer) = (content, Some((sender, thread)));
-        if needs_file {
-            log.rewrite_file();
-        }
+    }
+
+    pub(super) fn send_request(&self, request: WriteRequest) {
+        self.0.lock().send_request(request);
     }
 
     /// Blocks until the queued changes are written, or one attempt to write them has failed.
     pub(super) fn stop_writer(&self) {
+        self.0.lock().deferred_requests.clear();
         let writer = self.0.lock().writer.take();
         if let Some(thread) = writer.map(|(_, thread)| thread) {
             thread.join().expect("the log writer has panicked");
@@ -171,13 +198,19 @@ impl LogStore {
     /// Waits until all earlier changes are durable.
     pub async fn flush(&self) {
         let (sender, receiver) = Types::oneshot();
-        self.0
-            .lock()
-            .send_request(WriteRequest::Notify(IOFlushed::signal(sender)));
+        (self.0.lock()).request_notification(IOFlushed::signal(sender));
         assert!(
             matches!(receiver.await, Ok(Ok(()))),
             "the log writer has panicked"
         );
+    }
+
+    /// Waits until the entry `log_id`, which has been appended, is durable.
+    pub async fn wait_until_durable(&self, log_id: Option<LogId>) {
+        let durable_log_id = *self.0.lock().durable_log_id.lock();
+        if durable_log_id < log_id {
+            self.flush().await;
+        }
     }
 
     pub(super) async fn clear(&self) {
@@ -249,6 +282,10 @@ impl RaftLogStorage<Types> for LogStore {
         self.clone()
     }
 
+    /// Does not wait for earlier appends, so that an origin whose disk refuses writes still votes and
+    /// applies entries. openraft then takes them for durable, so each acknowledgement must also pass
+    /// [`LogStore::wait_until_durable`]. A leader counts its own log only toward entries of its own
+    /// term, which follow its vote.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         {
             let mut log = self.0.lock();
@@ -270,7 +307,7 @@ impl RaftLogStorage<Types> for LogStore {
         entries
             .into_iter()
             .for_each(|entry| self.append_entry(entry));
-        self.0.lock().send_request(WriteRequest::Notify(callback));
+        self.0.lock().request_notification(callback);
         Ok(())
     }
 
@@ -284,10 +321,16 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         let mut log = self.0.lock();
+        let is_in_log = log.content.contains(&log_id);
         let purged_count = log.content.count_entries_before(log_id.index + 1);
         log.content.entries.drain(..purged_count);
         log.content.metadata.purged = Some(log_id);
-        log.rewrite_file();
+        let records = log.content.to_records();
+        if !is_in_log {
+            log.send_request(WriteRequest::Replace(records));
+        } else if log.deferred_requests.is_empty() {
+            log.send_request(WriteRequest::Compact(records));
+        }
         Ok(())
     }
 }

@@ -4,21 +4,43 @@ mod directory;
 mod frames;
 mod log_file;
 mod log_store;
+mod log_writer;
 mod state_machine;
 #[cfg(test)]
 mod tests;
 
-use std::{fs::File, io, path::Path, sync::Arc};
+use std::{fs::File, io, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use backon::{BlockingRetryable, ConstantBuilder};
 
-use self::directory::{Directory, LOG_FILE, SNAPSHOT_FILE};
+use self::{
+    directory::{Directory, LOG_FILE, SNAPSHOT_FILE},
+    log_file::{LogContent, LogFile, is_read_error},
+};
 pub use self::{
     log_file::DiskCondition,
     log_store::LogStore,
     state_machine::{Applied, Progress, StateMachine, StateStore},
 };
-use super::{metrics::METRICS, position::SharedPosition};
+use super::{metrics::METRICS, position::SharedPosition, types::get_epoch};
+use crate::state::FormatVersion;
+
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_READ_RETRY_COUNT: usize = 4;
+
+/// Repeats `read` while the operating system fails it. Blocks.
+fn retry_read<T>(name: &str, read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let backoff = ConstantBuilder::new().with_delay(READ_RETRY_INTERVAL);
+    read.retry(backoff.with_max_times(MAX_READ_RETRY_COUNT))
+        .sleep(std::thread::sleep)
+        .when(is_read_error)
+        .notify(|error, _| {
+            METRICS.disk_errors.inc();
+            tracing::error!("cannot read the catalog's {name}: {error}; retrying")
+        })
+        .call()
+}
 
 pub struct Storage {
     pub log: LogStore,
@@ -48,17 +70,20 @@ impl Storage {
             path: path.to_owned(),
             handle,
         });
+        let log = LogStore::new(position.clone());
         Ok(Self {
-            log: LogStore::new(position.clone()),
-            state: Arc::new(StateStore::new(directory.clone(), position)),
+            state: Arc::new(StateStore::new(directory.clone(), log.clone(), position)),
+            log,
             directory,
         })
     }
 
-    /// Reads both files and keeps what is undamaged. Blocks.
+    /// Reads both files and keeps what is undamaged. Neither is changed before the log is. Blocks.
     pub fn load(&self) {
-        let snapshot_result = self.state.load_snapshot();
-        let (mut content, file) = log_file::read_log(&self.directory);
+        let snapshot_result = retry_read(SNAPSHOT_FILE, || self.state.load_snapshot());
+        let repair_request = (snapshot_result.is_err()).then(|| self.state.create_save_request());
+        let mut content = LogContent::default();
+        let file = retry_read(LOG_FILE, || LogFile::open(&self.directory, &mut content));
         let snapshot_log_id = self.state.get_applied().progress.log_id;
         let is_new = snapshot_log_id.is_none()
             && file
@@ -89,10 +114,16 @@ impl Storage {
             content.metadata.purged = Some(log_id);
             file = None;
         }
-        self.log.start_writer(self.directory.clone(), content, file);
-        if snapshot_log_id.is_none() {
-            self.directory.remove_snapshot();
+        // The record with the epoch may be lost.
+        if let Some(log_id) = content.get_last_log_id() {
+            content.metadata.epoch = content.metadata.epoch.max(get_epoch(&log_id.leader_id));
         }
+        (self.log).start_writer(self.directory.clone(), content, file, repair_request);
+    }
+
+    /// Returns the highest format that this disk's log has reached, even before it is applied again.
+    pub fn get_format_version(&self) -> FormatVersion {
+        directory::find_marked_version(&self.directory.path).unwrap_or_default()
     }
 
     /// Waits for the log's writes and unlocks the directory. Blocks. Nothing may use the storage

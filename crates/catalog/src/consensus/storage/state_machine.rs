@@ -2,7 +2,7 @@
 //! memory, which other threads encode for the disk or a peer while entries keep being applied.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, BufWriter, Read, Write},
     sync::Arc,
 };
@@ -24,6 +24,7 @@ use super::{
     directory::{Directory, SNAPSHOT_FILE, WRITE_RETRY_INTERVAL},
     frames::{FrameReader, FrameWriter},
     log_store::LogStore,
+    log_writer::WriteRequest,
 };
 use crate::{
     consensus::{
@@ -118,21 +119,26 @@ pub struct StateStore {
     position: SharedPosition,
     applied: watch::Sender<Arc<Applied>>,
     catalog: watch::Sender<Arc<CatalogState>>,
-    /// The content and length of the snapshot file.
-    snapshot: Mutex<(Arc<Applied>, u64)>,
-    snapshot_file_lock: AsyncMutex<()>,
+    log: LogStore,
+    /// The latest snapshot. One that was installed may not be on the disk yet.
+    snapshot: Mutex<Arc<Applied>>,
+    snapshot_file_length: Mutex<u64>,
+    /// Held during file I/O, so the consensus thread never takes it.
+    snapshot_file_lock: Mutex<()>,
     state_machine_lock: Arc<AsyncMutex<()>>,
 }
 
 impl StateStore {
-    pub(super) fn new(directory: Arc<Directory>, position: SharedPosition) -> Self {
+    pub(super) fn new(directory: Arc<Directory>, log: LogStore, position: SharedPosition) -> Self {
         Self {
             directory,
             position,
             applied: watch::Sender::default(),
             catalog: watch::Sender::default(),
             snapshot: Mutex::default(),
-            snapshot_file_lock: AsyncMutex::default(),
+            log,
+            snapshot_file_length: Mutex::default(),
+            snapshot_file_lock: Mutex::default(),
             state_machine_lock: Arc::default(),
         }
     }
@@ -157,10 +163,10 @@ impl StateStore {
         }
     }
 
-    pub fn is_snapshot_due(&self, log: &LogStore) -> bool {
-        let (snapshot, length) = self.snapshot.lock().clone();
-        log.estimate_length_from(snapshot.progress.log_id.next_index())
-            > MIN_LOG_LENGTH_PER_SNAPSHOT.max(length / 2)
+    pub fn is_snapshot_due(&self) -> bool {
+        let index = self.snapshot.lock().progress.log_id.next_index();
+        let length = *self.snapshot_file_length.lock();
+        self.log.estimate_length_from(index) > MIN_LOG_LENGTH_PER_SNAPSHOT.max(length / 2)
     }
 
     pub(super) fn load_snapshot(&self) -> io::Result<()> {
@@ -169,17 +175,27 @@ impl StateStore {
             result => result?,
         };
         let applied = Arc::new(Applied::read_from(&file)?);
-        *self.snapshot.lock() = (applied.clone(), file.metadata()?.len());
+        *self.snapshot_file_length.lock() = file.metadata()?.len();
+        *self.snapshot.lock() = applied.clone();
         self.set_applied(applied);
         Ok(())
     }
 
-    pub(super) async fn clear(&self) {
-        let _guard = self.snapshot_file_lock.lock().await;
-        self.directory.remove_snapshot();
-        drop_in_background(std::mem::take(&mut *self.snapshot.lock()));
-        self.set_applied(Arc::default());
+    pub(super) async fn clear(self: &Arc<Self>) {
+        self.replace_state(Arc::default());
         self.position.lock().committed = None;
+        self.log.flush().await;
+    }
+
+    /// Takes effect at once, so that an origin whose disk refuses writes still serves. The snapshot
+    /// file is written before any later change of the log.
+    fn replace_state(self: &Arc<Self>, applied: Arc<Applied>) {
+        drop_in_background(std::mem::replace(
+            &mut *self.snapshot.lock(),
+            applied.clone(),
+        ));
+        self.set_applied(applied);
+        self.log.send_request(self.create_save_request());
     }
 
     fn set_applied(&self, applied: Arc<Applied>) {
@@ -195,26 +211,28 @@ impl StateStore {
         drop_in_background(self.applied.send_replace(applied));
     }
 
-    /// Writes the snapshot file. The caller holds `snapshot_file_lock`.
-    async fn save_snapshot(&self, applied: &Arc<Applied>) -> io::Result<()> {
-        loop {
-            let (directory, content) = (self.directory.clone(), applied.clone());
-            let write_file = move || {
-                directory.update_format_marker(content.catalog.get_format_version())?;
-                directory
-                    .replace_file(SNAPSHOT_FILE, |file| content.write_to(file).map(drop))?
-                    .metadata()
-            };
-            match spawn_blocking(write_file).await? {
-                Ok(metadata) => {
-                    let snapshot = (applied.clone(), metadata.len());
-                    drop_in_background(std::mem::replace(&mut *self.snapshot.lock(), snapshot));
-                    return Ok(());
-                }
-                Err(error) => self.directory.report_write_error(SNAPSHOT_FILE, &error),
-            }
-            tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+    pub(super) fn create_save_request(self: &Arc<Self>) -> WriteRequest {
+        let store = self.clone();
+        WriteRequest::SaveSnapshot(Box::new(move || store.save_snapshot().map(drop)))
+    }
+
+    /// Writes the applied state to the snapshot file, and returns it. An empty state has no file.
+    /// Blocks.
+    fn save_snapshot(&self) -> io::Result<Arc<Applied>> {
+        let _guard = self.snapshot_file_lock.lock();
+        let (directory, applied) = (&self.directory, self.get_applied());
+        let (path, mut length) = (directory.path.join(SNAPSHOT_FILE), 0);
+        if applied.progress.log_id.is_some() {
+            directory.update_format_marker(applied.catalog.get_format_version())?;
+            directory.replace_file(SNAPSHOT_FILE, |file| {
+                applied.write_to(file).map(|written| length = written)
+            })?;
+        } else if path.try_exists()? {
+            fs::remove_file(path)?;
         }
+        directory.handle.sync_all()?;
+        *self.snapshot_file_length.lock() = length;
+        Ok(applied)
     }
 }
 
@@ -275,16 +293,14 @@ impl RaftStateMachine<Types> for StateMachine {
         _: &SnapshotMetaOf<Types>,
         applied: Arc<Applied>,
     ) -> io::Result<()> {
-        let _guard = self.store.snapshot_file_lock.lock().await;
-        self.store.save_snapshot(&applied).await?;
-        self.store.set_applied(applied);
+        self.store.replace_state(applied);
         Ok(())
     }
 
     async fn get_current_snapshot(
         &mut self,
     ) -> io::Result<Option<SnapshotOf<Types, Arc<Applied>>>> {
-        let applied = self.store.snapshot.lock().0.clone();
+        let applied = self.store.snapshot.lock().clone();
         Ok(applied.progress.log_id.map(|_| applied.into_snapshot()))
     }
 }
@@ -293,9 +309,19 @@ impl RaftSnapshotBuilder<Types> for Arc<StateStore> {
     type SnapshotData = Arc<Applied>;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Arc<Applied>>> {
-        let _guard = self.snapshot_file_lock.lock().await;
-        let applied = self.get_applied();
-        self.save_snapshot(&applied).await?;
+        let applied = loop {
+            let store = self.clone();
+            match spawn_blocking(move || store.save_snapshot()).await? {
+                Ok(applied) => break applied,
+                Err(error) => self.directory.report_write_error(SNAPSHOT_FILE, &error),
+            }
+            tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+        };
+        // A snapshot may have been installed, or the state cleared, in the meantime.
+        let (mut snapshot, log_id) = (self.snapshot.lock(), applied.progress.log_id);
+        if (snapshot.progress.log_id..=self.get_applied().progress.log_id).contains(&log_id) {
+            drop_in_background(std::mem::replace(&mut *snapshot, applied.clone()));
+        }
         Ok(applied.into_snapshot())
     }
 }

@@ -105,7 +105,8 @@ async fn entries_past_the_durable_length_are_written_again_at_load() {
         fs::write(directory.path().join(LOG_FILE), content).unwrap();
         let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
         let count_before = count_written_bytes();
-        storage.load();
+        let mut file = LogFile::open(&storage.directory, &mut LogContent::default()).unwrap();
+        file.append(&storage.directory, &[]).unwrap();
         let count = count_written_bytes() - count_before;
         let loaded = fs::read(directory.path().join(LOG_FILE)).unwrap();
         assert_eq!(loaded, versions[2]);
@@ -164,5 +165,57 @@ fn directory_is_locked() {
     let _storage = open_storage().unwrap();
     assert!(
         open_storage().is_err_and(|error| error.to_string().contains("in use by another origin"))
+    );
+}
+
+#[tokio::test]
+async fn rejected_files_stay_until_the_log_changes() {
+    let (storage, _directory) = load_files(&[]);
+    let log = write_entries(&storage).await.remove(2);
+    let files = [
+        (LOG_FILE, &log[..log.len() - 1]),
+        (SNAPSHOT_FILE, b"unreadable"),
+    ];
+    let directory = tempfile::tempdir().unwrap();
+    for (name, content) in files {
+        fs::write(directory.path().join(name), content).unwrap();
+    }
+    let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+    storage.load();
+    storage.close();
+    for (name, content) in files {
+        assert_eq!(fs::read(directory.path().join(name)).unwrap(), content);
+    }
+    let (_storage, directory) = load_files(&files);
+    assert!(!directory.path().join(SNAPSHOT_FILE).exists());
+}
+
+#[tokio::test]
+async fn entry_below_its_predecessor_is_damage() {
+    let (storage, directory) = load_files(&[]);
+    write_entries(&storage).await;
+    let mut entry = create_entry(3);
+    entry.log_id.leader_id.term = 0;
+    storage.log.append_entry(entry);
+    storage.log.flush().await;
+    let log = fs::read(directory.path().join(LOG_FILE)).unwrap();
+    assert_eq!(
+        inspect_files(&[(LOG_FILE, &log)]),
+        (DiskCondition::Damaged, Some(2))
+    );
+}
+
+#[tokio::test]
+async fn appends_continue_after_a_failed_compaction() {
+    let (mut storage, directory) = load_files(&[]);
+    write_entries(&storage).await;
+    fs::create_dir(directory.path().join("log.tmp")).unwrap();
+    storage.log.purge(create_entry(1).log_id).await.unwrap();
+    storage.log.append_entry(create_entry(3));
+    (tokio::time::timeout(Duration::from_secs(30), storage.log.flush()).await).unwrap();
+    let log = fs::read(directory.path().join(LOG_FILE)).unwrap();
+    assert_eq!(
+        inspect_files(&[(LOG_FILE, &log)]),
+        (DiskCondition::Intact, Some(3))
     );
 }

@@ -1,0 +1,32 @@
+# L9: an origin with an old disk and an old configuration served old content
+
+Found by the models that designed the recovery, as a limit. The consensus tester (a model) showed that it happens even
+while the added origins run intact.
+
+## Cause
+
+The origin knew of no other, recovered alone at once, and then counted as a running quorum for the others.
+
+## Fix
+
+A voter announces itself to a restarted member whose log lacks its admission and whose configuration lacks its name.
+That ends the member's incarnation and makes its recovery wait for the voter. It then joins, or shows as diverged if it
+has committed commands alone. After a start, an origin waits two election timeouts for announcements before it
+coordinates a recovery. A restart in place does not wait.
+
+## What remains
+
+While no added voter can reach it, the origin serves the old content. Its disk, its configuration and every message that
+it receives are then those of a site of one origin after a crash, which must resume by itself. No rule can refuse in one
+case and serve in the other. A longer wait would only trade that site's downtime for a smaller window.
+
+## Cost
+
+A cluster whose origins have all stopped resumes up to 1 s later. The request `AwaitOrigin` is new, and release 0.3.0
+ignores it by closing the connection.
+
+## Test
+
+`old_disk_and_configuration_wait_for_running_origins`, `added_origins_stop_one_that_has_recovered_alone` and
+`leader_stops_an_origin_that_has_recovered_behind_a_partition`. `tests/regressions/cases/l9.txt` has the remainder as an
+expected failure.
