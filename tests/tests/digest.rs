@@ -328,7 +328,7 @@ fn proxy_hides_an_edge_crash_from_dnf() -> Result<()> {
     cluster.publish_directory(&tree)?;
     let edges = HeldEdges::start(&cluster)?;
     let url = format!(
-        "{}/localhost/fedora",
+        "{}/fedora",
         cluster.start_local_proxy(&edges.get_addresses())?
     );
     let dnf = Dnf::configure(&url, &cluster.ca_certificate, cluster.create_directory()?)?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::{Stream, TryStreamExt};
 use http::{HeaderValue, Method, Response, StatusCode, header, response::Parts};
 use splitkey_link::digest::BODY_HEADER;
@@ -99,11 +99,7 @@ impl Body {
         let (session, response) = self.client.open_response(&request, &mut self.retry).await?;
         match (&mut self.source, response.into_body()) {
             (Source::Manifest(reader), Source::Manifest(later)) => reader.resume(*later)?,
-            (Source::Plain(plain), Source::Plain(later))
-                if (&later.remaining, &later.etag) == (&plain.remaining, &plain.etag) =>
-            {
-                *plain = later
-            }
+            (Source::Plain(plain), Source::Plain(later)) => plain.resume(later)?,
             _ => return Err(Error::VersionChanged),
         }
         Ok(session)
@@ -120,6 +116,8 @@ pub(crate) struct PlainBody {
     stream: ByteStream,
     /// File offsets still to be read, if the length is known.
     remaining: Option<Range<u64>>,
+    /// Bytes at the start of `stream` that an earlier response has provided.
+    skip_length: u64,
     /// A strong validator, if the body is one range of the file.
     etag: Option<HeaderValue>,
 }
@@ -164,7 +162,12 @@ impl Source {
         match self {
             Self::Manifest(reader) => reader.read_chunk(session).await,
             Self::Plain(plain) => {
-                let chunk = plain.stream.try_next().await?;
+                let mut chunk = plain.stream.try_next().await?;
+                if let Some(chunk) = &mut chunk {
+                    let length = plain.skip_length.min(chunk.len() as u64);
+                    chunk.advance(length as usize);
+                    plain.skip_length -= length;
+                }
                 match (&chunk, &mut plain.remaining) {
                     (Some(chunk), Some(range)) => range.start += chunk.len() as u64,
                     (Some(_), None) => {}
@@ -206,7 +209,19 @@ impl PlainBody {
         Self {
             stream,
             remaining: length.and_then(|length| Some(start..start.checked_add(length)?)),
+            skip_length: 0,
             etag: etag.cloned(),
         }
+    }
+
+    /// Continues with `later`, if that has the rest of the same version. A server may ignore the
+    /// range, as the site does for listings.
+    fn resume(&mut self, later: Self) -> Result<(), Error> {
+        self.skip_length = (self.remaining.as_ref().zip(later.remaining))
+            .filter(|(rest, offered)| later.etag == self.etag && offered.end == rest.end)
+            .and_then(|(rest, offered)| rest.start.checked_sub(offered.start))
+            .ok_or(Error::VersionChanged)?;
+        self.stream = later.stream;
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustls::pki_types::ServerName;
 use tokio_rustls::TlsConnector;
-use url::Url;
+use url::{Position, Url};
 
 use crate::{
     Body, Error,
@@ -84,16 +84,17 @@ impl Client {
             match (response.status(), response.headers().get(header::LOCATION)) {
                 (StatusCode::OK, _) => return Ok(response),
                 (status, Some(location)) if status.is_redirection() => {
-                    url = url
-                        .join(&String::from_utf8_lossy(location.as_bytes()))
-                        .map_err(|error| {
-                            Error::InvalidUrl(format!("redirect to {location:?}: {error}"))
+                    let location = String::from_utf8_lossy(location.as_bytes());
+                    url = (url.join(&escape_backslashes(&location)).ok())
+                        .filter(|url| parse_server_name(url).is_ok())
+                        .ok_or_else(|| {
+                            Error::Redirect(format!("{location:?} is not an https:// URL"))
                         })?;
                 }
                 (status, _) => return Err(Error::Status(status)),
             }
         }
-        Err(Error::InvalidUrl(format!(
+        Err(Error::Redirect(format!(
             "more than {MAX_REDIRECTS} redirects"
         )))
     }
@@ -109,8 +110,16 @@ impl Client {
         let request = SiteRequest {
             method,
             url: url.clone(),
+            target: url[Position::BeforePath..Position::AfterQuery].into(),
             headers,
         };
+        self.send_site_request(request).await
+    }
+
+    pub(crate) async fn send_site_request(
+        &self,
+        request: SiteRequest,
+    ) -> Result<Response<Body>, Error> {
         let mut retry = RetryState::default();
         let (session, response) = self.open_response(&request, &mut retry).await?;
         Ok(response.map(|source| Body::new(self.clone(), request, retry, session, source)))
@@ -217,6 +226,11 @@ impl Client {
             sessions.push(session);
         }
     }
+}
+
+/// Prepares `text` for [`Url`], which would take a backslash in a file name for a slash.
+fn escape_backslashes(text: &str) -> String {
+    text.replace('\\', "%5C")
 }
 
 pub(crate) fn parse_server_name(url: &Url) -> Result<ServerName<'static>, Error> {

@@ -24,6 +24,9 @@ pub enum Error {
     /// A final status other than 200, such as 404.
     #[error("the server answered {0}")]
     Status(StatusCode),
+    /// A redirect loop, or a redirect to anything but an `https://` URL.
+    #[error("cannot follow the redirect: {0}")]
+    Redirect(String),
     #[error("invalid URL: {0}")]
     InvalidUrl(String),
     #[error("cannot write the output: {0}")]

@@ -34,6 +34,8 @@ pub(crate) type ByteStream = BoxStream<'static, Result<Bytes, Error>>;
 pub(crate) struct SiteRequest {
     pub method: Method,
     pub url: Url,
+    /// The path and query to send. `url` replaces backslashes, and resolves `..` unlike the site.
+    pub target: String,
     pub headers: HeaderMap,
 }
 
@@ -90,6 +92,7 @@ impl Session {
         let SiteRequest {
             method,
             url,
+            target,
             headers,
         } = request;
         self.edge.take_if(|edge| edge.sender.is_closed());
@@ -102,7 +105,7 @@ impl Session {
         }
         let mut builder = Request::builder()
             .method(method)
-            .uri(&url[Position::BeforePath..Position::AfterQuery])
+            .uri(target)
             .header(
                 header::HOST,
                 &url[Position::BeforeHost..Position::AfterPort],

@@ -11,7 +11,9 @@ use axum::{
     serve::Listener,
 };
 use futures::TryStreamExt;
-use http::{HeaderName, HeaderValue, Method, StatusCode, header, request::Parts, uri::Authority};
+use http::{
+    HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header, request::Parts, uri::Authority,
+};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -43,8 +45,8 @@ const HEAD_BUFFER_SIZE: usize = 64 << 10;
 
 /// Serves `sites` (each `https://HOST[:PORT]`) on `listener` until the future is dropped.
 ///
-/// A request names its site as `http://HOST/PATH` (the proxy form) or `/HOST/PATH`. Any other path
-/// belongs to the first site.
+/// A request names its site as `http://HOST/PATH` (the proxy form) or, if there are several sites, as
+/// `/HOST/PATH`. Any other path belongs to the first site.
 pub async fn serve(
     mut listener: TcpListener,
     client: Client,
@@ -71,34 +73,43 @@ pub async fn serve(
 
 async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url]>) {
     drop(socket.set_nodelay(true));
+    // Some clients take an orderly close for the end of the body, but none accepts a reset. With
+    // this option the kernel sends one even if the process is killed.
+    if let Err(error) = SockRef::from(&socket).set_linger(Some(Duration::ZERO)) {
+        return tracing::warn!("cannot set SO_LINGER: {error}");
+    }
     let (input, output) = socket.split();
     let (head_writer, head_reader) = tokio::io::duplex(HEAD_BUFFER_SIZE);
     let (sender, started_requests) = mpsc::channel(MAX_PIPELINE_DEPTH);
+    let mut started_user_agent = None;
     let reading = read_requests(input, head_writer, sender, |head| {
-        let (request, _) = create_site_request(head, &sites).ok()?;
+        let (request, _) = create_site_request(head, &sites, &mut started_user_agent).ok()?;
         Some(StartedRequest::start(&client, request))
     });
     let started_requests = Mutex::new(started_requests);
+    let user_agent = Mutex::new(None);
     let service = service_fn(|request: http::Request<_>| {
         let started = started_requests.lock().try_recv().ok().flatten();
-        let response = handle_request(request.into_parts().0, started, &client, &sites);
+        let request = create_site_request(&request.into_parts().0, &sites, &mut user_agent.lock());
+        let response = handle_request(request, started, &client);
         async { Ok::<_, Infallible>(response.await) }
     });
     let stream = TokioIo::new(tokio::io::join(head_reader, output));
     let is_failed = tokio::select! {
-        result = http1::Builder::new().serve_connection(stream, service) => result.is_err_and(|error| !error.is_parse()),
+        result = http1::Builder::new().half_close(true).serve_connection(stream, service) => result.is_err_and(|error| !error.is_parse()),
         Err(_) = reading => true,
     };
-    if is_failed {
-        // Some clients take an orderly close for the end of the body, but none accepts a reset.
-        drop(SockRef::from(&socket).set_linger(Some(Duration::ZERO)));
+    if !is_failed && let Err(error) = SockRef::from(&socket).set_linger(None) {
+        tracing::warn!("cannot clear SO_LINGER: {error}");
     }
 }
 
-/// Also returns the prefix that was removed from the path.
+/// Also returns the prefix that was removed from the path. `user_agent` is that of the connection's
+/// previous request.
 fn create_site_request(
     head: &Parts,
     sites: &[Url],
+    user_agent: &mut Option<HeaderValue>,
 ) -> Result<(SiteRequest, String), Box<Response>> {
     if ![Method::GET, Method::HEAD].contains(&head.method) {
         let message = "this proxy accepts only GET and HEAD, for http:// URLs\n";
@@ -107,23 +118,44 @@ fn create_site_request(
             .into_response()
             .into());
     }
-    let (url, path_prefix) = map_request(head, sites).ok_or_else(|| {
+    let (site, path_prefix) = map_request(head, sites).ok_or_else(|| {
         let message = "this proxy serves only its configured sites\n";
         (StatusCode::FORBIDDEN, message).into_response()
     })?;
-    let headers = (head.headers.iter())
+    let path = &head.uri.path()[path_prefix.len()..];
+    let query = (head.uri.query()).map_or_else(String::new, |query| format!("?{query}"));
+    if path.is_empty() {
+        // Relative links of `/HOST` would lead into the first site.
+        let headers = [(header::LOCATION, format!("{path_prefix}/{query}"))];
+        return Err((StatusCode::MOVED_PERMANENTLY, headers)
+            .into_response()
+            .into());
+    }
+    let mut headers: HeaderMap = (head.headers.iter())
         .filter(|(name, _)| FORWARDED_HEADERS.contains(name))
-        .map(|(name, value)| (name.clone(), value.clone()));
+        .map(|(name, value)| (name.clone(), value.clone()))
+        .collect();
+    // libtorrent sends only `Host` and `Range` after a connection's first request. The site
+    // remembers its exemption by connection, but each request may take another session.
+    if head.headers.len() == 2 && headers.len() == 1 && headers.contains_key(header::RANGE) {
+        headers.extend(user_agent.clone().map(|value| (header::USER_AGENT, value)));
+    } else {
+        *user_agent = headers.get(header::USER_AGENT).cloned();
+    }
+    let mut url = site.clone();
+    url.set_path(path);
+    url.set_query(head.uri.query());
     let request = SiteRequest {
         method: head.method.clone(),
         url,
-        headers: headers.collect(),
+        target: format!("{path}{query}"),
+        headers,
     };
-    Ok((request, path_prefix))
+    Ok((request, path_prefix.into()))
 }
 
-/// Returns the site's URL for the request, and the prefix that was removed from its path.
-fn map_request(head: &Parts, sites: &[Url]) -> Option<(Url, String)> {
+/// Returns the request's site, and the prefix of its path that names it.
+fn map_request<'a>(head: &'a Parts, sites: &'a [Url]) -> Option<(&'a Url, &'a str)> {
     let find_site = |host: &str| {
         sites.iter().find(|site| {
             site.host_str()
@@ -145,24 +177,20 @@ fn map_request(head: &Parts, sites: &[Url]) -> Option<(Url, String)> {
             return None;
         }
         let first_segment = path.split('/').nth(1)?;
-        match find_site(first_segment) {
+        match find_site(first_segment).filter(|_| sites.len() > 1) {
             Some(site) => (site, 1 + first_segment.len()),
             None => (sites.first()?, 0),
         }
     };
-    let mut url = site.clone();
-    url.set_path(&path[prefix_length..]);
-    url.set_query(head.uri.query());
-    Some((url, path[..prefix_length].to_owned()))
+    Some((site, &path[..prefix_length]))
 }
 
 async fn handle_request(
-    head: Parts,
+    request: Result<(SiteRequest, String), Box<Response>>,
     started: Option<StartedRequest>,
     client: &Client,
-    sites: &[Url],
 ) -> Response {
-    let (request, path_prefix) = match create_site_request(&head, sites) {
+    let (request, path_prefix) = match request {
         Ok(request) => request,
         Err(response) => return *response,
     };

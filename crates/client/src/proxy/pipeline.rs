@@ -86,15 +86,17 @@ async fn is_current(
     if request.method != Method::GET || !status.is_success() || validators.is_none() {
         return false;
     }
-    let head = client.send_request(Method::HEAD, &request.url, request.headers.clone());
+    let head = client.send_site_request(SiteRequest {
+        method: Method::HEAD,
+        ..request.clone()
+    });
     (head.await).is_ok_and(|head| {
         head.status().is_success() && get_validators(head.headers()) == validators
     })
 }
 
 async fn send_request(client: Client, request: SiteRequest) -> Result<Response<ByteStream>, Error> {
-    let response = client.send_request(request.method, &request.url, request.headers);
-    Ok(response.await?.map(start_reading))
+    Ok(client.send_site_request(request).await?.map(start_reading))
 }
 
 /// Reads the first chunk in the background, so that the edge fills and sends the content meanwhile.
@@ -114,7 +116,7 @@ pub(super) async fn read_requests<T>(
     mut input: impl AsyncRead + Unpin,
     mut output: impl AsyncWrite + Unpin,
     requests: mpsc::Sender<T>,
-    start_request: impl Fn(&Parts) -> T,
+    mut start_request: impl FnMut(&Parts) -> T,
 ) -> io::Result<()> {
     let mut buffer = BytesMut::new();
     loop {
