@@ -8,6 +8,9 @@ use splitkey_http::Settings;
 
 use crate::admin::{Admin, AdminArguments};
 
+/// The TOML parser skips it, but it is not white space.
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -21,7 +24,7 @@ pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
         let text = std::fs::read_to_string(file)?;
         // A failed `splitkey settings >FILE` leaves an empty file, and no history has the old settings.
         ensure!(
-            !text.trim().is_empty(),
+            !text.trim_start_matches(BYTE_ORDER_MARK).trim().is_empty(),
             "the file is empty; to remove all settings, give a file that has only a # comment"
         );
         Settings::parse(&text)?;
