@@ -2,7 +2,6 @@
 
 use std::time::{Duration, SystemTime};
 
-use http::StatusCode;
 use httpdate::HttpDate;
 
 use super::request::{Request, split_list};
@@ -32,12 +31,8 @@ pub(super) enum RangeVersion {
 }
 
 impl Validators<'_> {
-    /// Returns the status 304 or 412 if a precondition is false. `version` is the query parameter.
-    pub fn evaluate(
-        &self,
-        request: &Request,
-        version: Option<&[u8]>,
-    ) -> Result<RangeVersion, StatusCode> {
+    /// Returns `None` if a precondition calls for 412. `version` is the query parameter.
+    pub fn evaluate(&self, request: &Request, version: Option<&[u8]>) -> Option<RangeVersion> {
         let version_matches =
             version.map(|version| version == self.etag || self.is_same_etag(version));
         let precondition_matches = match request.if_match[..] {
@@ -49,9 +44,20 @@ impl Validators<'_> {
         };
         let results = [version_matches, precondition_matches];
         if results.contains(&Some(false)) {
-            return Err(StatusCode::PRECONDITION_FAILED);
+            return None;
         }
-        let is_not_modified = if request.if_none_match.is_empty() {
+        Some(match request.if_range {
+            Some(value) if self.is_same_etag(value) || self.is_same_date(value) == Some(true) => {
+                RangeVersion::Current
+            }
+            Some(_) => RangeVersion::Other,
+            None if results.contains(&Some(true)) => RangeVersion::Current,
+            None => RangeVersion::Unknown,
+        })
+    }
+
+    pub fn is_not_modified(&self, request: &Request) -> bool {
+        if request.if_none_match.is_empty() {
             request
                 .if_modified_since
                 .and_then(|date| self.is_same_date(date))
@@ -60,18 +66,7 @@ impl Validators<'_> {
             iterate_etags(&request.if_none_match).any(|etag| {
                 etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag))
             })
-        };
-        if is_not_modified {
-            return Err(StatusCode::NOT_MODIFIED);
         }
-        Ok(match request.if_range {
-            Some(value) if self.is_same_etag(value) || self.is_same_date(value) == Some(true) => {
-                RangeVersion::Current
-            }
-            Some(_) => RangeVersion::Other,
-            None if results.contains(&Some(true)) => RangeVersion::Current,
-            None => RangeVersion::Unknown,
-        })
     }
 
     fn is_same_etag(&self, quoted_etag: &[u8]) -> bool {
@@ -95,6 +90,12 @@ pub(super) fn has_range_validator(request: &Request, earliest_date: u64) -> bool
     };
     has_precondition
         || (request.if_range).is_some_and(|value| parse_date(value).is_none_or(is_recent))
+}
+
+/// Whether `If-Modified-Since` decides on a 304, and precedes the Unix time `date`.
+pub(super) fn has_copy_before(request: &Request, date: u64) -> bool {
+    let copy_date = request.if_modified_since.and_then(parse_date);
+    request.if_none_match.is_empty() && copy_date.is_some_and(|copy| copy < to_http_date(date))
 }
 
 fn parse_date(value: &[u8]) -> Option<HttpDate> {

@@ -15,7 +15,7 @@ const USER_AGENT_PREFIXES: [&str; 4] = ["Python-urllib/", "python-requests/", "p
 /// does not. `Python/` is aiohttp.
 const LENGTH_CHECKING_AGENTS: [&str; 4] =
     ["conda/", "python-urllib3/2", "python-httpx/", "Python/"];
-/// Fields that only an intermediary adds. A cache needs the length to answer ranges.
+/// Fields that only an intermediary adds.
 const INTERMEDIARY_FIELDS: [&str; 8] = [
     "Via",
     "Forwarded",
@@ -35,20 +35,23 @@ pub(super) enum Framing {
     Chunked,
 }
 
+pub(super) fn has_intermediary_field(headers: &[Header]) -> bool {
+    headers.iter().any(|header| {
+        (INTERMEDIARY_FIELDS.iter()).any(|name| header.name.eq_ignore_ascii_case(name))
+    })
+}
+
 /// Selects the framing for an HTTP/1.1 request. Either is valid for every client.
 pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], target: &str) -> Framing {
     if !ignores_truncation(headers, user_agent) {
         return Framing::Length;
     }
-    let is_intermediary = headers.iter().any(|header| {
-        (INTERMEDIARY_FIELDS.iter()).any(|name| header.name.eq_ignore_ascii_case(name))
-    });
     let checks_length =
         (LENGTH_CHECKING_AGENTS.iter()).any(|prefix| user_agent.starts_with(prefix.as_bytes()));
     // pip cannot unpack a truncated archive, and needs the length to show progress and resume.
     let is_pip_archive = user_agent.starts_with(b"pip/")
         && ([".whl", ".zip", ".tar.gz"].iter()).any(|suffix| target.ends_with(suffix));
-    if is_intermediary || checks_length || is_pip_archive {
+    if checks_length || is_pip_archive {
         Framing::Length
     } else {
         Framing::Chunked

@@ -8,6 +8,7 @@ mod file;
 mod framing;
 mod listing;
 mod range;
+mod redirect_index;
 mod request;
 mod response;
 mod resume_guard;

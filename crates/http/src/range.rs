@@ -10,7 +10,7 @@ pub(super) const MAX_RANGE_COUNT: usize = 512;
 /// Returns the satisfiable ranges of a representation of `size` bytes, in request order.
 ///
 /// Returns `None` if the field is to be ignored: it is malformed, has too many ranges, or asks for
-/// more bytes than the whole representation has.
+/// more bytes than the whole representation has, or for all of an empty one.
 pub(super) fn parse_ranges(field: &[u8], size: u64) -> Option<Vec<Range<u64>>> {
     let (unit, specifiers) = field.split_at_checked("bytes=".len())?;
     let specifier_count = split_list(specifiers).count();
@@ -30,6 +30,9 @@ pub(super) fn parse_ranges(field: &[u8], size: u64) -> Option<Vec<Range<u64>>> {
                 first..last.saturating_add(1).min(size)
             }
         };
+        if size == 0 && range.start == 0 {
+            return None;
+        }
         if !range.is_empty() {
             unrequested_length = unrequested_length.checked_sub(range.end - range.start)?;
             ranges.push(range);

@@ -5,7 +5,7 @@ use std::{borrow::Cow, mem::MaybeUninit};
 use http::StatusCode;
 
 use super::{
-    framing::{Framing, select_framing},
+    framing::{Framing, has_intermediary_field, select_framing},
     target::{parse_host, split_authority},
 };
 
@@ -62,6 +62,12 @@ pub struct Request<'a> {
     pub length: usize,
     /// In lowercase and without a port. It is empty if an HTTP/1.0 request names none.
     pub(super) host: Cow<'a, str>,
+    /// `host` as the client wrote it, with any port.
+    pub(super) authority: &'a [u8],
+    /// Whether the request has a field that only an intermediary adds.
+    pub(super) is_proxied: bool,
+    /// Whether the request has `Sec-Fetch-Mode`.
+    pub(super) is_from_browser: bool,
     pub(super) framing: Framing,
     pub(super) field_count: usize,
     /// Set by [`super::GuardExemption`].
@@ -121,6 +127,7 @@ impl<'a> Request<'a> {
             keep_alive: !is_http_1_0,
             length,
             field_count: head.headers.len(),
+            is_proxied: has_intermediary_field(head.headers),
             ..Self::default()
         };
         let (mut host, mut content_length) = (None, None);
@@ -146,6 +153,7 @@ impl<'a> Request<'a> {
                 b"want-digest" if !value.is_empty() => request.want_digest = Some(value),
                 b"accept" => request.accept = Some(value),
                 b"referer" => request.referer = Some(value),
+                b"sec-fetch-mode" => request.is_from_browser = true,
                 b"splitkey-probe" => request.probe_token = Some(value),
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {
@@ -166,6 +174,7 @@ impl<'a> Request<'a> {
         for authority in [host, target_authority].into_iter().flatten() {
             request.host =
                 parse_host(authority).ok_or(RequestError::bad_request("The host is invalid."))?;
+            request.authority = authority;
         }
         if let Some(content_length) = content_length {
             let error = RequestError::bad_request("Content-Length is not a decimal number.");
@@ -178,7 +187,8 @@ impl<'a> Request<'a> {
         }
         // A body is never read, so that it cannot be mistaken for the next request.
         request.keep_alive &= !has_close_option && !has_body;
-        if !is_http_1_0 {
+        // A cache needs the length to answer ranges.
+        if !is_http_1_0 && !request.is_proxied {
             let user_agent = request.user_agent.unwrap_or_default();
             request.framing = select_framing(head.headers, user_agent, request.target);
         }

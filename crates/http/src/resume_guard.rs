@@ -9,7 +9,11 @@ use http::StatusCode;
 use super::{HttpConfig, Request, Response};
 
 const ARIA2_WANT_DIGEST: &[u8] = b"SHA-512;q=1, SHA-256;q=1, SHA;q=0.1";
-/// Why a range request without a validator could produce a wrong file.
+/// These verify a repository's packages, but also resume a package that a URL names, for which they
+/// have no checksum. Their other ranges, such as zchunk's, have a last position.
+const UNVERIFIED_RESUME_AGENTS: [&str; 5] = ["dnf", "libdnf", "librepo", "pacman", "Pamac"];
+
+/// Why a request without a validator could produce a wrong file.
 #[derive(Clone, Copy)]
 pub(super) enum Hazard {
     /// The client may hold bytes of an earlier version.
@@ -17,6 +21,8 @@ pub(super) enum Hazard {
     /// lftp's segments leave a gap at the start of the file. It fills the gap with a request that has
     /// no range and may get a later version, or, after a failure, takes the file for complete.
     Gap,
+    /// Another server would compare the date of a copy from before the redirect with its own file's.
+    EarlierDate,
 }
 
 impl Hazard {
@@ -31,6 +37,11 @@ impl Hazard {
             Self::Gap => {
                 "This client's segments could produce a wrong file after a cut connection.\n\
                  Download the file with one connection."
+            }
+            Self::EarlierDate => {
+                "This URL has had other content and now redirects to another server, which could take \
+                 the local copy for current.\n\
+                 Download the file without If-Modified-Since."
             }
         };
         Response::with_message(StatusCode::PRECONDITION_FAILED, message)
@@ -64,6 +75,13 @@ pub(super) fn is_aria2(request: &Request) -> bool {
     request.has_user_agent("aria2/") || request.want_digest == Some(ARIA2_WANT_DIGEST)
 }
 
+/// Whether `If-None-Match` or `If-Modified-Since` may describe a shared cache's copy, while `Range` is
+/// that of the cache's client. A browser revalidates ranges of its own copy, and `wget -N -c` its file.
+pub(super) fn is_shared_cache_revalidation(request: &Request) -> bool {
+    request.range.is_some()
+        && (request.is_proxied || !(request.if_none_match.is_empty() || request.is_from_browser))
+}
+
 /// Returns the hazard of answering with the satisfiable `ranges` of a file of `size` bytes, whatever
 /// the path's history. No range at all counts as a part, because wget and curl take 416
 /// to mean that their partial file is complete. Without `size`, the file is not this site's, so it
@@ -77,13 +95,16 @@ pub(super) fn find_hazard(
     // `bytes=0-0` asks for the size or for range support; no downloader has so short a segment.
     let is_whole_file_or_probe =
         matches!(ranges, [range] if *range == (0..size.unwrap_or(u64::MAX)) || *range == (0..1));
+    let is_open_ended = request.range.is_some_and(|field| field.ends_with(b"-"));
+    let is_unverified_resume = is_open_ended
+        && (UNVERIFIED_RESUME_AGENTS.iter()).any(|agent| request.has_user_agent(agent));
     let is_verified = (is_aria2(request) && size.is_some() && !ranges.is_empty())
         || request.inherits_exemption
-        || has_exempt_agent(request, config);
-    let is_lftp = request.has_user_agent("lftp/");
-    if is_whole_file_or_probe || is_verified {
+        || (has_exempt_agent(request, config) && !is_unverified_resume);
+    // axel repeats refused segments without limit, and stops only if its probe is refused.
+    if is_verified || (is_whole_file_or_probe && !request.has_user_agent("Axel")) {
         None
-    } else if is_lftp && request.range.is_some_and(|field| !field.ends_with(b"-")) {
+    } else if request.has_user_agent("lftp/") && !is_open_ended {
         // lftp resumes with `bytes=N-`. Only the segments of `pget` have a last position.
         Some(Hazard::Gap)
     } else {

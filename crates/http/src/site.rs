@@ -6,7 +6,10 @@ use anyhow::ensure;
 use http::{HeaderValue, StatusCode};
 use splitkey_catalog::{FreshState, state::CatalogState};
 
-use super::{Body, HttpConfig, Request, Response, Settings, selection::Selection, target::Target};
+use super::{
+    Body, HttpConfig, Request, Response, Settings, redirect_index::RedirectIndex,
+    selection::Selection, target::Target,
+};
 
 /// The HTTP behaviour of the site. Each worker has its own.
 #[derive(Clone)]
@@ -16,6 +19,7 @@ pub struct Site {
     stored_settings: Arc<str>,
     /// `None` if this release cannot parse `stored_settings`.
     settings: Option<Arc<Settings>>,
+    redirects: Arc<RedirectIndex>,
     unix_time: u64,
 }
 
@@ -31,6 +35,7 @@ impl Site {
             config: config.clone(),
             stored_settings: Arc::default(),
             settings: Some(Arc::default()),
+            redirects: Arc::default(),
             unix_time: 0,
         })
     }
@@ -88,6 +93,7 @@ impl Site {
         if !Arc::ptr_eq(&self.stored_settings, state.get_site_settings()) {
             self.stored_settings = state.get_site_settings().clone();
             self.settings = Settings::parse(&self.stored_settings).ok().map(Arc::new);
+            self.redirects = Arc::new(RedirectIndex::new(state));
         }
         let mut response = self.select_with_current_settings(request, state);
         response.settings.clone_from(&self.settings);
@@ -118,7 +124,9 @@ impl Site {
             config: &self.config,
             settings,
             unix_time: self.unix_time,
+            redirects: &self.redirects,
             request,
+            host: &request.host,
             state,
             rules: settings.find_rules(&request.host, &target.path),
             target,

@@ -13,8 +13,6 @@ pub(super) const URL_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'/');
 
 pub(super) const VERSION_PARAMETER: &str = "version";
-/// Set by a redirect whose URL has had other content, to the Unix time of that change.
-pub(super) const CHANGE_DATE_PARAMETER: &str = "redirect-changed";
 
 pub(super) struct Target<'a> {
     /// Decoded and absolute, with no empty, `.` or `..` segment. A trailing slash is kept.
@@ -46,18 +44,16 @@ impl<'a> Target<'a> {
         })
     }
 
+    /// `path` must be normalized.
+    pub fn from_path(path: Vec<u8>) -> Self {
+        Self { path, query: None }
+    }
+
     /// Returns the decoded `version` query parameter.
     pub fn get_version(&self) -> Option<Cow<'a, [u8]>> {
-        Some(percent_decode_str(self.find_parameter(VERSION_PARAMETER)?).into())
-    }
-
-    pub fn get_change_date(&self) -> Option<u64> {
-        self.find_parameter(CHANGE_DATE_PARAMETER)?.parse().ok()
-    }
-
-    fn find_parameter(&self, name: &str) -> Option<&'a str> {
-        (self.query?.split('&'))
-            .find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+        let value = (self.query?.split('&'))
+            .find_map(|parameter| parameter.strip_prefix(VERSION_PARAMETER)?.strip_prefix('='))?;
+        Some(percent_decode_str(value).into())
     }
 }
 
@@ -65,6 +61,10 @@ impl<'a> Target<'a> {
 pub(super) fn iterate_prefixes(path: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let lengths = (0..=path.len()).filter(|&index| matches!(path.get(index), None | Some(b'/')));
     lengths.map(|length| path.split_at(length))
+}
+
+pub(super) fn trim_final_slash(path: &[u8]) -> &[u8] {
+    path.strip_suffix(b"/").unwrap_or(path)
 }
 
 /// Returns the catalog path of the URL path `path` below `root`.

@@ -7,7 +7,7 @@ use splitkey_catalog::state::{CatalogState, UrlAction};
 use splitkey_store::BlobRef;
 
 use super::{
-    Settings,
+    Request, Settings,
     settings::{Destination, join_redirect},
     target::{iterate_prefixes, join_path},
 };
@@ -23,8 +23,23 @@ pub(super) struct UrlHistory {
     changed_at: u64,
     catalog_paths: Vec<Vec<u8>>,
     external_urls: Vec<String>,
-    /// The URL may have had content that neither list shows.
+    /// The catalog paths to which targets under another of the site's host names lead now. That name
+    /// may have been another server's at the time.
+    other_host_paths: Vec<Vec<u8>>,
+    /// The URL may have had content that no list shows.
     is_incomplete: bool,
+}
+
+/// A URL to which the examined one has led.
+#[derive(Clone, PartialEq)]
+struct VisitedUrl {
+    host: String,
+    path: Vec<u8>,
+    /// The length of the suffix of `path` that a client may have taken from the links of listings.
+    link_length: usize,
+    /// Whether only the catalog's content counts for it. A redirect of `/` alone to another server
+    /// must not change every URL.
+    is_catalog_only: bool,
 }
 
 /// What provides a URL's content now.
@@ -36,67 +51,118 @@ pub(super) enum Source<'a> {
 }
 
 impl UrlHistory {
-    pub fn collect(state: &CatalogState, settings: &Settings, host: &str, path: &[u8]) -> Self {
-        let (mut history, mut urls) = (Self::default(), Vec::new());
-        history.add_rules(state, settings, (host, path), &mut urls);
-        if history.changed_at == 0 && history.catalog_paths.is_empty() {
+    /// A client that mirrors a directory saves the files below the target of that directory's redirect,
+    /// so exact redirects of the parents of `path` count too. Those of parents shorter than
+    /// `redirect_length` count only with the catalog's content.
+    pub fn collect(
+        state: &CatalogState,
+        settings: &Settings,
+        request: &Request,
+        (host, path): (&str, &[u8]),
+        redirect_length: usize,
+    ) -> Self {
+        let mut history = Self::default();
+        if state.get_settings_date() == 0 && state.iterate_undated_roots(host).next().is_none() {
             return history;
         }
-        // Without a root, a URL's path is its catalog path.
-        history.catalog_paths.push(path.into());
+        let mut urls = vec![VisitedUrl {
+            host: host.into(),
+            path: path.into(),
+            link_length: path.len(),
+            is_catalog_only: false,
+        }];
         let mut url_index = 0;
-        while let Some((host, path)) = urls.get(url_index).cloned() {
-            history.add_rules(state, settings, (&host, &path), &mut urls);
-            history.catalog_paths.push(path);
+        while let Some(url) = urls.get(url_index).cloned() {
+            for (target, rest, is_exact) in history.add_rules(state, &url) {
+                let is_catalog_only =
+                    url.is_catalog_only || (is_exact && rest.len() + redirect_length > path.len());
+                if urls.len() + history.external_urls.len() >= MAX_URL_COUNT {
+                    if !is_catalog_only {
+                        // The target's own rules may have changed later.
+                        history.is_incomplete = true;
+                        history.changed_at = state.get_settings_date();
+                    }
+                    continue;
+                }
+                match settings.parse_destination(request, &url.host, join_redirect(target, rest)) {
+                    Destination::External(_) if is_catalog_only => {}
+                    Destination::External(url) => history.external_urls.push(url),
+                    Destination::Local((host, path)) => {
+                        if host != url.host
+                            && !is_catalog_only
+                            && let Destination::Local((host, path)) = settings.follow_redirects(
+                                request,
+                                Destination::Local((host.clone(), path.clone())),
+                            )
+                        {
+                            let catalog_path = join_path(settings.get_root(&host), &path);
+                            history.other_host_paths.push(catalog_path.into());
+                        }
+                        let target = VisitedUrl {
+                            host,
+                            path,
+                            link_length: url.link_length.min(rest.len()),
+                            is_catalog_only,
+                        };
+                        if !urls.contains(&target) {
+                            urls.push(target);
+                        }
+                    }
+                }
+            }
+            // Without a root, a URL's path is its catalog path.
+            history.catalog_paths.push(url.path);
             url_index += 1;
         }
         history
     }
 
-    /// Adds the rules that have matched `host` and `path`, and appends new local redirect targets to `urls`.
-    fn add_rules(
+    /// Adds the rules that have matched `url`. Returns the redirects among them, each as its target, the
+    /// rest of the path, and whether it is exact.
+    fn add_rules<'a>(
         &mut self,
-        state: &CatalogState,
-        settings: &Settings,
-        (host, path): (&str, &[u8]),
-        urls: &mut Vec<(String, Vec<u8>)>,
-    ) {
+        state: &'a CatalogState,
+        url: &'a VisitedUrl,
+    ) -> Vec<(&'a str, &'a [u8], bool)> {
+        let (host, path) = (&url.host, &url.path);
         let to_catalog_path = |root: &str| join_path(root, path).into_owned();
         (self.catalog_paths).extend(state.iterate_undated_roots(host).map(to_catalog_path));
+        let mut redirects = Vec::new();
         for (prefix, rest) in iterate_prefixes(path) {
-            let rules = state.iterate_url_rules(prefix).filter(|(rule, _)| {
-                rule.host.as_ref().is_none_or(|name| name == host)
-                    && (!rule.is_exact || rest.is_empty())
-            });
+            let directory_path = path.get(..=prefix.len());
+            let rules = ([Some(prefix), directory_path].into_iter().flatten())
+                .flat_map(|key| state.iterate_url_rules(key))
+                .filter(|(rule, _)| rule.host.as_ref().is_none_or(|name| name == host));
             for (rule, changed_at) in rules {
-                let url_count = urls.len() + self.external_urls.len() + self.catalog_paths.len();
+                let is_match = !rule.is_exact || rest.is_empty();
                 match &rule.action {
-                    UrlAction::Encoding { suffix, .. } if !path.ends_with(suffix) => continue,
-                    UrlAction::Encoding { .. } => self.is_incomplete = true,
-                    UrlAction::Root(_) if url_count >= MAX_URL_COUNT => self.is_incomplete = true,
+                    UrlAction::Redirect(target)
+                        if is_match || (2..=url.link_length).contains(&rest.len()) =>
+                    {
+                        redirects.push((&**target, rest, rule.is_exact))
+                    }
+                    UrlAction::Encoding { suffix, .. } if is_match && path.ends_with(suffix) => {
+                        self.is_incomplete = true
+                    }
+                    UrlAction::Root(_) if self.catalog_paths.len() >= MAX_URL_COUNT => {
+                        self.is_incomplete = true
+                    }
                     UrlAction::Root(root) => self.catalog_paths.push(to_catalog_path(root)),
-                    UrlAction::Redirect(_) if url_count >= MAX_URL_COUNT => {
-                        // The target's own rules may have changed later.
-                        (self.is_incomplete, self.changed_at) = (true, state.get_settings_date());
-                    }
-                    UrlAction::Redirect(target) => {
-                        match settings.parse_destination(host, join_redirect(target, rest)) {
-                            Destination::Local(url) if urls.contains(&url) => {}
-                            Destination::Local(url) => urls.push(url),
-                            Destination::External(url) => self.external_urls.push(url),
-                        }
-                    }
+                    UrlAction::Redirect(_) | UrlAction::Encoding { .. } => continue,
                 }
                 self.changed_at = self.changed_at.max(changed_at);
             }
         }
+        redirects
     }
 
     /// If the settings may have given the URL other content than `source` does now, returns a date
     /// after all of that content's dates. The date is zero for settings from catalog format 2.
     pub fn find_change_date(&self, state: &CatalogState, source: Source) -> Option<u64> {
         let has_other_url = (self.external_urls.iter())
-            .any(|url| !matches!(source, Source::External(current) if current == url));
+            .any(|url| !matches!(source, Source::External(current) if current == url))
+            || (self.other_host_paths.iter())
+                .any(|path| !matches!(source, Source::Catalog(current, _) if current == path));
         let has_other_content = |path: &Vec<u8>| match source {
             Source::Catalog(current, _) if current == path => false,
             // The current path's earlier content may have had a date from the settings. The file's own

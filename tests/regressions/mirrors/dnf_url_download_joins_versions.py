@@ -6,7 +6,7 @@ Expected: the new package, or a non-zero exit code.
 Got: exit code 0 with the old version's start joined to the new version's end (206), or, if the new version is shorter than the
 partial file, with the new version followed by old bytes (416). `dnf download URL` from dnf-plugins-core does the same.
 
-The temporary directory must support extended attributes, in which librepo marks a partial file.
+`--shorter` selects the second case. The temporary directory must support extended attributes, in which librepo marks a partial file.
 """
 
 import signal
@@ -21,7 +21,7 @@ failures = []
 with Cluster() as cluster, Signer(cluster.directory / "gpg") as signer:
     old_package, *new_packages = (
         build_rpm(cluster.directory, signer, "demo", version, create_content(version, size))
-        for version, size in enumerate((4 * MIB, 4 * MIB, 200_000), 1)
+        for version, size in enumerate((4 * MIB, 200_000 if "--shorter" in sys.argv else 4 * MIB), 1)
     )
     proxy = CuttingProxy(cluster.edges[0]["port"])
     for index, new_package in enumerate(new_packages):

@@ -6,29 +6,35 @@ use http::StatusCode;
 use percent_encoding::percent_encode;
 use splitkey_catalog::state::{Listing, Resolution};
 
-use super::{Selection, file::Representation, redirect::create_redirect};
+use super::{
+    Selection,
+    file::{Representation, format_etag},
+};
 use crate::{
     Body, ListingBody, Response,
     accept::get_weight,
     conditions::{RangeVersion, Validators, to_http_date},
     file::get_content_type,
     resume_guard::Hazard,
-    target::{URL_ESCAPES, join_path},
+    target::{URL_ESCAPES, join_path, trim_final_slash},
 };
+
+fn format_listing_etag(root: &str, listing: &Listing) -> String {
+    // `v2` is the version of the markup, which changes with no new date.
+    match root {
+        "" => format!("listing-v2-{}", listing.last_modified),
+        root => format!("listing-v2-{}-{}", listing.last_modified, hex::encode(root)),
+    }
+}
 
 impl Selection<'_> {
     pub(super) fn serve_directory(&self, root: &str, listing: Listing) -> Response {
         if !self.target.path.ends_with(b"/") {
             let url = format!("{}/", percent_encode(&self.target.path, URL_ESCAPES));
-            return create_redirect(StatusCode::MOVED_PERMANENTLY, &url);
+            let find_etag = || Some(self.find_directory_etag(root, &listing));
+            return self.redirect_with_version(StatusCode::MOVED_PERMANENTLY, &url, find_etag);
         }
-        let (names, accept) = (self.rules.get_index_names(), self.request.accept);
-        let index = (names.iter())
-            .filter_map(|name| self.find_index(root, name, listing.last_modified))
-            .min_by_key(|index| {
-                Reverse(get_weight(accept.unwrap_or_default(), &index.content_type))
-            });
-        let mut response = match index {
+        let mut response = match self.select_index(root, &listing) {
             Some(index) => self.serve_representation(index),
             None if self.rules.listings.unwrap_or(self.config.listings) => {
                 self.serve_listing(root, listing)
@@ -37,10 +43,28 @@ impl Selection<'_> {
                 Response::with_message(StatusCode::FORBIDDEN, "Directory listings are disabled.")
             }
         };
-        if names.len() > 1 {
+        if self.rules.get_index_names().len() > 1 {
             response.add_field("Vary", &[b"Accept"]);
         }
         response
+    }
+
+    /// Returns the entity tag of the directory's index or listing, without quotes.
+    pub(super) fn find_directory_etag(&self, root: &str, listing: &Listing) -> Vec<u8> {
+        let path = [trim_final_slash(&self.target.path), b"/"].concat();
+        match self.select_url(self.host, path).select_index(root, listing) {
+            Some(index) => {
+                format_etag(&index.file.blob, index.content_encoding, &mut [0; 64]).into()
+            }
+            None => format_listing_etag(root, listing).into(),
+        }
+    }
+
+    fn select_index(&self, root: &str, listing: &Listing) -> Option<Representation<'_>> {
+        let accept = self.request.accept.unwrap_or_default();
+        (self.rules.get_index_names().iter())
+            .filter_map(|name| self.find_index(root, name, listing.last_modified))
+            .min_by_key(|index| Reverse(get_weight(accept, &index.content_type)))
     }
 
     /// The URL may have served a listing or another index with a later date than the file's, so the
@@ -56,7 +80,7 @@ impl Selection<'_> {
             return None;
         };
         (file.last_modified, file.changed_at) = (directory_date, directory_date);
-        let rules = self.settings.find_rules(&self.request.host, &path);
+        let rules = self.settings.find_rules(self.host, &path);
         let rules = if self.rules.has_exact_content_fields {
             &self.rules
         } else {
@@ -68,17 +92,14 @@ impl Selection<'_> {
                 .map_or_else(|| get_content_type(&path, self.config), Cow::from),
             content_encoding: rules.content_encoding,
             history_path: None,
+            has_guarded_alias: false,
             // All variants share the date.
             is_date_unique: false,
         })
     }
 
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
-        // `v2` is the version of the markup, which changes with no new date.
-        let etag = match root {
-            "" => format!("listing-v2-{}", listing.last_modified),
-            root => format!("listing-v2-{}-{}", listing.last_modified, hex::encode(root)),
-        };
+        let etag = format_listing_etag(root, &listing);
         let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),

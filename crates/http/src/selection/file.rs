@@ -13,7 +13,7 @@ use crate::{
     conditions::{RangeVersion, Validators, to_http_date},
     file::{create_blob_response, create_range_response, get_content_type},
     resume_guard::{Hazard, find_hazard, is_aria2},
-    url_history::Source,
+    url_history::{Source, UrlHistory},
 };
 
 /// A file as one URL serves it.
@@ -24,7 +24,16 @@ pub(super) struct Representation<'a> {
     pub content_encoding: Option<&'a str>,
     /// The catalog path whose history is all of the URL's. Without one, the URL counts as changed.
     pub history_path: Option<&'a [u8]>,
+    /// Whether a URL that redirects to this one has had other content, and has the resume guard.
+    pub has_guarded_alias: bool,
     pub is_date_unique: bool,
+}
+
+/// What a file's URL inherits from those of its aliases that have had other content.
+#[derive(Default)]
+struct AliasHistory {
+    change_date: Option<u64>,
+    is_guarded: bool,
 }
 
 /// Returns the entity tag without quotes. A client stores other bytes if it decodes the content.
@@ -43,7 +52,8 @@ pub(super) fn format_etag<'a>(
 impl Selection<'_> {
     pub(super) fn serve_file(&self, catalog_path: &[u8], mut file: ResolvedFile) -> Response {
         let change_date = self.find_change_date(Source::Catalog(catalog_path, Some(&file.blob)));
-        if let Some(date @ 1..) = change_date {
+        let aliases = self.collect_alias_history(catalog_path, &file);
+        if let Some(date @ 1..) = change_date.max(aliases.change_date) {
             // A source's modification time can precede `date`, even in a later publish.
             file.changed_at = file.changed_at.max(date);
             file.last_modified = file.changed_at;
@@ -54,8 +64,45 @@ impl Selection<'_> {
                 .map_or_else(|| get_content_type(catalog_path, self.config), Cow::from),
             content_encoding: self.rules.content_encoding,
             history_path: change_date.is_none().then_some(catalog_path),
+            has_guarded_alias: aliases.is_guarded,
             is_date_unique: change_date != Some(0),
         })
+    }
+
+    fn collect_alias_history(&self, catalog_path: &[u8], file: &ResolvedFile) -> AliasHistory {
+        let Some(aliases) = self.redirects.find_aliases(self.host, &self.target.path) else {
+            return AliasHistory {
+                change_date: Some(self.state.get_settings_date()),
+                is_guarded: true,
+            };
+        };
+        let source = Source::Catalog(catalog_path, Some(&file.blob));
+        let mut inherited = AliasHistory::default();
+        for alias in aliases {
+            // A former alias matters only because it may have given earlier content its date.
+            if !alias.is_active && !self.state.has_held_other_content(catalog_path) {
+                continue;
+            }
+            let url = (alias.host, &alias.path[..]);
+            let history = UrlHistory::collect(
+                self.state,
+                self.settings,
+                self.request,
+                url,
+                alias.redirect_length,
+            );
+            let Some(alias_date) = history.find_change_date(self.state, source) else {
+                continue;
+            };
+            let mut date = file.changed_at;
+            if alias.is_active {
+                date = date.max(alias_date);
+                let rules = self.settings.find_rules(alias.host, &alias.path);
+                inherited.is_guarded |= self.is_guarded(&rules, date);
+            }
+            inherited.change_date = inherited.change_date.max(Some(date));
+        }
+        inherited
     }
 
     pub(super) fn serve_representation(&self, representation: Representation) -> Response {
@@ -70,29 +117,28 @@ impl Selection<'_> {
             last_modified: to_http_date(file.last_modified),
             is_date_unique: representation.is_date_unique,
         };
+        let wants_digest = request.want_digest.is_some() || is_aria2(request);
         let mut response = self.respond_conditionally(&validators, |range_version| {
-            self.select_content(&representation, range_version)
+            let mut response = self.select_content(&representation, range_version);
+            response.needs_digest =
+                wants_digest && file.sha256.is_none() && response.status.is_success();
+            response
         });
         let is_immutable = file.immutable && representation.history_path.is_some();
         if is_immutable && !response.status.is_client_error() {
             response.cache_control = "public, max-age=31536000, immutable".into();
         }
-        if !response.status.is_success() {
-            return response;
-        }
-        if let Some(encoding) = representation.content_encoding {
+        let is_success = response.status.is_success();
+        if is_success && let Some(encoding) = representation.content_encoding {
             response.add_field("Content-Encoding", &[encoding.as_bytes()]);
         }
-        // aria2 needs the field before the path changes too: it ignores one that first appears later
-        // in its run.
-        if request.want_digest.is_some() || is_aria2(request) {
-            match file.sha256 {
-                Some(hash) => response.add_field(
-                    "Digest",
-                    &[b"SHA-256=", BASE64_STANDARD.encode(hash).as_bytes()],
-                ),
-                None => response.needs_digest = true,
-            }
+        // Any client may be aria2, or a cache in front of it. aria2 needs the field before the path
+        // changes too: it ignores one that first appears later in its run.
+        if (is_success || (wants_digest && response.status == StatusCode::NOT_MODIFIED))
+            && let Some(hash) = file.sha256
+        {
+            let value = BASE64_STANDARD.encode(hash);
+            response.add_field("Digest", &[b"SHA-256=", value.as_bytes()]);
         }
         response
     }
@@ -107,12 +153,14 @@ impl Selection<'_> {
         };
         let hazard =
             find_hazard(self.request, &ranges, Some(blob.size), self.config).filter(|_| {
-                version == RangeVersion::Unknown && self.is_guarded(representation.file.changed_at)
+                version == RangeVersion::Unknown
+                    && self.is_guarded(&self.rules, representation.file.changed_at)
             });
         let is_unchanged = |path| !self.state.has_held_other_content(path);
         match hazard {
             Some(Hazard::EarlierVersion)
-                if representation.history_path.is_some_and(is_unchanged) =>
+                if !representation.has_guarded_alias
+                    && representation.history_path.is_some_and(is_unchanged) =>
             {
                 create_range_response(blob, &ranges, content_type)
             }

@@ -13,6 +13,8 @@ use super::{
     Body, HttpConfig, Request, Response, Settings,
     conditions::{RangeVersion, Validators},
     range::parse_ranges,
+    redirect_index::RedirectIndex,
+    resume_guard::is_shared_cache_revalidation,
     settings::Rules,
     target::{Target, join_path},
     url_history::{Source, UrlHistory},
@@ -23,7 +25,10 @@ pub(super) struct Selection<'a> {
     pub config: &'a HttpConfig,
     pub settings: &'a Settings,
     pub unix_time: u64,
+    pub redirects: &'a RedirectIndex,
     pub request: &'a Request<'a>,
+    /// That of `request`, or of a redirect's destination.
+    pub host: &'a str,
     pub state: &'a CatalogState,
     pub target: Target<'a>,
     pub rules: Rules<'a>,
@@ -34,7 +39,7 @@ impl Selection<'_> {
         if let Some((status, url)) = &self.rules.redirect {
             return self.serve_redirect(*status, url);
         }
-        let root = self.settings.get_root(&self.request.host);
+        let root = self.settings.get_root(self.host);
         let catalog_path = join_path(root, &self.target.path);
         match self.state.resolve(&catalog_path) {
             Resolution::File(file) => self.serve_file(&catalog_path, file),
@@ -45,25 +50,33 @@ impl Selection<'_> {
         }
     }
 
-    /// Like [`UrlHistory::find_change_date`], for this URL and the URLs that redirected to it.
-    fn find_change_date(&self, source: Source) -> Option<u64> {
-        let history = UrlHistory::collect(
-            self.state,
-            self.settings,
-            &self.request.host,
-            &self.target.path,
-        );
-        let redirect_date =
-            (self.target.get_change_date()).filter(|date| *date <= self.state.get_latest_date());
-        history
-            .find_change_date(self.state, source)
-            .max(redirect_date)
+    /// Returns the selection that the same request would have at another URL.
+    fn select_url<'a>(&'a self, host: &'a str, path: Vec<u8>) -> Selection<'a> {
+        Selection {
+            host,
+            rules: self.settings.find_rules(host, &path),
+            target: Target::from_path(path),
+            ..*self
+        }
     }
 
-    /// Whether the resume guard applies to a URL that last changed at the Unix time `changed_at`.
-    fn is_guarded(&self, changed_at: u64) -> bool {
+    /// Like [`UrlHistory::find_change_date`], for this URL.
+    fn find_change_date(&self, source: Source) -> Option<u64> {
+        let path = &self.target.path;
+        UrlHistory::collect(
+            self.state,
+            self.settings,
+            self.request,
+            (self.host, path),
+            path.len(),
+        )
+        .find_change_date(self.state, source)
+    }
+
+    /// Whether the resume guard applies to a URL with `rules` that last changed at the Unix time `changed_at`.
+    fn is_guarded(&self, rules: &Rules, changed_at: u64) -> bool {
         let age = self.unix_time.saturating_sub(changed_at);
-        (self.rules.resume_guard).is_none_or(|duration| age < duration.as_secs())
+        (rules.resume_guard).is_none_or(|duration| age < duration.as_secs())
     }
 
     fn get_ranges(&self, range_version: RangeVersion, size: u64) -> Option<Vec<Range<u64>>> {
@@ -77,12 +90,22 @@ impl Selection<'_> {
         validators: &Validators,
         create_response: impl FnOnce(RangeVersion) -> Response,
     ) -> Response {
-        let mut response =
-            match validators.evaluate(self.request, self.target.get_version().as_deref()) {
-                Ok(range_version) => create_response(range_version),
-                Err(status @ StatusCode::NOT_MODIFIED) => Response::new(status, Body::None),
-                Err(_) => create_version_mismatch(),
-            };
+        let version = self.target.get_version();
+        let Some(range_version) = validators.evaluate(self.request, version.as_deref()) else {
+            return create_version_mismatch();
+        };
+        let mut response = if validators.is_not_modified(self.request) {
+            // After a 304, a cache serves the range from its own copy, so the resume guard comes
+            // first. Only a response with a blob can wait for its `Digest`.
+            is_shared_cache_revalidation(self.request)
+                .then(|| create_response(range_version))
+                .filter(|response| {
+                    response.status == StatusCode::PRECONDITION_FAILED || response.needs_digest
+                })
+                .unwrap_or_else(|| Response::new(StatusCode::NOT_MODIFIED, Body::None))
+        } else {
+            create_response(range_version)
+        };
         if !response.status.is_client_error() {
             response.add_field("ETag", &[b"\"", validators.etag, b"\""]);
             response.add_formatted_field("Last-Modified", validators.last_modified);

@@ -1,62 +1,89 @@
 //! Configured redirects.
 //!
 //! A client repeats its `Range` and its conditions at the target, although they refer to whatever the
-//! first URL led to before. The target does not know that URL, so the redirect applies the resume
-//! guard, and passes on the date of its own change.
+//! first URL led to before. A target on this site inherits that URL's history. Another server cannot,
+//! so the redirect refuses what that server could answer wrongly.
 
 use http::StatusCode;
 use splitkey_catalog::state::Resolution;
 
 use super::{Selection, create_version_mismatch, file::format_etag};
 use crate::{
-    Request, Response,
-    conditions::{RangeVersion, has_range_validator},
+    Response,
+    conditions::{RangeVersion, has_copy_before, has_range_validator},
     resume_guard::{Hazard, find_hazard},
     settings::Destination,
-    target::{CHANGE_DATE_PARAMETER, VERSION_PARAMETER, join_path},
+    target::{VERSION_PARAMETER, join_path},
     url_history::Source,
 };
 
 impl Selection<'_> {
     pub(super) fn serve_redirect(&self, status: StatusCode, url: &str) -> Response {
-        let mut location = url.to_owned();
-        let destination = self
-            .settings
-            .follow_redirects(&self.request.host, url.into());
-        let (change_date, size) = match &destination {
-            Destination::External(url) => (self.find_change_date(Source::External(url)), None),
-            Destination::Local((host, path)) => {
-                let catalog_path = join_path(self.settings.get_root(host), path);
-                let blob = match self.state.resolve(&catalog_path) {
-                    Resolution::File(file) => Some(file.blob),
-                    // A directory's URL is always guarded, and its date follows the settings.
-                    Resolution::Directory(_) => return create_redirect(status, url),
-                    Resolution::NotFound => None,
-                };
-                if let Some((blob, version)) = blob.zip(self.target.get_version()) {
-                    let encoding = self.settings.find_rules(host, path).content_encoding;
-                    let etag = format_etag(&blob, encoding, &mut [0; 64])
-                        .escape_ascii()
-                        .to_string();
-                    if String::from_utf8_lossy(&version).trim_matches('"') != etag {
-                        return create_version_mismatch();
-                    }
-                    add_parameter(&mut location, VERSION_PARAMETER, &etag);
-                }
-                let source = Source::Catalog(&catalog_path, blob.as_ref());
-                (self.find_change_date(source), blob.map(|blob| blob.size))
+        let destination = (self.settings).parse_destination(self.request, self.host, url.into());
+        let (host, path) = match self.settings.follow_redirects(self.request, destination) {
+            Destination::Local(destination) => destination,
+            Destination::External(destination) => {
+                return (self.refuse_external_redirect(&destination))
+                    .unwrap_or_else(|| create_redirect(status, url));
             }
         };
-        if let Some(date) = change_date {
-            if let Some(hazard) = self.find_redirect_hazard(date, size) {
-                return hazard.create_response();
+        let (root, destination) = (self.settings.get_root(&host), self.select_url(&host, path));
+        let catalog_path = join_path(root, &destination.target.path);
+        let blob = match self.state.resolve(&catalog_path) {
+            Resolution::File(file) => Some(file.blob),
+            // A directory's URL is always guarded, and its date follows the settings.
+            Resolution::Directory(listing) => {
+                let find_etag = || Some(destination.find_directory_etag(root, &listing));
+                return self.redirect_with_version(status, url, find_etag);
             }
-            // Another server's query may be signed.
-            if compares_dates(self.request) && (size.is_some() || !url.contains('?')) {
-                add_parameter(&mut location, CHANGE_DATE_PARAMETER, &date.to_string());
+            Resolution::NotFound => None,
+        };
+        // The destination's `resume_guard` may be shorter than this URL's.
+        if let Some(date) = self.find_change_date(Source::Catalog(&catalog_path, blob.as_ref()))
+            && let Some(hazard) = self.find_redirect_hazard(date, blob.map(|blob| blob.size))
+        {
+            return hazard.create_response();
+        }
+        let encoding = destination.rules.content_encoding;
+        let find_etag = || Some(format_etag(&blob?, encoding, &mut [0; 64]).into());
+        self.redirect_with_version(status, url, find_etag)
+    }
+
+    /// Checks the `version` parameter against the destination's entity tag, and passes it on.
+    pub(super) fn redirect_with_version(
+        &self,
+        status: StatusCode,
+        url: &str,
+        find_etag: impl FnOnce() -> Option<Vec<u8>>,
+    ) -> Response {
+        let mut location = url.to_owned();
+        if let Some(version) = self.target.get_version()
+            && let Some(etag) = find_etag()
+        {
+            let etag = String::from_utf8_lossy(&etag);
+            if String::from_utf8_lossy(&version).trim_matches('"') != etag {
+                return create_version_mismatch();
             }
+            add_parameter(&mut location, VERSION_PARAMETER, &etag);
         }
         create_redirect(status, &location)
+    }
+
+    fn refuse_external_redirect(&self, destination: &str) -> Option<Response> {
+        let date = self.find_change_date(Source::External(destination))?;
+        if let Some(hazard) = self.find_redirect_hazard(date, None) {
+            return Some(hazard.create_response());
+        }
+        // apt keeps its index in place of an older one whatever the status, so a refusal gains nothing.
+        let is_apt = self.request.has_user_agent("Debian APT-");
+        if !self.is_guarded(&self.rules, date) {
+            None
+        } else if self.target.get_version().is_some() {
+            Some(create_version_mismatch())
+        } else {
+            (has_copy_before(self.request, date) && !is_apt)
+                .then(|| Hazard::EarlierDate.create_response())
+        }
     }
 
     /// `size` is that of the file of this site at which the redirects end, if they do.
@@ -68,21 +95,8 @@ impl Selection<'_> {
             None => has_range_validator(self.request, change_date),
         };
         find_hazard(self.request, &ranges, size, self.config)
-            .filter(|_| !has_validator && self.is_guarded(change_date))
+            .filter(|_| !has_validator && self.is_guarded(&self.rules, change_date))
     }
-}
-
-/// Whether the client will compare the target's date with that of its own copy. Other clients get the
-/// plain target, because some name their file after it.
-fn compares_dates(request: &Request) -> bool {
-    request.if_modified_since.is_some()
-        || request.if_unmodified_since.is_some()
-        || request
-            .if_range
-            .is_some_and(|value| !value.ends_with(b"\""))
-        || request.has_user_agent("rclone/")
-        || request.has_user_agent("lftp/")
-        || (request.method == "HEAD" && request.has_user_agent("Wget/"))
 }
 
 fn add_parameter(url: &mut String, name: &str, value: &str) {
@@ -92,7 +106,7 @@ fn add_parameter(url: &mut String, name: &str, value: &str) {
 }
 
 /// `url` never has the request's query, because an edge can read responses.
-pub(super) fn create_redirect(status: StatusCode, url: &str) -> Response {
+fn create_redirect(status: StatusCode, url: &str) -> Response {
     let mut response = Response::with_message(status, "See the Location field.");
     response.add_field("Location", &[url.as_bytes()]);
     response

@@ -17,7 +17,10 @@ use splitkey_catalog::state::{
 
 use self::location::Location;
 pub(super) use self::location::{Rules, join_redirect};
-use super::target::{Target, iterate_prefixes, parse_host, remove_dot_segments, split_authority};
+use super::{
+    Request,
+    target::{Target, iterate_prefixes, parse_host, remove_dot_segments, split_authority},
+};
 
 /// Every worker compiles the patterns when the settings change.
 const MAX_PATTERN_COUNT: usize = 1000;
@@ -179,15 +182,22 @@ impl Settings {
         rules
     }
 
-    /// Classifies the `url` of a redirect on `host`. A URL with a host name is local if that is `host`
-    /// or has a root.
-    pub(super) fn parse_destination(&self, host: &str, url: String) -> Destination {
+    /// Classifies the `url` of a redirect on `host`. A URL with a host name is local if that is `host`,
+    /// has a root, or is the authority at which `request` has reached this site.
+    pub(super) fn parse_destination(
+        &self,
+        request: &Request,
+        host: &str,
+        url: String,
+    ) -> Destination {
         let target = url.split('#').next().unwrap_or_default();
         let local_host = match split_authority(target) {
             None => Some(host.into()),
             Some((authority, _)) => parse_host(authority.as_bytes()).filter(|name| {
                 target.starts_with("https://")
-                    && (authority == host || self.roots.contains_key(&**name))
+                    && (authority == host
+                        || authority.as_bytes().eq_ignore_ascii_case(request.authority)
+                        || self.roots.contains_key(&**name))
             }),
         };
         match local_host.zip(Target::parse(target).ok()) {
@@ -196,9 +206,12 @@ impl Settings {
         }
     }
 
-    /// Returns where a client ends after a redirect to `url` on `host`.
-    pub(super) fn follow_redirects(&self, host: &str, url: String) -> Destination {
-        let mut destination = self.parse_destination(host, url);
+    /// Returns where a client ends after a redirect to `destination`.
+    pub(super) fn follow_redirects(
+        &self,
+        request: &Request,
+        mut destination: Destination,
+    ) -> Destination {
         for _ in 0..MAX_REDIRECT_COUNT {
             let Destination::Local((host, path)) = &destination else {
                 break;
@@ -206,7 +219,7 @@ impl Settings {
             let Some((_, url)) = self.find_rules(host, path).redirect else {
                 break;
             };
-            destination = self.parse_destination(host, url);
+            destination = self.parse_destination(request, host, url);
         }
         destination
     }

@@ -1,3 +1,4 @@
+mod redirect_targets;
 mod settings;
 mod url_history;
 
@@ -235,7 +236,18 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("Range: bytes=5-|If-None-Match: \"x\"", 412),
         ("Range: bytes=5-|If-Unmodified-Since: not a date", 412),
         ("Range: bytes=5-|User-Agent: Wget/1.21 (not pacman)", 412),
-        ("Range: bytes=5-|User-Agent: pacman/7.1.0", 206),
+        ("Range: bytes=5-|User-Agent: pacman/7.1.0", 412),
+        ("Range: bytes=20-|User-Agent: libdnf", 412),
+        ("Range: bytes=5-9|User-Agent: libdnf", 206),
+        ("Range: bytes=0-|User-Agent: Axel/2.17.11", 412),
+        ("Range: bytes=5-|If-None-Match: ETAG", 412),
+        ("Range: bytes=5-|If-Modified-Since: DATE|Via: 1.1 a", 412),
+        ("Range: bytes=5-|If-Modified-Since: DATE", 304),
+        ("Range: bytes=5-|If-None-Match: ETAG|If-Range: ETAG", 304),
+        (
+            "Range: bytes=5-|If-None-Match: ETAG|Sec-Fetch-Mode: cors",
+            304,
+        ),
         ("Range: bytes=5-|If-Match: ETAG", 206),
         ("Range: bytes=5-|If-Unmodified-Since: DATE", 206),
         ("Range: bytes=5-|If-Range: ETAG", 206),
@@ -387,6 +399,23 @@ fn ranges_select_bytes() {
         512
     );
     assert_eq!(parse_ranges(&repeat_range(513), 1 << 40), None);
+}
+
+#[test]
+fn range_of_a_whole_empty_file_is_ignored() {
+    let mut state = create_state();
+    publish(&mut state, &["empty", "replaced"], b"");
+    for (range, expected_statuses) in [
+        ("0-", [200; 2]),
+        ("0-99", [200; 2]),
+        ("-5", [200; 2]),
+        ("5-", [416, 412]),
+    ] {
+        let field = format!("Range: bytes={range}");
+        let statuses =
+            ["/empty", "/replaced"].map(|url| send(&state, "GET", url, &[&field]).status);
+        assert_eq!(statuses, expected_statuses, "{range}");
+    }
 }
 
 #[test]

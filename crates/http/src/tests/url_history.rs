@@ -18,6 +18,11 @@ fn follow_redirects(state: &CatalogState, target: &str, fields: &[&str]) -> Repl
     reply
 }
 
+fn find_final_url(state: &CatalogState, target: &str) -> String {
+    let reply = send(state, "GET", target, &[]);
+    (reply.get_field("Location")).map_or(target.into(), |location| find_final_url(state, location))
+}
+
 #[test]
 fn no_sequence_of_settings_and_publishes_validates_other_content() {
     const DIRECTORIES: [&str; 4] = ["", "/a", "/b", "/a/b"];
@@ -70,6 +75,7 @@ fn no_sequence_of_settings_and_publishes_validates_other_content() {
                         .map(|reply| (&reply.body, reply.get_field("Content-Encoding")));
                     if old != new {
                         check_copy_is_invalid(&state, target, copy, seed);
+                        check_copy_is_invalid(&state, &find_final_url(&state, target), copy, seed);
                         change_count += 1;
                     }
                 }

@@ -89,6 +89,14 @@ impl CatalogState {
         (rules.into_iter().flatten()).map(|(rule, status)| (rule, status.changed_at))
     }
 
+    /// Iterates over all current and former rules, each with its path and whether it is in force.
+    pub fn iterate_all_url_rules(&self) -> impl Iterator<Item = (&[u8], &UrlRule, bool)> {
+        let rules_by_path = &self.extensions_v3.settings_history.rules_by_path;
+        rules_by_path.iter().flat_map(|(path, rules)| {
+            (rules.iter()).map(|(rule, status)| (&path[..], rule, status.is_active))
+        })
+    }
+
     /// Applies a log entry of catalog format 2.
     pub(super) fn set_site_settings(
         &mut self,

@@ -1,0 +1,140 @@
+//! Finds the URLs that redirect, or have redirected, to a given URL.
+//!
+//! A client applies its copy of such a URL to the target, often without showing its `Range` or its
+//! date to the redirect. See journal/bug-w5-moved-redirect.md.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use splitkey_catalog::state::{CatalogState, UrlAction};
+
+use super::target::{Target, iterate_prefixes, parse_host, split_authority, trim_final_slash};
+
+/// Aliases that are examined for one request before its URL counts as changed.
+const MAX_ALIAS_COUNT: usize = 1024;
+
+/// Every current and former redirect.
+#[derive(Default)]
+pub(super) struct RedirectIndex {
+    /// By the target's decoded path, without a final slash.
+    redirects_by_target: HashMap<Vec<u8>, Vec<Redirect>>,
+    /// The host names of all rules, and an empty one that represents every other name.
+    hosts: BTreeSet<String>,
+}
+
+struct Redirect {
+    host: Option<String>,
+    path: Vec<u8>,
+    /// `None` if the target is a path.
+    target_host: Option<String>,
+    is_active: bool,
+    /// Whether clients reach the URLs below the target through it, if only by a listing's links.
+    covers_subtree: bool,
+}
+
+/// A URL whose copy a client may hold when it requests another URL.
+pub(super) struct Alias<'a> {
+    pub host: &'a str,
+    pub path: Vec<u8>,
+    /// The length of the prefix of `path` that the redirect matches, without a final slash.
+    pub redirect_length: usize,
+    /// Whether all redirects from it to the requested URL are in force.
+    pub is_active: bool,
+    /// The targets of those redirects. Without this, `/pub` to `/` would give `/pub/pub/...`.
+    targets: Vec<(&'a str, &'a [u8])>,
+}
+
+impl RedirectIndex {
+    pub fn new(state: &CatalogState) -> Self {
+        let mut index = Self::default();
+        index.hosts.insert(String::new());
+        for (path, rule, is_active) in state.iterate_all_url_rules() {
+            index.hosts.extend(rule.host.clone());
+            let UrlAction::Redirect(url) = &rule.action else {
+                continue;
+            };
+            let url = url.split('#').next().unwrap_or_default();
+            let Ok(target) = Target::parse(url) else {
+                continue;
+            };
+            let redirect = Redirect {
+                host: rule.host.clone(),
+                path: path.into(),
+                target_host: split_authority(url).map(|(authority, _)| {
+                    parse_host(authority.as_bytes()).unwrap_or_default().into()
+                }),
+                is_active,
+                // Thousands of removed pages may redirect to the home page.
+                covers_subtree: !rule.is_exact
+                    || target.path != b"/"
+                    || state.iterate_url_rules(path).nth(1).is_some(),
+            };
+            let key = trim_final_slash(&target.path).into();
+            (index.redirects_by_target.entry(key).or_default()).push(redirect);
+        }
+        index
+    }
+
+    /// Returns `None` if there are more than [`MAX_ALIAS_COUNT`] aliases.
+    pub fn find_aliases<'a>(&'a self, host: &'a str, path: &[u8]) -> Option<Vec<Alias<'a>>> {
+        if self.redirects_by_target.is_empty() {
+            return Some(Vec::new());
+        }
+        let url = Alias {
+            host,
+            path: path.into(),
+            redirect_length: path.len(),
+            is_active: true,
+            targets: Vec::new(),
+        };
+        let (mut aliases, mut visited) = (Vec::new(), HashSet::new());
+        let mut pending = self.find_direct_aliases(&url)?;
+        while let Some(alias) = pending.pop() {
+            let key = (alias.host, alias.path.clone());
+            if visited.insert((key, alias.redirect_length, alias.is_active)) {
+                pending.extend(self.find_direct_aliases(&alias)?);
+                aliases.push(alias);
+            }
+            if aliases.len() > MAX_ALIAS_COUNT {
+                return None;
+            }
+        }
+        Some(aliases)
+    }
+
+    fn find_direct_aliases<'a>(&'a self, url: &Alias<'a>) -> Option<Vec<Alias<'a>>> {
+        let mut aliases = Vec::new();
+        for (prefix, rest) in iterate_prefixes(&url.path) {
+            let Some((target, redirects)) = self.redirects_by_target.get_key_value(prefix) else {
+                continue;
+            };
+            let target = (url.host, &target[..]);
+            if url.targets.contains(&target) {
+                continue;
+            }
+            for redirect in redirects {
+                let hosts = match (redirect.target_host.as_deref(), redirect.host.as_deref()) {
+                    _ if !redirect.covers_subtree && !rest.is_empty() => continue,
+                    (Some(name), _) | (None, Some(name)) if name != url.host => continue,
+                    (None, _) => vec![url.host],
+                    (Some(_), Some(name)) => vec![name],
+                    (Some(_), None) => self.hosts.iter().map(String::as_str).collect(),
+                };
+                let directory = trim_final_slash(&redirect.path);
+                aliases.extend(hosts.into_iter().map(|host| Alias {
+                    host,
+                    path: match rest {
+                        [] => redirect.path.clone(),
+                        _ => [directory, rest].concat(),
+                    },
+                    redirect_length: directory.len(),
+                    is_active: url.is_active && redirect.is_active,
+                    targets: [&url.targets[..], &[target]].concat(),
+                }));
+                if aliases.len() > MAX_ALIAS_COUNT {
+                    return None;
+                }
+            }
+        }
+        Some(aliases)
+    }
+}

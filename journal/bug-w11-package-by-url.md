@@ -1,0 +1,16 @@
+# W11: dnf and pacman joined two versions of a package named by URL
+
+- **Found by** the mirrors and clients testers (models). `dnf download URL` and `pacman -U URL` resumed across a publish and exited 0.
+- **Cause.** Both were exempt from the resume guard, but have a checksum only for a repository's packages.
+- **Fix.** Their `bytes=N-` is guarded. Ranges with a last position, as zchunk's, stay exempt.
+- **Cost.** At a guarded URL, dnf downloads the whole file again, and pacman fails until its partial file is deleted.
+
+## Open: a new version that is shorter than the partial file
+
+librepo 1.14.5 restarts at offset 0 but keeps the partial file's length, so old bytes follow the new package. A test server answered its
+resumption with 200, 403, 404, 412, 416, 503, a redirect loop and a closed connection. Each time dnf repeated the request without `Range`, and exited 0 with
+that file. That request is the one of a fresh download, so the origin cannot refuse it.
+
+## Tests
+
+`tests/regressions/cases/w11.txt`. The dnf script had both cases in one run; `--shorter` now selects the open one, with the same checks.
