@@ -53,6 +53,11 @@ impl RecordReader {
         }
     }
 
+    /// Returns what the reader holds for an incomplete record.
+    pub fn estimate_memory(&self) -> usize {
+        self.unread_input.capacity()
+    }
+
     /// Consumes client bytes and appends the contents of the complete records to `plaintext`.
     pub fn read(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
         self.status = (self.status).and_then(|()| self.read_records(ciphertext, plaintext));

@@ -26,6 +26,17 @@ const RECEIVED_BAD_RECORD_MAC: i32 = 1020;
 /// The library's reason code for a record that failed verification.
 const DECRYPTION_FAILED_OR_BAD_RECORD_MAC: i32 = 281;
 const CHANGE_CIPHER_SPEC: u8 = 20;
+const HANDSHAKE: u8 = 22;
+
+/// The library answers a KeyUpdate outside every window. A session may cause this many bytes of such
+/// replies, and one more for each `PLAINTEXT_PER_REPLY_BYTE` bytes of its responses.
+const INITIAL_REPLY_ALLOWANCE: usize = 4096;
+const PLAINTEXT_PER_REPLY_BYTE: usize = 8;
+const MAX_REPLY_ALLOWANCE: usize = 64 << 10;
+
+/// The buffers that OpenSSL holds during a handshake or a KeyUpdate, and for an incomplete record.
+const OPENSSL_HANDSHAKE_MEMORY: usize = 32 << 10;
+const OPENSSL_RECORD_MEMORY: usize = 17 << 10;
 
 /// The library's transport. Both buffers are unallocated between calls.
 #[derive(Default)]
@@ -33,6 +44,7 @@ pub(super) struct Buffers {
     pub input: VecDeque<u8>,
     pub output: Vec<u8>,
     counter: RecordCounter,
+    is_established: bool,
 }
 
 /// Counts the records that the library has read since ChangeCipherSpec, because it does not expose
@@ -43,6 +55,7 @@ struct RecordCounter {
     header_length: usize,
     unread_fragment_length: usize,
     record_count: u64,
+    has_handshake_record: bool,
 }
 
 impl RecordCounter {
@@ -57,6 +70,7 @@ impl RecordCounter {
             self.header_length = (self.header_length + 1) % self.header.len();
             if let (0, [content_type, _, _, high, low]) = (self.header_length, self.header) {
                 self.unread_fragment_length = u16::from_be_bytes([high, low]).into();
+                self.has_handshake_record |= content_type == HANDSHAKE;
                 self.record_count = match content_type {
                     CHANGE_CIPHER_SPEC => 0,
                     _ => self.record_count + 1,
@@ -83,6 +97,10 @@ impl Read for Buffers {
         }
         let length = self.input.read(buffer)?;
         self.counter.count_records(&buffer[..length]);
+        // The library would buffer a whole ClientHello, answer it with a warning and continue.
+        if self.is_established && self.counter.has_handshake_record {
+            return Err(io::Error::other("renegotiation is not supported"));
+        }
         if self.input.is_empty() {
             self.input = VecDeque::new();
         }
@@ -145,6 +163,16 @@ pub enum Established {
 impl Handshake {
     pub fn new(certificates: &SiteCertificates) -> Self {
         Self(HandshakeState::New(certificates.clone()))
+    }
+
+    /// Returns what an incomplete handshake holds beyond an idle session, after `input_length` bytes.
+    pub fn estimate_memory(&self, input_length: usize) -> usize {
+        // The libraries keep a message, its parsed fields and the transcript.
+        3 * input_length
+            + match self.0 {
+                HandshakeState::OpenSsl(_) => OPENSSL_HANDSHAKE_MEMORY,
+                HandshakeState::New(_) | HandshakeState::Rustls(_) => 0,
+            }
     }
 
     /// Consumes client bytes and returns the bytes to send, which end with an alert on failure.
@@ -210,7 +238,7 @@ fn finish_openssl_handshake(mut stream: SslStream<Buffers>) -> Established {
             Some(name) if name == MANIFEST_ALPN.as_bytes() => Mode::Digest,
             _ => Mode::Passthrough,
         };
-        return Established::Ordinary(OrdinarySession(stream), mode);
+        return Established::Ordinary(OrdinarySession::new(stream), mode);
     };
     let mut secrets = SplitSecrets {
         algorithm,
@@ -225,19 +253,45 @@ fn finish_openssl_handshake(mut stream: SslStream<Buffers>) -> Established {
 }
 
 /// A session in which the library reads and writes all records. It never yields a key.
-pub struct OrdinarySession(SslStream<Buffers>);
+pub struct OrdinarySession {
+    stream: SslStream<Buffers>,
+    reply_allowance: usize,
+    has_failed: bool,
+}
 
 impl OrdinarySession {
+    fn new(mut stream: SslStream<Buffers>) -> Self {
+        let buffers = stream.get_mut();
+        (buffers.is_established, buffers.counter.has_handshake_record) = (true, false);
+        Self {
+            stream,
+            reply_allowance: INITIAL_REPLY_ALLOWANCE,
+            has_failed: false,
+        }
+    }
+
+    /// Returns what the library holds for an incomplete record or KeyUpdate.
+    pub fn estimate_memory(&self) -> usize {
+        let counter = &self.stream.get_ref().counter;
+        let is_inside_record = counter.header_length + counter.unread_fragment_length > 0;
+        usize::from(is_inside_record) * OPENSSL_RECORD_MEMORY
+            + usize::from(!self.stream.ssl().is_init_finished()) * OPENSSL_HANDSHAKE_MEMORY
+    }
+
     /// Like [`RecordReader::read`]. Alerts and key updates in reply are kept for `take_output`.
     pub fn read(&mut self, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> Result<(), ReadError> {
-        self.0.get_mut().input.extend(ciphertext);
+        self.stream.get_mut().input.extend(ciphertext);
+        let earlier_length = self.stream.get_ref().output.len();
         let mut buffer = [0; 1024];
         let error = loop {
-            match self.0.ssl_read(&mut buffer) {
+            match self.stream.ssl_read(&mut buffer) {
                 Ok(length) => plaintext.extend_from_slice(&buffer[..length]),
                 Err(error) => break error,
             }
         };
+        let reply_length = self.stream.get_ref().output.len() - earlier_length;
+        self.has_failed |= reply_length > self.reply_allowance;
+        self.reply_allowance = self.reply_allowance.saturating_sub(reply_length);
         let causes = error.ssl_error().map_or(&[][..], |stack| stack.errors());
         let has_reason = |code| causes.iter().any(|cause| cause.reason_code() == code);
         match error.code() {
@@ -249,19 +303,27 @@ impl OrdinarySession {
         }
     }
 
-    /// Encrypts `plaintext` for `take_output`. A session that has failed writes nothing more, which
-    /// the client sees as truncation.
+    /// Whether the connection must be aborted. The session then writes nothing more, which the client
+    /// sees as truncation.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// Encrypts `plaintext` for `take_output`. Every error is final, although the library would accept
+    /// later writes after one that met a partly received KeyUpdate.
     pub fn write(&mut self, plaintext: &[u8]) {
-        let stream = &mut self.0;
+        let stream = &mut self.stream;
         (stream.get_mut().output).reserve(plaintext.len() + plaintext.len() / 512 + 32);
-        let _ = stream.write_all(plaintext);
+        self.has_failed = self.has_failed || stream.write_all(plaintext).is_err();
+        self.reply_allowance = MAX_REPLY_ALLOWANCE
+            .min(self.reply_allowance + plaintext.len() / PLAINTEXT_PER_REPLY_BYTE);
     }
 
     pub fn write_close_notify(&mut self) {
-        let _ = self.0.shutdown();
+        self.has_failed = self.has_failed || self.stream.shutdown().is_err();
     }
 
     pub fn take_output(&mut self) -> Vec<u8> {
-        mem::take(&mut self.0.get_mut().output)
+        mem::take(&mut self.stream.get_mut().output)
     }
 }

@@ -22,7 +22,7 @@ use super::{
     unread::UnreadResponses,
 };
 use crate::{
-    admission::ClientShare,
+    admission::{ClientShare, Refusal, Reservation, Resource},
     metrics::{METRICS, SentKind},
 };
 
@@ -78,6 +78,7 @@ pub(crate) struct Established {
     /// The end of the input that the last of them covers.
     barrier_end: InputOffset,
     pub(super) input_window: InputWindow,
+    input_memory: Reservation,
     /// When the handshake ended, a response started or the client last made progress.
     pub(super) progressed_at: Instant,
     /// When the first request was first deferred. It takes a new barrier for each attempt.
@@ -97,6 +98,7 @@ impl Established {
             transport,
             client_address,
             unread: UnreadResponses::new(&client),
+            input_memory: client.create_reservation(Resource::Memory),
             client,
             outcomes: OutcomeTracker::new(handshake_duration),
             phase: Phase::IDLE,
@@ -153,7 +155,13 @@ impl Established {
 
     pub(super) fn read_records(&mut self, ciphertext: &[u8], context: &mut Context) -> Transition {
         let plaintext = &mut self.requests.bytes;
-        let alert = match self.transport.read(ciphertext, plaintext, context) {
+        let result = self.transport.read(ciphertext, plaintext, context);
+        if !(self.input_memory).try_resize(self.transport.estimate_input_memory() as u64) {
+            context.peer.count_refusal(Refusal::Memory);
+            self.end_descriptor();
+            return Err(CloseReason::Aborted);
+        }
+        let alert = match result {
             Ok(()) => return Ok(()),
             Err(ReadError::CloseNotify) => {
                 self.handle_client_eof();
@@ -174,15 +182,19 @@ impl Established {
         };
         // An alert does not wait behind a response.
         if matches!(self.phase, Phase::Closing) || !self.transport.is_flushed() {
-            // The descriptor would outlive the connection, which charges it to the client's prefix.
-            if let Some(descriptor) = self.descriptor.take() {
-                descriptor.end_download();
-            }
+            self.end_descriptor();
             return abort("invalid_record");
         }
         count_error("invalid_record");
         self.start_closing(alert, context);
         Ok(())
+    }
+
+    /// The descriptor would outlive the connection, which charges it to the client's prefix.
+    fn end_descriptor(&mut self) {
+        if let Some(descriptor) = self.descriptor.take() {
+            descriptor.end_download();
+        }
     }
 
     /// Queues the final alert behind the responses that have started.
@@ -233,6 +245,15 @@ impl Established {
     }
 
     pub(super) fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {
+        // The close follows the last response directly, so a client sees it before it sends more.
+        if context.environment.is_replaced
+            && matches!(self.phase, Phase::Reading { .. } | Phase::Backlogged)
+        {
+            self.start_closing(Alert::CloseNotify, context);
+        }
+        if self.transport.has_failed() {
+            return abort("invalid_record");
+        }
         Ok(match &self.phase {
             Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
             Phase::Backlogged if self.has_pipeline_room(context) => WorkerAction::RunBody,

@@ -2,7 +2,7 @@
 
 use std::{mem, net::IpAddr, time::Instant};
 
-use splitkey_link::frame::{CloseReason, ConnectionId, OriginFrame};
+use splitkey_link::frame::{CloseReason, ConnectionId, MAX_ORIGIN_PAYLOAD, OriginFrame};
 use splitkey_record::ContentType;
 use splitkey_tls::{Handshake, HandshakeProgress};
 
@@ -11,7 +11,7 @@ use super::{
     output::OutputLengths, pipeline::compute_burst_length, transport::Alert,
 };
 use crate::{
-    admission::{ClientShare, OutageReservePermit},
+    admission::{ClientShare, OutageReservePermit, Refusal, Reservation, Resource},
     metrics::SentKind,
 };
 
@@ -21,6 +21,7 @@ pub(super) struct Handshaking {
     client: ClientShare,
     /// `None` until the first turn, so that a queued connection holds no library session.
     handshake: Option<Handshake>,
+    handshake_memory: Reservation,
     ciphertext: Vec<u8>,
     input_window: InputWindow,
     lengths: OutputLengths,
@@ -40,6 +41,7 @@ impl Handshaking {
         Self {
             id,
             client_address,
+            handshake_memory: client.create_reservation(Resource::Memory),
             client,
             handshake: None,
             ciphertext: Vec::new(),
@@ -113,6 +115,12 @@ impl Handshaking {
                 self.fail("handshake_too_large", context)
             }
             HandshakeProgress::Incomplete(handshake) => {
+                let input_length = self.input_window.get_received_length() as usize;
+                let memory = handshake.estimate_memory(input_length);
+                if !self.handshake_memory.try_resize(memory as u64) {
+                    context.peer.count_refusal(Refusal::Memory);
+                    return Err(CloseReason::Aborted);
+                }
                 self.handshake = Some(handshake);
                 Ok(None)
             }
@@ -147,7 +155,7 @@ impl Handshaking {
     }
 
     fn write_records(&mut self, records: &[u8], context: &mut Context) {
-        if !records.is_empty() {
+        for records in records.chunks(MAX_ORIGIN_PAYLOAD) {
             self.lengths.add_raw(records.len());
             let output = &mut context.peer.output;
             output.push(SentKind::Handshake, self.id, OriginFrame::Raw(records));

@@ -24,6 +24,10 @@ impl InputWindow {
         Ok(!self.has_ended)
     }
 
+    pub fn get_received_length(&self) -> u64 {
+        self.received_length
+    }
+
     pub fn is_full(&self) -> bool {
         self.get_unacknowledged_length() == INPUT_WINDOW
     }

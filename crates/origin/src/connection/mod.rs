@@ -62,7 +62,7 @@ pub(crate) enum WorkerAction {
 }
 
 enum State {
-    Handshaking(Handshaking),
+    Handshaking(Box<Handshaking>),
     Established(Box<Established>),
     Attached(Box<Attached>),
 }
@@ -84,12 +84,12 @@ impl Connection {
     ) -> Self {
         Self {
             id,
-            state: State::Handshaking(Handshaking::new(
+            state: State::Handshaking(Box::new(Handshaking::new(
                 id,
                 client_address,
                 permit.get_client().clone(),
                 now,
-            )),
+            ))),
             is_scheduled: false,
             _permit: permit,
         }

@@ -84,6 +84,10 @@ impl Established {
         context: &mut Context,
     ) {
         self.phase = Phase::IDLE;
+        // Clients repeat a request that a close leaves unanswered, but not one that gets 503.
+        if state.is_none() && context.environment.is_replaced {
+            return;
+        }
         let covered_length = self.requests.get_length_before(end);
         let input = mem::take(&mut self.requests.bytes);
         let mut offset = 0;

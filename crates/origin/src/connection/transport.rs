@@ -1,6 +1,6 @@
 //! An established connection's record layer in each mode, and its flow-control counters.
 
-use splitkey_link::frame::{ConnectionId, OriginFrame};
+use splitkey_link::frame::{ConnectionId, MAX_ORIGIN_PAYLOAD, OriginFrame};
 use splitkey_store::BlobPin;
 use splitkey_tagging::{StreamId, TagHandle};
 use splitkey_tls::{Mode, OrdinarySession, ReadError, RecordReader};
@@ -90,6 +90,19 @@ impl Transport {
         match self.session {
             Session::Split(_, stream) => Some(stream),
             Session::Ordinary(..) => None,
+        }
+    }
+
+    /// Whether the session has discarded output, so that the connection must be aborted.
+    pub(super) fn has_failed(&self) -> bool {
+        matches!(&self.session, Session::Ordinary(session, _) if session.has_failed())
+    }
+
+    /// Returns what the session holds for input that has not become plaintext.
+    pub(super) fn estimate_input_memory(&self) -> usize {
+        match &self.session {
+            Session::Split(reader, _) => reader.estimate_memory(),
+            Session::Ordinary(session, _) => session.estimate_memory(),
         }
     }
 
@@ -220,11 +233,10 @@ impl Transport {
             } else {
                 SentKind::Passthrough
             };
-            let output = session.take_output();
-            if !output.is_empty() {
+            for output in session.take_output().chunks(MAX_ORIGIN_PAYLOAD) {
                 self.output.lengths.add_raw(output.len());
                 peer.output
-                    .push(kind, self.output.id, OriginFrame::Raw(&output));
+                    .push(kind, self.output.id, OriginFrame::Raw(output));
             }
         }
     }

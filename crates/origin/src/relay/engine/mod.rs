@@ -113,6 +113,7 @@ impl Engine {
                     Environment::MAX_LISTING_LENGTH_COUNT,
                 ),
                 is_draining: false,
+                is_replaced: false,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
@@ -359,6 +360,12 @@ impl Engine {
             link.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
         self.start_drain();
+    }
+
+    /// Refuses new connections, and closes each open one after the responses that have started.
+    pub fn stop_answering(&mut self, now: Instant) {
+        self.environment.is_replaced = true;
+        (self.last_admission_time, self.tick_at) = (Some(now), now);
     }
 
     pub fn get_connection_count(&self) -> usize {
