@@ -37,4 +37,4 @@ pub use outgoing::OutgoingSocket;
 pub use rate::{Rate, RateLimiter};
 pub use relay_stream::RelayStream;
 pub use supervision::spawn_supervised;
-pub use tcp_option::set_tcp_option;
+pub use tcp_option::{get_unacknowledged_length, set_tcp_option};

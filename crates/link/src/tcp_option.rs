@@ -18,3 +18,14 @@ pub fn set_tcp_option(socket: impl AsFd, option: i32, value: i32) -> io::Result<
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// Returns the written bytes that the peer has not acknowledged (`SIOCOUTQ`).
+#[allow(unsafe_code)]
+pub fn get_unacknowledged_length(socket: impl AsFd) -> io::Result<u32> {
+    let mut length: libc::c_int = 0;
+    // SAFETY: this request writes one `int` through the pointer.
+    match unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut length) } {
+        0 => Ok(length as u32),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

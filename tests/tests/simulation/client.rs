@@ -90,6 +90,10 @@ impl ClientSocket for EdgeEnd {
 
     fn set_unsent_limit(&mut self, _: u32) {}
 
+    fn get_unacknowledged_length(&self) -> u32 {
+        self.0.borrow().to_client.len() as u32
+    }
+
     fn shut_down_output(&mut self) {
         self.0.borrow_mut().is_shut_down_by_edge = true;
     }

@@ -22,9 +22,13 @@ use super::{
     queue::SendQueue,
 };
 
-/// Time for which input is discarded after the last byte of output. Closing a socket with unread
-/// input would reset it, and the client would lose the end of its response.
+/// Time for which input is discarded after the client has acknowledged all output. Input to a closed
+/// socket would reset it, and the client would lose the end of its response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most input that a connection without an origin discards, such as the body of a refused request.
+pub(super) const MAX_DISCARDED_LENGTH: u64 = 256 << 20;
+/// After this long without a write, the socket is asked whether the client still reads.
+const PROGRESS_POLL_DELAY: Duration = Duration::from_secs(1);
 const MIN_URGENT_CREDIT: u64 = 128 << 10;
 /// From this length, a credit goes along with the client's next request.
 const MIN_PIGGYBACKED_CREDIT: u64 = 64 << 10;
@@ -52,6 +56,8 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     pub rate: ClientRate,
     /// Start of the current timeout.
     pub progress_time: Instant,
+    /// The socket's answer to the last [`Self::poll_progress`].
+    unacknowledged_length: u32,
     pub is_readable: bool,
     /// The socket will return end-of-file or an error after its buffered input.
     pub is_hung_up: bool,
@@ -67,7 +73,7 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     credit_time: Instant,
     /// The queue's `drained_length` when the client last sent data.
     pub drained_at_request: u64,
-    /// The client has sent data while output was queued.
+    /// The client has sent data while output was queued, or after its end.
     is_pipelining: bool,
     /// When the client last sent data.
     request_time: Instant,
@@ -122,6 +128,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             queue: SendQueue::new(),
             rate: ClientRate::new(now),
             progress_time: now,
+            unacknowledged_length: 0,
             is_readable: false,
             is_hung_up: false,
             has_read_eof: false,
@@ -162,7 +169,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             self.received_length += data.len() as u64;
             self.drained_at_request = self.queue.drained_length;
             (self.request_time, self.is_established) = (now, false);
-            self.is_pipelining |= !self.queue.is_empty();
+            self.is_pipelining |= !self.queue.is_empty() || matches!(self.phase, Phase::Lingering);
             // The origin decides by it whether the request's response can start.
             if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
                 self.send_credit(links, now);
@@ -360,6 +367,19 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         self.is_established && !self.queue.is_range_complete
     }
 
+    /// Counts the client's acknowledgements as progress: a slow one empties the socket's buffer for
+    /// longer than the timeouts.
+    pub fn poll_progress(&mut self, now: Instant) {
+        let is_waiting_for_client = matches!(self.phase, Phase::Lingering)
+            || (self.is_blocked && !self.is_waiting_for_content);
+        if is_waiting_for_client && now - self.progress_time >= PROGRESS_POLL_DELAY {
+            let length = self.socket.get_unacknowledged_length();
+            if std::mem::replace(&mut self.unacknowledged_length, length) != length {
+                self.progress_time = now;
+            }
+        }
+    }
+
     /// Returns how long the connection may stay without progress. The origin ends idle connections.
     pub fn get_timeout(&self, config: &RelayConfig) -> Duration {
         match self.phase {
@@ -372,6 +392,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
                 config.link_timeout.max(config.send_timeout)
             }
             Phase::Relaying | Phase::Flushing => config.send_timeout,
+            // A pipelining client sends requests until it has read its own receive buffer too.
+            Phase::Lingering if self.unacknowledged_length > 0 || self.is_pipelining => {
+                config.send_timeout.max(LINGER_TIMEOUT)
+            }
             Phase::Lingering => LINGER_TIMEOUT,
         }
     }

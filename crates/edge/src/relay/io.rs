@@ -19,6 +19,8 @@ pub trait ClientSocket {
     fn poll_capacity(&mut self) -> io::Result<usize>;
     /// Bounds the bytes that the socket holds beyond those in flight.
     fn set_unsent_limit(&mut self, limit: u32);
+    /// Returns the written bytes that the client has not acknowledged.
+    fn get_unacknowledged_length(&self) -> u32;
     fn shut_down_output(&mut self);
     /// Closes the connection and discards unsent bytes.
     fn reset(self);

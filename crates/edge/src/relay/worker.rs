@@ -483,6 +483,11 @@ impl ClientSocket for Client {
         set_unsent_limit(&self.stream, limit);
     }
 
+    fn get_unacknowledged_length(&self) -> u32 {
+        // It fails only for a listening socket.
+        splitkey_link::get_unacknowledged_length(&self.stream).unwrap_or(0)
+    }
+
     fn shut_down_output(&mut self) {
         enable_graceful_close(&self.stream);
         // It fails only after a reset, which the next read reports.

@@ -23,7 +23,7 @@ use splitkey_link::frame::{
 pub(super) use self::deferral::TIMESTAMP_INTERVAL;
 use super::{
     ClientSocket, ContentSource, RelayConfig,
-    connection::{Connection, InputEvent, Phase, Route},
+    connection::{Connection, InputEvent, MAX_DISCARDED_LENGTH, Phase, Route},
     download::Download,
     limits::WriteBacklog,
     link::{Link, LinkHealth},
@@ -381,6 +381,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         if connection.queue.is_empty() {
             connection.phase = Phase::Lingering;
             connection.progress_time = now;
+            connection.input_limit = connection.input_limit.saturating_add(MAX_DISCARDED_LENGTH);
             connection.socket.shut_down_output();
             self.read_client(index, now);
         } else {

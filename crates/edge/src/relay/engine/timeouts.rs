@@ -92,6 +92,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 continue;
             };
             connection.send_credit(&mut self.links, now);
+            connection.poll_progress(now);
             if now - connection.progress_time >= connection.get_timeout(&self.config) {
                 let outcome = match connection.phase {
                     Phase::Lingering => Outcome::Finished,
