@@ -7,10 +7,15 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 
-use crate::{Grant, grant::GRANT_ATTRIBUTE, trust::Issuer};
+use crate::{
+    Grant,
+    grant::GRANT_ATTRIBUTE,
+    trust::{Issuer, TrustStore},
+};
 
 /// `.invalid` is reserved (RFC 6761), so a node's certificate can never match a site's host name.
 const NAME_SUFFIX: &str = ".splitkey.invalid";
@@ -153,6 +158,17 @@ impl PeerIdentity {
                 .1
                 .contents,
         )
+    }
+
+    /// Like [`Self::from_pem`], but fails unless one of `ca_certificates` signed it. It may have expired.
+    pub fn from_signed_pem(text: &str, ca_certificates: &str) -> anyhow::Result<Self> {
+        let certificate = CertificateDer::from_pem_slice(text.as_bytes())?;
+        let identity = Self::from_certificate(&certificate)?;
+        let time =
+            UnixTime::since_unix_epoch(identity.not_after.duration_since(SystemTime::UNIX_EPOCH)?);
+        (TrustStore::from_pem(ca_certificates)?.find_issuer_at(&certificate, time))
+            .context("the certificate is from another CA")?;
+        Ok(identity)
     }
 
     /// Returns the time from the certificate's issuance to its expiry.

@@ -46,9 +46,14 @@ impl TrustStore {
     /// Checks signatures, because whoever holds one CA's key can write the other's name and key
     /// identifier into a certificate.
     pub fn find_issuer(&self, certificate: &CertificateDer) -> Option<Issuer> {
-        let (issuer, _) = self.issuers.iter().find(|(_, verifier)| {
-            (verifier.verify_client_cert(certificate, &[], UnixTime::now())).is_ok()
-        })?;
+        self.find_issuer_at(certificate, UnixTime::now())
+    }
+
+    pub fn find_issuer_at(&self, certificate: &CertificateDer, time: UnixTime) -> Option<Issuer> {
+        let (issuer, _) = self
+            .issuers
+            .iter()
+            .find(|(_, verifier)| (verifier.verify_client_cert(certificate, &[], time)).is_ok())?;
         Some(issuer.clone())
     }
 

@@ -8,11 +8,13 @@ use std::{
 use anyhow::Context;
 use splitkey_link::{Authority, CredentialFiles, Grant, PeerIdentity, Role, read_pem};
 
-use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file, write_file_durably};
+use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file_durably};
 
 pub const CA_CERTIFICATE_FILE: &str = "cluster-ca.pem";
 pub const CA_PRIVATE_KEY_FILE: &str = "cluster-ca.key";
 pub const DEFAULT_LIFETIME: Duration = Duration::from_hours(365 * 24);
+/// Bounds the search for credentials, which could otherwise walk a whole mirror.
+const MAX_SEARCH_DEPTH: usize = 5;
 
 /// Returns the directory of an admin configuration, which `init` fills.
 pub fn get_site_directory(config_file: &Path) -> &Path {
@@ -22,9 +24,13 @@ pub fn get_site_directory(config_file: &Path) -> &Path {
     .unwrap_or(Path::new("."))
 }
 
-/// Returns the node certificates beside an admin configuration and in its subdirectories.
+/// Returns the site's own node certificates beside an admin configuration and in its subdirectories.
 pub fn list_credentials(config_file: &Path) -> Vec<(PathBuf, PeerIdentity)> {
-    let entries = walkdir::WalkDir::new(get_site_directory(config_file)).max_depth(2);
+    let directory = get_site_directory(config_file);
+    let Ok(ca_certificates) = read_pem(&directory.join(CA_CERTIFICATE_FILE)) else {
+        return Vec::new();
+    };
+    let entries = (walkdir::WalkDir::new(directory).follow_links(true)).max_depth(MAX_SEARCH_DEPTH);
     let paths = entries
         .sort_by_file_name()
         .into_iter()
@@ -33,7 +39,8 @@ pub fn list_credentials(config_file: &Path) -> Vec<(PathBuf, PeerIdentity)> {
     paths
         .filter(|path| path.extension().is_some_and(|extension| extension == "pem"))
         .filter_map(|path| {
-            let identity = PeerIdentity::from_pem(&read_pem(&path).ok()?).ok()?;
+            let identity =
+                PeerIdentity::from_signed_pem(&read_pem(&path).ok()?, &ca_certificates).ok()?;
             Some((path, identity))
         })
         .collect()
@@ -51,7 +58,7 @@ pub fn load_authority(directory: &Path) -> anyhow::Result<Authority> {
 }
 
 pub fn write_authority(directory: &Path, authority: &Authority) -> anyhow::Result<()> {
-    write_file(
+    write_file_durably(
         &directory.join(CA_CERTIFICATE_FILE),
         authority.certificate_pem(),
         PUBLIC_MODE,
@@ -87,17 +94,17 @@ pub fn write_credential(
 ) -> anyhow::Result<CredentialFiles> {
     let credential = authority.issue_credential(role, name, lifetime, grant)?;
     let files = get_credential_files(role);
-    write_file(
+    write_file_durably(
         &directory.join(&files.ca_certificate),
         authority.certificate_pem(),
         PUBLIC_MODE,
     )?;
-    write_file(
+    write_file_durably(
         &directory.join(&files.certificate),
         credential.certificate_pem,
         PUBLIC_MODE,
     )?;
-    write_file(
+    write_file_durably(
         &directory.join(&files.private_key),
         credential.private_key_pem,
         SECRET_MODE,

@@ -76,8 +76,20 @@ async fn renew_certificate(
         bail!(errors.join("; "))
     };
     let certificate = tokio::time::timeout(REQUEST_TIMEOUT, first_success).await??;
-    write_file_durably(&files.certificate, certificate, PUBLIC_MODE)?;
+    if !has_replacement(files, credentials) {
+        write_file_durably(&files.certificate, certificate, PUBLIC_MODE)?;
+    }
     credentials.reload(files)
+}
+
+/// Whether `files` hold another valid certificate of this node, such as one from `rotate-ca reissue`.
+fn has_replacement(files: &CredentialFiles, credentials: &Credentials) -> bool {
+    Credentials::load(files).is_ok_and(|stored| {
+        let (identity, current) = (stored.identity(), credentials.identity());
+        identity != current
+            && (identity.role, &identity.name) == (current.role, &current.name)
+            && stored.verify_own_certificate().is_ok()
+    })
 }
 
 /// A certificate from an issuer whose clock is ahead would lock this node out until it becomes

@@ -41,7 +41,7 @@ fn renewal_at_an_origin_whose_clock_is_ahead_locks_no_node_out() -> Result<()> {
 
     // The publisher's clock is right, and its credential is due.
     let output_directory = cluster.create_directory()?;
-    create_skewed_command("-150d", "enroll publisher --role publisher")
+    create_skewed_command("-150d", "enroll publisher --role publisher --prefix /")
         .arg(&cluster.admin_config)
         .arg("--output")
         .arg(&output_directory)

@@ -44,6 +44,7 @@ fn replace_credential(
         format!("enroll {name} --role {role} --address 127.0.0.1 --lifetime {lifetime}");
     cluster
         .create_admin_command(&arguments)
+        .args((role == "publisher").then_some("--prefix=/"))
         .arg("--output")
         .arg(&output)
         .run_checked()?;

@@ -30,7 +30,7 @@ pub struct Arguments {
     role: RoleArgument,
     #[command(flatten)]
     placement: PlacementArguments,
-    /// A directory of the site below which a publisher may publish; repeatable [default: unchanged; for a new name, /]
+    /// A directory of the site below which a publisher may publish; repeatable [default: unchanged; a new name needs it]
     #[arg(long, value_name = "PATH")]
     prefix: Vec<String>,
     /// Directory to create [default: NAME, beside the admin configuration]
@@ -62,6 +62,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         enrollment.lifetime.as_secs() > 0,
         "--lifetime must be at least 1s"
     );
+    let mut prefixes = arguments.prefix;
+    if role == Role::Publisher && prefixes.is_empty() {
+        // The name may have been enrolled for less, by an earlier release or from another directory.
+        prefixes = previous.find_prefixes()?.with_context(|| {
+            format!("no earlier prefixes of {name} are recorded; pass --prefix, with / for the whole site")
+        })?;
+    }
     let directory = &arguments
         .output
         .unwrap_or_else(|| site_directory.join(name));
@@ -104,10 +111,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             (options.region).map_or_else(String::new, |region| format!(" in region {region}"))
         }
         Role::Publisher => {
-            let mut prefixes = arguments.prefix;
-            if prefixes.is_empty() {
-                prefixes = previous.find_prefixes()?.unwrap_or(vec!["/".into()]);
-            }
             let description = format!(" for {}", prefixes.join(", "));
             enrollment.write_node(directory, role, name, &Grant::Prefixes(prefixes), &[])?;
             description

@@ -8,15 +8,17 @@ use splitkey_admin_api::{
     credentials::{ProbeQuorum, RevokeCredential},
     status::collect_status,
 };
-use splitkey_link::{Role, validate_name};
+use splitkey_link::{PeerIdentity, Role, validate_name};
 
 use crate::{
     admin::{Admin, AdminArguments},
-    enrollment::RoleArgument,
+    enrollment::{PreviousEnrollment, RoleArgument},
     issuance::list_credentials,
 };
 
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// One role per revocation key. An origin is last, because it is refused while it is a member.
+const FORCED_ROLES: [Role; 4] = [Role::Admin, Role::Edge, Role::Steering, Role::Origin];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,7 +29,7 @@ pub struct Arguments {
     /// The credential's role [default: the one that has this name]
     #[arg(long, value_enum)]
     role: Option<RoleArgument>,
-    /// Revoke a name that is not known. Without --role, it is revoked in every role
+    /// Revoke the name even if it is not known. Without --role, it is revoked in every role
     #[arg(long)]
     force: bool,
 }
@@ -44,8 +46,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut roles = find_roles(&admin, &arguments.admin.config, name).await?;
     roles.retain(has_role);
     match roles[..] {
+        // An interrupted attempt leaves the name known in only some of its roles.
+        _ if arguments.force => roles = FORCED_ROLES.into_iter().filter(has_role).collect(),
         [_] => {}
-        [] if arguments.force => roles.extend(Role::ALL.into_iter().filter(has_role)),
         // A mistyped name must not look like a successful revocation.
         [] => bail!(
             "no running origin has heard from an edge named {name}, and no such credential is beside \
@@ -60,6 +63,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let probes = (admin.origins.iter()).map(|origin| admin.rpc.invoke(ProbeQuorum, origin, &()));
     let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, join_all(probes)).await;
     print_outcome!("Revoked {name}.");
+    if let ([role], None) = (&roles[..], arguments.role)
+        && *role != Role::Admin
+    {
+        print_outcome!("Its role is {role}. Only --force revokes a name in every role.");
+    }
     if roles == [Role::Origin] {
         print_outcome!(
             "It holds the cluster CA's key and the site's keys. If they may have leaked, run \
@@ -82,9 +90,19 @@ async fn find_roles(admin: &Admin, config_file: &Path, name: &str) -> anyhow::Re
         bail!("no origin is reachable: {}", errors.join("; "));
     }
     let enrolled = list_credentials(config_file);
+    let mut enrolled_keys =
+        Vec::from_iter((enrolled.iter()).map(|(_, identity)| identity.format_revocation_key()));
+    for role in Role::ALL {
+        let previous = PreviousEnrollment::load(config_file, role, name)?;
+        enrolled_keys.extend(
+            previous
+                .find_record()
+                .map(PeerIdentity::format_revocation_key),
+        );
+    }
     let is_known = |role: &Role| {
         let key = role.format_revocation_key(name);
-        (enrolled.iter()).any(|(_, identity)| identity.format_revocation_key() == key)
+        enrolled_keys.contains(&key)
             || status.revoked_edges.contains(&key)
             || match role {
                 Role::Edge => status.edges.iter().any(|edge| edge.name == name),

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use splitkey_link::{Authority, PeerIdentity, Role, read_pem};
 
 use crate::{
+    enrollment::PreviousEnrollment,
     files::{PUBLIC_MODE, SECRET_MODE, write_file_durably},
     issuance::{
         CA_CERTIFICATE_FILE, CA_PRIVATE_KEY_FILE, get_site_directory, list_credentials,
@@ -40,12 +41,14 @@ enum Step {
 }
 
 struct Site<'a> {
+    config_file: &'a Path,
     directory: &'a Path,
     credentials: Vec<(PathBuf, PeerIdentity)>,
 }
 
 pub fn run(Arguments { config, step }: Arguments) -> anyhow::Result<()> {
     let site = Site {
+        config_file: &config,
         directory: get_site_directory(&config),
         credentials: list_credentials(&config),
     };
@@ -90,6 +93,11 @@ impl Site<'_> {
         let next = (self.load_next_authority()).context("run `splitkey rotate-ca trust` first")?;
         for (path, identity) in &self.credentials {
             let mut identity = identity.clone();
+            let previous =
+                PreviousEnrollment::load(self.config_file, identity.role, &identity.name)?;
+            if let Some(record) = previous.find_record() {
+                identity.grant = record.grant.clone();
+            }
             // Digest clients expect the key that an edge's open links began with.
             if identity.role != Role::Edge {
                 let (private_key, public_key) = Authority::generate_node_key()?;

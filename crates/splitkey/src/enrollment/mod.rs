@@ -18,7 +18,7 @@ use splitkey_link::{Authority, Endpoint, Grant, Placement, Role, validate_name};
 
 use crate::{
     config::validate_address,
-    files::{PUBLIC_MODE, write_file},
+    files::{PUBLIC_MODE, write_file_durably},
     issuance,
 };
 
@@ -132,7 +132,7 @@ impl Enrollment {
             .fold(template.to_owned(), |text, (key, value)| {
                 text.replace(&format!("{{{key}}}"), value)
             });
-        write_file(
+        write_file_durably(
             &directory.join(file_name),
             text.trim_end().to_owned() + "\n",
             PUBLIC_MODE,

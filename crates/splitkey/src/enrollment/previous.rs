@@ -11,7 +11,7 @@ use splitkey_link::{Grant, PeerIdentity, Placement, Role, read_pem};
 
 use crate::{
     config::load_config,
-    files::{PUBLIC_MODE, write_file},
+    files::{PUBLIC_MODE, write_file_durably},
     issuance::{get_site_directory, list_credentials},
 };
 
@@ -46,7 +46,13 @@ impl PreviousEnrollment {
 
     /// Makes `certificate_pem` the previous enrollment of the next one.
     pub fn replace_record(self, certificate_pem: &str) -> anyhow::Result<()> {
-        write_file(&self.record_path, certificate_pem, PUBLIC_MODE)
+        write_file_durably(&self.record_path, certificate_pem, PUBLIC_MODE)
+    }
+
+    /// Returns the recorded certificate, which supersedes any in the site's directory.
+    pub fn find_record(&self) -> Option<&PeerIdentity> {
+        let (path, identity) = self.certificates.first()?;
+        (*path == self.record_path).then_some(identity)
     }
 
     pub fn find_lifetime(&self) -> Option<Duration> {

@@ -112,7 +112,7 @@ fn run_under_load(
 fn each_role_is_revoked_at_once_and_on_open_connections() -> Result<()> {
     let cluster = Cluster::start(3, 3)?;
     run_under_load(&cluster, |wait_for_downloads| {
-        run_admin_command(&cluster, "enroll debian --role publisher")?;
+        run_admin_command(&cluster, "enroll debian --role publisher --prefix /")?;
         run_admin_command(&cluster, "enroll operator --role admin")?;
         let mut revoke_member = cluster.create_admin_command("revoke origin-2");
         assert_failure(&mut revoke_member, &["origins remove origin-2"])?;
@@ -167,12 +167,13 @@ fn force_revokes_a_name_in_whichever_role_it_has() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     let directory = cluster.create_directory()?;
     let enroll = format!(
-        "enroll ci --role publisher --output {}",
+        "enroll ci --role publisher --prefix / --output {}",
         directory.display()
     );
     run_admin_command(&cluster, &enroll)?;
     let connection =
         OpenConnection::open(&cluster, &directory.join("publisher").to_string_lossy())?;
+    std::fs::remove_dir_all(cluster.state_directory.join("issued_certificates"))?;
     assert_failure(&mut cluster.create_admin_command("revoke ci"), &["--force"])?;
     run_admin_command(&cluster, "revoke --force ci")?;
     assert!(!connection.is_accepted());

@@ -1,0 +1,16 @@
+# H33: `rotate-ca` skipped nested directories
+
+**Found by:** the tester of the operator's tools (a model).
+
+**Symptom:** An edge whose files were in `cluster/edges/edge-1`, or behind a symlink, was cut off by a rotation whose every step
+exited with 0.
+
+**Cause:** The search stopped at one level, and followed no symlink.
+
+**Fix:** It follows symlinks, through four levels. X24 keeps that from reaching other sites.
+
+**Rejected or left:** An unlimited search could walk a mirror of millions of files that is kept beside the configuration.
+
+**Cost:** None.
+
+**Test:** tests/regressions/cases/h33.txt, whose scripts fail on 0.3.0.

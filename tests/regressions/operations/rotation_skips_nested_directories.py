@@ -1,0 +1,37 @@
+"""AVL-1: `rotate-ca` skips credentials two levels down or behind a symlinked directory, and exits 0; those nodes are cut off.
+
+Trigger: the edge's directory is cluster/edges/NAME (`enroll --output`); with --symlink, cluster/NAME is a symlink to it.
+Expected: "the files in the site's directory and its subdirectories" change, or a step is refused. Got: the site is down.
+--control leaves the directory in place.
+"""
+
+import sys
+from pathlib import Path
+
+from harness import MIB, Cluster, create_content, report_result
+from procedures import IS_CONTROL, fetch_when_available, run_checked
+
+with Cluster() as cluster:
+    edge, site_directory = cluster.edges[0], Path(cluster.admin_config).parent
+    if not IS_CONTROL:
+        cluster.kill_node(edge)
+        directory = Path(edge["config"]).parent
+        target = (cluster.directory if "--symlink" in sys.argv else site_directory) / "edges" / directory.name
+        target.parent.mkdir()
+        directory.rename(target)
+        if "--symlink" in sys.argv:
+            directory.symlink_to(target)
+        edge["config"], edge["log"] = str(target / Path(edge["config"]).name), str(cluster.directory / "edge.log")
+        cluster.start_node(edge)
+        cluster.wait_until_ready(edge)
+    for step in ("trust", "reissue", "finish"):
+        if cluster.run_command("rotate-ca", step).returncode:
+            report_result(not IS_CONTROL, f"`rotate-ca {step}` was refused")
+        for node in cluster.origins + cluster.edges:
+            run_checked(cluster, "reload", config=node["config"])
+    cluster.publish_files({"new": create_content("new", 2 * MIB)})
+    status, _, body = fetch_when_available(cluster, "/new", timeout=10)
+report_result(
+    status == 200,
+    f"every step and reload exited with 0; a new file has status {status}" + ("" if status == 200 else f": {body}"),
+)
