@@ -20,11 +20,22 @@ use crate::{
     config::{ConfigFile, load_config, parse_config},
     files::{PUBLIC_MODE, write_file},
     first_bootstrap::FirstBootstrapMarker,
-    issuance::{self, CA_PRIVATE_KEY_FILE, DEFAULT_LIFETIME},
+    issuance::{self, CA_CERTIFICATE_FILE, CA_PRIVATE_KEY_FILE, DEFAULT_LIFETIME},
 };
 
 const MAX_WORKERS_PER_NODE: usize = 4;
 const MIN_CACHE_MEMORY: ByteSize = ByteSize::mib(16);
+/// How the names of the entries that `dev` replaces begin.
+const STATE_FILE_PREFIXES: [&str; 8] = [
+    "admin.toml",
+    "cluster.json",
+    "edge-",
+    "origin-",
+    "publisher.",
+    "sample",
+    "site",
+    "steering.",
+];
 
 /// The content of cluster.json.
 #[derive(Serialize)]
@@ -75,6 +86,25 @@ fn format_region(index: usize, node_count: usize, region_count: NonZeroU16) -> S
     format!("region-{}", index * region_count / node_count)
 }
 
+/// Fails if `dev` did not create `directory`'s state, and could replace one of its files.
+pub fn check_state_directory(directory: &Path) -> anyhow::Result<()> {
+    if directory.join("site/ca.key").exists() {
+        return Ok(());
+    }
+    for entry in directory.read_dir()? {
+        let name = entry?.file_name();
+        let has_prefix = |prefix| name.to_string_lossy().starts_with(prefix);
+        let is_replaced = STATE_FILE_PREFIXES.into_iter().any(has_prefix)
+            || (name == CA_CERTIFICATE_FILE && !directory.join(CA_PRIVATE_KEY_FILE).exists());
+        ensure!(
+            !is_replaced,
+            "it contains {}, which `splitkey dev` did not create and might replace; pass another --state-dir",
+            name.display()
+        );
+    }
+    Ok(())
+}
+
 /// Writes every file that the nodes need. Existing CAs and data are kept.
 pub fn write_configurations(
     arguments: &Arguments,
@@ -118,6 +148,8 @@ pub fn write_configurations(
         })
         .collect();
 
+    // These files come first, because `check_state_directory` recognizes the directory by them.
+    let (ca_certificate, certificates) = site::write_certificates(&state_directory.join("site"))?;
     let ca_private_key = state_directory.join(CA_PRIVATE_KEY_FILE);
     if !ca_private_key.exists() {
         issuance::write_authority(state_directory, &Authority::generate()?)?;
@@ -133,7 +165,6 @@ pub fn write_configurations(
         };
         issuance::write_credential(directory, &authority, role, name, DEFAULT_LIFETIME, &grant)
     };
-    let (ca_certificate, certificates) = site::write_certificates(&state_directory.join("site"))?;
 
     let (workers, cache_memory) = divide_machine(origin_count)?;
     for origin in &origins {

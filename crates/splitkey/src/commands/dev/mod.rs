@@ -137,6 +137,7 @@ fn lock_directory(directory: &Path) -> anyhow::Result<(PathBuf, File)> {
     let lock = File::open(directory)?;
     lock.try_lock()
         .context("another `splitkey dev` is using it")?;
+    layout::check_state_directory(directory)?;
     Ok((directory.canonicalize()?, lock))
 }
 
