@@ -15,6 +15,7 @@ mod server;
 mod udp;
 mod verdicts;
 mod zone;
+mod zone_text;
 
 pub use config::{DnsConfig, HealthConfig, LocationConfig, RegionConfig, ZoneConfig};
 pub use server::DnsServer;

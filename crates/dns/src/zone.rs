@@ -1,15 +1,12 @@
 //! The records of a zone other than the edges' addresses.
 
 use anyhow::{Context, bail, ensure};
-use hickory_server::proto::{
-    rr::{
-        Name, RData, Record, RecordType,
-        rdata::{CAA, NS, SOA, caa::read_issuer},
-    },
-    serialize::txt::Parser,
+use hickory_server::proto::rr::{
+    Name, RData, Record, RecordType,
+    rdata::{CAA, NS, SOA, caa::read_issuer},
 };
 
-use crate::{ZoneConfig, caa::find_caa_weakness};
+use crate::{ZoneConfig, caa::find_caa_weakness, zone_text::parse_zone_text};
 
 const STATIC_TTL: u32 = 3600;
 
@@ -173,17 +170,7 @@ fn parse_name(text: &str) -> anyhow::Result<Name> {
 }
 
 fn parse_records(line: &str, apex: &Name) -> anyhow::Result<Vec<Record>> {
-    let (_, sets) = Parser::new(
-        format!("$TTL {STATIC_TTL}\n{}\n", line.trim()),
-        None,
-        Some(apex.clone()),
-    )
-    .parse()?;
-    let records: Vec<_> = sets
-        .values()
-        .flat_map(|set| set.records_without_rrsigs())
-        .cloned()
-        .collect();
+    let records = parse_zone_text(line.trim(), apex, STATIC_TTL)?;
     for record in &records {
         ensure!(
             apex.zone_of(&record.name),

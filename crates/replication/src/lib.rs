@@ -43,8 +43,10 @@ pub struct PublishingConfig {
     #[serde(with = "humantime_serde")]
     pub audit_interval: Duration,
     /// Bytes per second that scrubbing reads to find corrupt blobs. Zero disables scrubbing.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub scrub_rate: ByteSize,
     /// Disk space that blobs leave free for the catalog, up to a tenth of the file system.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub min_free_space: ByteSize,
 }
 

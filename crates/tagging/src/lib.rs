@@ -78,18 +78,22 @@ const BULK_NICE_INCREMENT: i32 = 5;
 #[serde(deny_unknown_fields, default)]
 pub struct TaggingConfig {
     /// Capacity of the memory cache of verified content.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub memory_cache_size: ByteSize,
     /// How far the tags of one connection may run ahead of its outage reserve; values under 4 MiB act
     /// as 4 MiB. A larger value lets more downloads share a disk read. An edge buffers up to 0.2% of it.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub max_lookahead: ByteSize,
     /// How long an established download can continue at its current rate without this origin. Only
     /// spare capacity builds the reserve.
     #[serde(with = "humantime_serde")]
     pub outage_reserve: Duration,
     /// The content that one connection's outage reserve covers at most.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub max_outage_reserve: ByteSize,
     /// Any origin can continue the download of a file of at least this size. Its connection closes
     /// afterwards.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub min_takeover_size: ByteSize,
 }
 

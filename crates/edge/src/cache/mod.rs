@@ -49,8 +49,10 @@ const EXCERPT_COUNTER_COUNT: usize = 1 << 16;
 #[serde(deny_unknown_fields, default)]
 pub struct CacheConfig {
     /// Disk space for cached content.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub disk_size: ByteSize,
     /// Memory for verified content, allocated as it is used. Defaults to a quarter of the machine's memory.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub memory_size: ByteSize,
     /// Largest share of `disk_size` for rarely requested segments that this edge keeps for its region.
     pub pooled_percent: u8,

@@ -14,14 +14,18 @@ pub struct AdmissionConfig {
     /// Open client connections.
     pub max_connections: u32,
     /// Memory for connections (32 KiB each), their requests and unread responses, and link buffers.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub connection_memory: ByteSize,
     /// Tags that edges may hold for outage reserves, or that aborted downloads have recently wasted.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub outage_reserve_memory: ByteSize,
     /// Bytes of passthrough bodies and large listings allowed per 100 bytes that edges deliver.
     pub passthrough_percent: u8,
     /// Such bytes allowed per second in addition, so that a site without other traffic serves them.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub passthrough_base_rate: ByteSize,
     /// Unused allowance that can accumulate. One body at a time may exceed 3/4 of it.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub passthrough_burst: ByteSize,
 }
 

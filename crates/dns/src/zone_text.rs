@@ -1,0 +1,133 @@
+//! Zone file syntax (RFC 1035, section 5.1). The library's parser misreads quotes in parentheses and
+//! decimal escapes, and ignores surplus fields, so it gets only plain lines.
+
+use anyhow::{Context, bail, ensure};
+use hickory_server::proto::{
+    rr::{Name, Record},
+    serialize::{binary::BinEncodable, txt::Parser},
+};
+
+/// Returns the fields of each entry, without comments and parentheses.
+fn split_entries(text: &str) -> anyhow::Result<Vec<Vec<String>>> {
+    let (mut entries, mut fields, mut field) = (Vec::new(), Vec::new(), String::new());
+    let (mut is_quoted, mut is_in_parentheses) = (false, false);
+    let mut characters = text.chars().chain(['\n']).peekable();
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' if characters.peek().is_some_and(char::is_ascii_digit) => {
+                let digits = String::from_iter(characters.by_ref().take(3));
+                match digits.parse::<u8>().map(char::from) {
+                    Ok(value @ ('"' | '\\')) if is_quoted => field.extend(['\\', value]),
+                    Ok(value @ ' '..='~') if is_quoted => field.push(value),
+                    _ => bail!(
+                        "the escape \\{digits} is supported only for printable ASCII in quotes"
+                    ),
+                }
+            }
+            '\\' if is_quoted => field.extend([character].into_iter().chain(characters.next())),
+            '\\' => bail!("an escape is supported only in quotes"),
+            '"' => {
+                is_quoted = !is_quoted;
+                field.push(character);
+            }
+            _ if is_quoted || !(character.is_whitespace() || "();".contains(character)) => {
+                field.push(character)
+            }
+            ';' => while characters.next_if(|next| *next != '\n').is_some() {},
+            _ => {
+                // An empty first field stands for the previous entry's name.
+                if !field.is_empty() || fields.is_empty() {
+                    fields.push(std::mem::take(&mut field));
+                }
+                if "()".contains(character) {
+                    ensure!(
+                        is_in_parentheses == (character == ')'),
+                        "unexpected {character:?}"
+                    );
+                    is_in_parentheses = !is_in_parentheses;
+                } else if character == '\n' && !is_in_parentheses {
+                    entries.push(std::mem::take(&mut fields));
+                }
+            }
+        }
+    }
+    ensure!(
+        !is_quoted && !is_in_parentheses,
+        "a quote or parenthesis is not closed"
+    );
+    entries.retain(|fields| fields.iter().any(|field| !field.is_empty()));
+    Ok(entries)
+}
+
+pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Result<Vec<Record>> {
+    let mut plain_text = format!("$TTL {ttl}\n");
+    let mut records = Vec::new();
+    for fields in split_entries(text)? {
+        let parse_with_entry = |fields: &[String]| {
+            let text = format!("{plain_text}{}\n", fields.join(" "));
+            let (_, sets) = Parser::new(text, None, Some(apex.clone())).parse()?;
+            let records = sets.values().flat_map(|set| set.records_without_rrsigs());
+            anyhow::Ok(Vec::from_iter(records.cloned()))
+        };
+        records = parse_with_entry(&fields)?;
+        if let Some((last_field, other_fields)) = fields.split_last() {
+            ensure!(
+                !parse_with_entry(other_fields).is_ok_and(|other_records| other_records == records),
+                "the field {last_field:?} is surplus; expected one record per line"
+            );
+        }
+        plain_text += &(fields.join(" ") + "\n");
+    }
+    for record in &records {
+        ensure!(
+            u16::from(record.dns_class) == 1,
+            "expected class IN, got {}",
+            record.dns_class
+        );
+        record.to_bytes().context("cannot encode the record")?;
+    }
+    Ok(records)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_text(text: &str) -> anyhow::Result<Vec<Record>> {
+        parse_zone_text(text, &Name::from_utf8("mirror.example.")?, 60)
+    }
+
+    #[test]
+    fn parentheses_comments_and_escapes_give_the_records_of_plain_lines() {
+        for (text, plain_text) in [
+            (
+                "a TXT ( \"v=1; k \"\r\n  \"p=(M)\" ) ; key",
+                "a TXT \"v=1; k \" \"p=(M)\"",
+            ),
+            (r#"a TXT "v\059 \034\092""#, r#"a TXT "v; \"\\""#),
+            (
+                "a A 192.0.2.1\n\n  A (192.0.2.2)",
+                "a A 192.0.2.1\na A 192.0.2.2",
+            ),
+        ] {
+            let records = parse_text(text).unwrap();
+            assert!(!records.is_empty());
+            assert_eq!(records, parse_text(plain_text).unwrap());
+        }
+    }
+
+    #[test]
+    fn text_that_would_be_misread_is_refused() {
+        for (text, expected) in [
+            ("a A 192.0.2.1 192.0.2.2", "surplus"),
+            ("a NS b.example. c.example.", "surplus"),
+            ("a CH TXT \"x\"", "class IN"),
+            (r#"a TXT "\200""#, "printable ASCII"),
+            ("a TXT ( \"x\"", "not closed"),
+            ("a HTTPS 1 b port=443 alpn=h2", "cannot encode"),
+        ] {
+            let error = format!("{:#}", parse_text(text).expect_err(text));
+            assert!(error.contains(expected), "{text}: {error}");
+        }
+    }
+}
