@@ -9,20 +9,27 @@ use std::{
 
 use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
-use tempfile::TempPath;
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    task::{JoinHandle, spawn_blocking},
+};
 use url::Url;
 
-use crate::{Client, Error};
+use crate::{
+    Client, Error,
+    pending_file::{PendingFile, close_file, sync_directory},
+};
 
 /// A file that is replaced more often than this during one download fails it.
 const MAX_RESTARTS: usize = 5;
 const WRITE_QUEUE_LENGTH: usize = 16;
+/// Linux follows no more in one path.
+const MAX_SYMLINK_COUNT: usize = 40;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Output<'a> {
-    /// A regular file is replaced only after the final byte is verified. A device or pipe is
-    /// written like [`Output::Stdout`].
+    /// A regular file is replaced only after the final byte is verified. A device, a pipe or a
+    /// descriptor such as `/dev/stdout` is written like [`Output::Stdout`].
     File(&'a Path),
     /// Verified bytes are written as they arrive, so a download cannot restart after the first one.
     Stdout,
@@ -38,11 +45,12 @@ impl Client {
         mut report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<u64, Error> {
         for _ in 0..=MAX_RESTARTS {
-            let (mut file, rename) = open_output(output).map_err(Error::Output)?;
+            let (mut file, pending_file) = open_output(output).map_err(Error::Output)?;
             let (sender, mut receiver) = mpsc::channel::<Bytes>(WRITE_QUEUE_LENGTH);
-            let writer = tokio::task::spawn_blocking(move || {
+            let writer = spawn_blocking(move || {
                 std::iter::from_fn(|| receiver.blocking_recv())
                     .try_for_each(|chunk| file.write_all(&chunk))
+                    .map(|()| file)
             });
             let mut received = 0;
             let result = async {
@@ -63,19 +71,16 @@ impl Client {
             }
             .await;
             drop(sender);
-            writer
-                .await
-                .map_err(io::Error::other)
-                .flatten()
-                .map_err(Error::Output)?;
+            let file = join_output_task(writer).await?;
             match result {
-                Err(Error::VersionChanged) if rename.is_some() || received == 0 => continue,
+                Err(Error::VersionChanged) if pending_file.is_some() || received == 0 => continue,
                 result => result?,
             }
-            if let Some((temporary_path, path)) = rename {
-                temporary_path
-                    .persist(path)
-                    .map_err(|error| Error::Output(error.into()))?;
+            join_output_task(spawn_blocking(|| close_file(file))).await?;
+            if let Some(pending_file) = pending_file {
+                // A blocking task would still rename the file after this future is dropped.
+                let directory = pending_file.rename_file().map_err(Error::Output)?;
+                join_output_task(spawn_blocking(move || sync_directory(&directory))).await?;
             }
             return Ok(received);
         }
@@ -83,22 +88,52 @@ impl Client {
     }
 }
 
-/// Returns the file to write and, if it is temporary, its path and the path to rename it to.
-fn open_output(output: Output<'_>) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
+async fn join_output_task<T>(task: JoinHandle<io::Result<T>>) -> Result<T, Error> {
+    let result = task.await.map_err(io::Error::other);
+    result.flatten().map_err(Error::Output)
+}
+
+/// Returns the `/proc/PID/fd/N` that `path` leads to. It names an open file, which a rename would
+/// only unlink.
+fn find_descriptor_link(path: &Path) -> Option<PathBuf> {
+    let follow_symlink = |path: &PathBuf| Some(path.parent()?.join(path.read_link().ok()?));
+    std::iter::successors(std::path::absolute(path).ok(), follow_symlink)
+        .take(MAX_SYMLINK_COUNT)
+        .find_map(|path| {
+            let (directory, name) = (path.parent()?.canonicalize().ok()?, path.file_name()?);
+            (directory.starts_with("/proc") && directory.ends_with("fd"))
+                .then(|| directory.join(name))
+        })
+}
+
+fn duplicate_descriptor(descriptor: impl AsFd) -> io::Result<File> {
+    Ok(descriptor.as_fd().try_clone_to_owned()?.into())
+}
+
+/// The standard streams keep their file offsets. Any other descriptor's file is opened again.
+fn open_descriptor_link(link: &Path) -> io::Result<File> {
+    let own_directory = Path::new("/proc/self").canonicalize()?;
+    match link.starts_with(own_directory) {
+        true if link.ends_with("1") => duplicate_descriptor(io::stdout()),
+        true if link.ends_with("2") => duplicate_descriptor(io::stderr()),
+        _ => File::options().write(true).truncate(true).open(link),
+    }
+}
+
+/// Returns the file to write and, if it is temporary, its destination.
+fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile>)> {
     let path = match output {
-        Output::Stdout => return Ok((io::stdout().as_fd().try_clone_to_owned()?.into(), None)),
+        Output::Stdout => return Ok((duplicate_descriptor(io::stdout())?, None)),
         Output::File(path) => path,
     };
+    if let Some(link) = find_descriptor_link(path) {
+        return Ok((open_descriptor_link(&link)?, None));
+    }
     let (path, permissions) = match path.metadata() {
         Ok(metadata) if metadata.is_file() => (path.canonicalize()?, metadata.permissions()),
         Ok(_) => return Ok((File::options().write(true).open(path)?, None)),
-        Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
+        Err(_) => (path.into(), Permissions::from_mode(0o666)),
     };
-    let directory = path.parent().unwrap_or(&path);
-    let (file, temporary_path) = tempfile::Builder::new()
-        .prefix(".splitkey-")
-        .permissions(permissions)
-        .tempfile_in(directory)?
-        .into_parts();
-    Ok((file, Some((temporary_path, path))))
+    let (file, pending_file) = PendingFile::create(&path, permissions)?;
+    Ok((file, Some(pending_file)))
 }

@@ -34,6 +34,7 @@ mod client;
 mod download;
 mod error;
 mod manifest_reader;
+pub mod pending_file;
 pub mod proxy;
 mod retry;
 mod session;

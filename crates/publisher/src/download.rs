@@ -1,6 +1,6 @@
 //! Downloads blobs and the catalog from the origins.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use axum::body::Body;
 use futures::{StreamExt, TryStreamExt};
@@ -12,6 +12,8 @@ use splitkey_admin_api::{
 use splitkey_catalog::CatalogState;
 use splitkey_link::rpc::{self, Route};
 use splitkey_store::BlobRef;
+use tokio::sync::Mutex;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{PublishError, Result, Session, create_progress_bar};
 
@@ -19,7 +21,8 @@ const DOWNLOAD_CONCURRENCY: usize = 8;
 
 impl Session {
     /// Passes `blobs` to `read_pack` in [packs](pack), on blocking threads. A pack for which it
-    /// fails is requested again, unless the error is the operating system's.
+    /// fails is requested again, unless the error is the operating system's. Two calls of
+    /// `read_pack` for one pack never overlap, and all calls have ended when this returns.
     pub async fn download_blobs(
         &self,
         blobs: &[BlobRef],
@@ -27,21 +30,26 @@ impl Session {
     ) -> Result<()> {
         let sum_sizes = |blobs: &[BlobRef]| blobs.iter().map(|blob| blob.size).sum();
         let progress = &create_progress_bar("downloading", sum_sizes(blobs));
-        let read_pack = &read_pack;
-        futures::stream::iter(pack::split_into_packs(blobs, |blob| *blob))
+        let (read_pack, readers) = (&read_pack, &TaskTracker::new());
+        let result = futures::stream::iter(pack::split_into_packs(blobs, |blob| *blob))
             .map(Ok)
             .try_for_each_concurrent(DOWNLOAD_CONCURRENCY, |blobs| async move {
-                self.download_body(DOWNLOAD_ROUTE, blobs, read_pack).await?;
+                self.download_body(DOWNLOAD_ROUTE, blobs, read_pack, readers)
+                    .await?;
                 progress.inc(sum_sizes(blobs));
                 Ok(())
             })
-            .await
+            .await;
+        readers.close();
+        readers.wait().await;
+        result
     }
 
     /// Returns a state with every change that was confirmed before the call.
     pub async fn download_catalog(&self) -> Result<CatalogState> {
         let read_state = |body| CatalogState::read_snapshot(pack::decode_body::<()>(body)?.1);
-        self.download_body(SNAPSHOT_ROUTE, &(), &read_state).await
+        self.download_body(SNAPSHOT_ROUTE, &(), &read_state, &TaskTracker::new())
+            .await
     }
 
     async fn download_body<T: Send + 'static>(
@@ -49,11 +57,24 @@ impl Session {
         route: Route,
         request: &(impl Serialize + ?Sized),
         read_body: &(impl Fn(Body) -> io::Result<T> + Clone + Send + 'static),
+        readers: &TaskTracker,
     ) -> Result<T> {
-        self.run_with_failover(|origin| async move {
+        let reader_lock = &Arc::new(Mutex::new(()));
+        self.run_transfer_with_failover(|origin, activity| async move {
+            let reader_guard = reader_lock.clone().lock_owned().await;
             let body = pack::request_body(&self.client, origin, route, request).await?;
+            // Dropping this attempt ends the body, and with it the reader.
+            let cancellation = CancellationToken::new();
+            let _cancellation_guard = cancellation.clone().drop_guard();
+            let chunks = (body.into_data_stream())
+                .inspect_ok(move |_| activity.record_progress())
+                .take_until(cancellation.cancelled_owned());
             let read_body = read_body.clone();
-            tokio::task::spawn_blocking(move || read_body(body))
+            let reader = readers.spawn_blocking(move || {
+                let _reader_guard = reader_guard;
+                read_body(Body::from_stream(chunks))
+            });
+            reader
                 .await
                 .map_err(PublishError::from_local)?
                 .map_err(|error| match error.raw_os_error() {

@@ -199,7 +199,7 @@ impl Hasher {
         self.records = records;
         self.records.par_sort_unstable();
         if let Err(error) = self.write_cache() {
-            eprintln!(
+            print_diagnostic!(
                 "warning: the next publish will read every file again: cannot save the hash cache: {error:#}"
             );
         }

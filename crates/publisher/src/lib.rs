@@ -3,6 +3,14 @@
 
 #![forbid(unsafe_code)]
 
+/// Like `eprintln!`, but ignores an unwritable standard error instead of panicking.
+#[macro_export]
+macro_rules! print_diagnostic {
+    ($($argument:tt)*) => {
+        drop(std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($argument)*))))
+    };
+}
+
 mod deletion_limit;
 mod download;
 mod error;

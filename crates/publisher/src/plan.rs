@@ -178,7 +178,9 @@ impl Planner<'_> {
                 }
                 if let Content::File(blob) = entry.content {
                     if takedowns.contains(&blob) {
-                        eprintln!("warning: {path} is not served: its content is taken down");
+                        print_diagnostic!(
+                            "warning: {path} is not served: its content is taken down"
+                        );
                     } else if planned_blobs.insert(blob) {
                         plan.sources.push((blob, directory.get_file(child)));
                     }

@@ -234,9 +234,10 @@ impl Publication<'_> {
             // Taken by the first attempt that gets this far, so that edges cannot delay the retries too.
             if let Some(timeout) = self.request.prefetch_timeout.take() {
                 let report = session.call(Prefetch { id, timeout }).await?;
-                eprintln!(
+                print_diagnostic!(
                     "prefetched {} of {} segments, counted once per region",
-                    report.cached_segment_count, report.requested_segment_count
+                    report.cached_segment_count,
+                    report.requested_segment_count
                 );
             }
             self.commit(id, batches.len()).await
@@ -264,8 +265,8 @@ impl Publication<'_> {
         futures::stream::iter(pack::split_into_packs(&sources, |(blob, _)| *blob))
             .map(Ok)
             .try_for_each_concurrent(UPLOAD_CONCURRENCY, |sources| {
-                session.run_with_failover(move |origin| {
-                    upload_blobs(session, origin, sources, progress)
+                session.run_transfer_with_failover(move |origin, activity| {
+                    upload_blobs(session, origin, sources, progress, activity)
                 })
             })
             .await?;

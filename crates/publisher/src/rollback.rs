@@ -83,7 +83,7 @@ impl Planner<'_> {
                     included_secrets,
                 )
             {
-                eprintln!(
+                print_diagnostic!(
                     "warning: skipped {path}: only --include-secret restores a well-known secret"
                 );
                 skipped_secret = Some(path);

@@ -1,7 +1,10 @@
 //! Requests to whichever origin works.
 
 use std::{
-    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -24,6 +27,25 @@ const FAILOVER_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_max_delay(Duration::from_millis(500))
     .without_max_times();
 pub(super) const QUERY_CONCURRENCY: usize = 16;
+/// An attempt that still transfers data after this time has done more than fill buffers.
+const MIN_TRANSFER_DURATION: Duration = Duration::from_secs(1);
+/// Bounds the repetitions of a transfer that always fails at its end.
+const MAX_TIMEOUT_RESET_COUNT: usize = 8;
+
+/// Records whether one attempt has worked for a while before it failed.
+#[derive(Clone)]
+pub(super) struct TransferActivity {
+    started_at: Instant,
+    has_progressed: Arc<AtomicBool>,
+}
+
+impl TransferActivity {
+    pub fn record_progress(&self) {
+        if self.started_at.elapsed() >= MIN_TRANSFER_DURATION {
+            self.has_progressed.store(true, Ordering::Relaxed);
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Probe {
@@ -152,6 +174,19 @@ impl Session {
     where
         F: Future<Output = Result<T>>,
     {
+        self.run_transfer_with_failover(|origin, _| attempt(origin))
+            .await
+    }
+
+    /// Like [`Self::run_with_failover`], but an attempt that records progress restarts the timeout.
+    pub(super) async fn run_transfer_with_failover<'a, T, F>(
+        &'a self,
+        attempt: impl Fn(&'a Endpoint, TransferActivity) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut reset_count = 0;
         let (mut first_failure, mut delays) = (None, FAILOVER_BACKOFF.build());
         let mut failures = vec![String::new(); self.origins.len()];
         loop {
@@ -159,8 +194,12 @@ impl Session {
             let mut is_unresponsive = false;
             let watchers = [Probe::ReadBarrier, Probe::Liveness]
                 .map(|probe| Box::pin(self.wait_until_unresponsive(probe, &self.origins[index])));
+            let activity = TransferActivity {
+                started_at: Instant::now(),
+                has_progressed: Arc::default(),
+            };
             let result = tokio::select! {
-                result = attempt(&self.origins[index]) => result,
+                result = attempt(&self.origins[index], activity.clone()) => result,
                 _ = futures::future::select_all(watchers) => {
                     is_unresponsive = true;
                     Err(rpc::Error::Transport("the origin stopped responding".into()).into())
@@ -171,6 +210,11 @@ impl Session {
                     failures[index] = format!("\n  {}: {error:#}", self.origins[index].name);
                 }
                 result => return result,
+            }
+            if activity.has_progressed.load(Ordering::Relaxed)
+                && reset_count < MAX_TIMEOUT_RESET_COUNT
+            {
+                (first_failure, reset_count) = (None, reset_count + 1);
             }
             if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.timeout {
                 return Err(PublishError::Unavailable {

@@ -93,7 +93,7 @@ pub(super) fn report_paths<'a>(
     describe_path: impl Fn(&CatalogPath) -> String,
 ) -> usize {
     for path in paths.clone().take(MAX_REPORTED_COUNT) {
-        eprintln!("warning: {}", describe_path(path));
+        print_diagnostic!("warning: {}", describe_path(path));
     }
     paths.count()
 }
@@ -118,7 +118,7 @@ pub(super) fn report_confidential_paths(directories: &[SourceDirectory]) {
         let paths = skipped.filter_map(|(path, reason)| reasons.contains(reason).then_some(path));
         let count = report_paths(paths, |path| format!("skipped {path}: {cause}"));
         if count > 0 {
-            eprintln!(
+            print_diagnostic!(
                 "warning: {count} paths were skipped because of their {remedy} publishes them, and \
                  --exclude hides this warning"
             );

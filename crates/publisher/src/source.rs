@@ -249,7 +249,7 @@ impl Scanner<'_> {
         } else if metadata.is_dir() {
             Content::Directory
         } else if !metadata.is_symlink() {
-            eprintln!(
+            print_diagnostic!(
                 "warning: skipped {:?}: not a regular file, directory or symlink",
                 entry.path()
             );
@@ -257,7 +257,7 @@ impl Scanner<'_> {
         } else if let Some(target) = self.symlink_mapper.read_target(&entry.path(), parent)? {
             Content::Symlink(target.into_os_string().into_vec().into())
         } else {
-            eprintln!(
+            print_diagnostic!(
                 "warning: skipped {:?}: the symlink leaves the published directory; see --symlink-to",
                 entry.path()
             );

@@ -93,7 +93,7 @@ impl Planner<'_> {
             match self.find_paths(&blobs).await? {
                 Some(paths) => confirmation.confirm_paths(paths)?,
                 None if confirmation.confirms_all => {
-                    eprintln!("warning: this origin cannot list the content's other paths");
+                    print_diagnostic!("warning: this origin cannot list the content's other paths");
                 }
                 None => {
                     return Err(PublishError::NotUpgraded(

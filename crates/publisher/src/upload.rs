@@ -21,7 +21,7 @@ use splitkey_link::{
 };
 use splitkey_store::{BlobRef, BlobTree, Segment};
 
-use super::{PublishError, Result, Session, source::SourceFile};
+use super::{PublishError, Result, Session, session::TransferActivity, source::SourceFile};
 
 /// Returns once the blobs of one pack are durable on a majority of the voters.
 pub(super) async fn upload_blobs(
@@ -29,6 +29,7 @@ pub(super) async fn upload_blobs(
     origin: &Endpoint,
     sources: &[&(BlobRef, SourceFile)],
     progress: &ProgressBar,
+    activity: TransferActivity,
 ) -> Result<()> {
     let sent_size = Arc::new(AtomicU64::new(0));
     let report_progress = {
@@ -36,6 +37,7 @@ pub(super) async fn upload_blobs(
         move |size| {
             sent_size.fetch_add(size, Ordering::Relaxed);
             progress.inc(size);
+            activity.record_progress();
         }
     };
     let revert_progress = |_: &PublishError| progress.dec(sent_size.swap(0, Ordering::Relaxed));

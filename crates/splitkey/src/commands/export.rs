@@ -3,10 +3,13 @@
 use std::{
     collections::BTreeMap,
     ffi::OsStr,
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, BufRead, Write},
-    os::unix::{ffi::OsStrExt, fs::symlink},
-    path::PathBuf,
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{PermissionsExt, symlink},
+    },
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -17,7 +20,8 @@ use splitkey_admin_api::{
     publishing::{GetAttributes, GetTakedowns, Scope},
 };
 use splitkey_catalog::state::{CatalogPath, Content};
-use splitkey_publisher::build_path_parser;
+use splitkey_client::pending_file::{PendingFile, close_file, sync_directory};
+use splitkey_publisher::{build_path_parser, print_diagnostic};
 use splitkey_store::BlobRef;
 
 use crate::admin::ConnectionOptions;
@@ -50,6 +54,7 @@ pub async fn run(
         entry.content == Content::Directory,
         "--prefix {prefix} is not a directory"
     );
+    let mut changed_directories = list_changed_ancestors(&directory)?;
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
     ensure!(
         fs::read_dir(&directory)?.next().is_none(),
@@ -57,8 +62,7 @@ pub async fn run(
     );
 
     let takedowns = session.call(GetTakedowns {}).await?;
-    let (mut site_paths, mut disk_paths) = (Vec::new(), Vec::new());
-    let mut paths_by_blob: BTreeMap<BlobRef, Vec<PathBuf>> = BTreeMap::new();
+    let (mut site_paths, mut files) = (Vec::new(), Vec::new());
     for (site_path, entry) in session
         .list_entries(generation, prefix.clone(), Scope::Descendants)
         .await?
@@ -68,39 +72,45 @@ pub async fn run(
         ));
         let describe_failure = || format!("cannot create {path:?}");
         match entry.context("the listing has a removed path")?.content {
-            Content::Directory => fs::create_dir(&path).with_context(describe_failure)?,
+            Content::Directory => {
+                fs::create_dir(&path).with_context(describe_failure)?;
+                changed_directories.push(path);
+            }
             Content::Symlink(target) => {
                 symlink(OsStr::from_bytes(&target), &path).with_context(describe_failure)?
             }
             Content::File(blob) if takedowns.contains(&blob) => {
-                eprintln!("warning: skipped {site_path}: its content is taken down");
+                print_diagnostic!("warning: skipped {site_path}: its content is taken down");
             }
             Content::File(blob) => {
-                paths_by_blob.entry(blob).or_default().push(path.clone());
                 site_paths.push(site_path);
-                disk_paths.push(path);
+                files.push((blob, path));
             }
         }
     }
 
-    let file_count: usize = paths_by_blob.values().map(Vec::len).sum();
-    let blobs = Vec::from_iter(paths_by_blob.keys().copied());
-    let paths_by_blob = Arc::new(paths_by_blob);
+    let request = |paths| GetAttributes { generation, paths };
+    let attributes = session.call_in_batches(&site_paths, request).await?;
+    let file_count = files.len();
+    let mut files_by_blob: BTreeMap<BlobRef, Vec<ExportedFile>> = BTreeMap::new();
+    for ((blob, path), attributes) in files.into_iter().zip(attributes) {
+        let modified =
+            SystemTime::UNIX_EPOCH + Duration::from_secs(attributes.modified.unwrap_or_default());
+        (files_by_blob.entry(blob).or_default()).push(ExportedFile { path, modified });
+    }
+    let blobs = Vec::from_iter(files_by_blob.keys().copied());
+    let files_by_blob = Arc::new(files_by_blob);
     let write_pack = move |body| {
         pack::decode_pack(body, |blob, content| {
-            write_files(blob, content, &paths_by_blob[&blob])
+            write_files(blob, content, &files_by_blob[&blob])
         })
     };
     session
         .download_blobs(&blobs, write_pack)
         .await
         .with_context(|| format!("the export in {directory:?} is incomplete"))?;
-    let request = |paths| GetAttributes { generation, paths };
-    let attributes = session.call_in_batches(&site_paths, request).await?;
-    for (path, attributes) in disk_paths.iter().zip(attributes) {
-        let modified = Duration::from_secs(attributes.modified.unwrap_or_default());
-        (File::open(path).and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH + modified)))
-            .with_context(|| format!("cannot set the modification time of {path:?}"))?;
+    for path in &changed_directories {
+        sync_directory(path).with_context(|| format!("cannot sync {path:?}"))?;
     }
     Ok(writeln!(
         io::stdout(),
@@ -108,19 +118,56 @@ pub async fn run(
     )?)
 }
 
-fn write_files(blob: BlobRef, content: &mut dyn BufRead, paths: &[PathBuf]) -> io::Result<()> {
-    let (mut file, mut hasher) = (File::create(&paths[0])?, blake3::Hasher::new());
-    pack::read_chunks(content, blob.size, |chunk| {
-        hasher.update(chunk);
-        file.write_all(chunk)
-    })?;
-    if hasher.finalize() != blob.hash.0 {
-        return Err(io::Error::other(format!(
-            "the content of blob {} does not match its hash",
-            blob.hash
-        )));
+/// Returns `directory`, and the ancestors that get an entry when it is created.
+fn list_changed_ancestors(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let directory = std::path::absolute(directory)?;
+    let absent_count = directory
+        .ancestors()
+        .take_while(|path| !path.exists())
+        .count();
+    Ok(directory
+        .ancestors()
+        .take(absent_count + 1)
+        .map(PathBuf::from)
+        .collect())
+}
+
+struct ExportedFile {
+    path: PathBuf,
+    modified: SystemTime,
+}
+
+impl ExportedFile {
+    /// Creates the path only if `write_content` succeeds and the content is durable.
+    fn write_file(
+        &self,
+        write_content: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut file, pending_file) =
+            PendingFile::create(&self.path, Permissions::from_mode(0o666))?;
+        write_content(&mut file)?;
+        file.set_modified(self.modified)?;
+        close_file(file)?;
+        pending_file.rename_file().map(drop)
     }
-    paths[1..]
-        .iter()
-        .try_for_each(|path| fs::copy(&paths[0], path).map(drop))
+}
+
+fn write_files(blob: BlobRef, content: &mut dyn BufRead, files: &[ExportedFile]) -> io::Result<()> {
+    files[0].write_file(|file| {
+        let mut hasher = blake3::Hasher::new();
+        pack::read_chunks(content, blob.size, |chunk| {
+            hasher.update(chunk);
+            file.write_all(chunk)
+        })?;
+        if hasher.finalize() != blob.hash.0 {
+            return Err(io::Error::other(format!(
+                "the content of blob {} does not match its hash",
+                blob.hash
+            )));
+        }
+        Ok(())
+    })?;
+    files[1..].iter().try_for_each(|copy| {
+        copy.write_file(|file| io::copy(&mut File::open(&files[0].path)?, file).map(drop))
+    })
 }
