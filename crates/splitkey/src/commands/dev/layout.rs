@@ -26,11 +26,9 @@ use crate::{
 const MAX_WORKERS_PER_NODE: usize = 4;
 const MIN_CACHE_MEMORY: ByteSize = ByteSize::mib(16);
 /// How the names of the entries that `dev` replaces begin.
-const STATE_FILE_PREFIXES: [&str; 8] = [
+const STATE_FILE_PREFIXES: [&str; 6] = [
     "admin.toml",
     "cluster.json",
-    "edge-",
-    "origin-",
     "publisher.",
     "sample",
     "site",
@@ -94,7 +92,14 @@ pub fn check_state_directory(directory: &Path) -> anyhow::Result<()> {
     for entry in directory.read_dir()? {
         let name = entry?.file_name();
         let has_prefix = |prefix| name.to_string_lossy().starts_with(prefix);
+        let has_node_files = |role| {
+            let stem = directory.join(&name).join(role);
+            name.to_string_lossy().starts_with(role)
+                && (["toml", "pem", "key"].iter())
+                    .any(|suffix| stem.with_extension(suffix).exists())
+        };
         let is_replaced = STATE_FILE_PREFIXES.into_iter().any(has_prefix)
+            || ["origin", "edge"].into_iter().any(has_node_files)
             || (name == CA_CERTIFICATE_FILE && !directory.join(CA_PRIVATE_KEY_FILE).exists());
         ensure!(
             !is_replaced,
