@@ -30,6 +30,18 @@ impl Rpc for AssignPlacement {
     type Reply = ();
 }
 
+/// Returns the placement of the last [`AssignPlacement`] for the edge with this name.
+pub struct GetAssignedPlacement;
+
+impl Rpc for GetAssignedPlacement {
+    const ROUTE: Route = Route {
+        path: "/admin/assigned-placement",
+        ..AssignPlacement::ROUTE
+    };
+    type Request = String;
+    type Reply = Option<Placement>;
+}
+
 /// Returns a new PEM certificate for the caller.
 pub struct RenewCertificate;
 

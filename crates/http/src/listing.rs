@@ -34,6 +34,8 @@ pub struct ListingBody {
 impl ListingBody {
     /// A slice ends with the first entry that reaches this length.
     pub const SLICE_LENGTH: usize = 60 * 1024;
+    /// A slice also ends, and may be empty, once its entries took this many steps to resolve.
+    const SLICE_STEP_COUNT: usize = 32 * 1024;
 
     pub(super) fn new(root: &str, path: Vec<u8>, listing: Listing) -> Self {
         Self {
@@ -100,13 +102,17 @@ impl ListingBody {
         };
         // Most entries share the date of one publish.
         let mut date = (None, String::new());
-        for entry in self.listing.iter_after(previous_name) {
-            if date.0 != Some(entry.last_modified) {
-                date = (Some(entry.last_modified), format_date(entry.last_modified));
+        let mut step_count = 0;
+        for child in self.listing.iter_after(previous_name) {
+            if let Some(entry) = child.entry {
+                if date.0 != Some(entry.last_modified) {
+                    date = (Some(entry.last_modified), format_date(entry.last_modified));
+                }
+                write_entry(&entry, &date.1, output);
             }
-            write_entry(&entry, &date.1, output);
-            if output.len() >= Self::SLICE_LENGTH {
-                return Cursor::After(entry.name.to_vec());
+            step_count += child.step_count;
+            if output.len() >= Self::SLICE_LENGTH || step_count >= Self::SLICE_STEP_COUNT {
+                return Cursor::After(child.name.to_vec());
             }
         }
         output.push_str("</pre><hr></body>\n</html>\n");

@@ -88,7 +88,7 @@ impl PublishError {
         }
     }
 
-    pub(super) fn is_unknown_route(&self) -> bool {
+    pub fn is_unknown_route(&self) -> bool {
         matches!(self, Self::Rpc(rpc::Error::Status { status, .. }) if *status == StatusCode::NOT_FOUND)
     }
 }

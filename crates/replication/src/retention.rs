@@ -1,6 +1,9 @@
 //! Decides which generations expire, so that no archive's publishes use up another's history.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+};
 
 use splitkey_catalog::{
     CatalogState, Command,
@@ -9,19 +12,12 @@ use splitkey_catalog::{
 
 use super::PublishingConfig;
 
-/// The prefixes at which retained generations have published a directory.
+/// The result of [`CatalogState::list_archives`].
 pub(super) struct Archives(BTreeSet<CatalogPath>);
 
 impl Archives {
     pub fn new(state: &CatalogState) -> Self {
-        let prefixes = state.iter_generations().flat_map(|summary| {
-            let provenance = state.get_provenance(summary.generation);
-            let published =
-                provenance.and_then(|own| own.prefix.as_ref().filter(|_| own.is_archive));
-            let retained = state.get_retained_prefix(summary.generation);
-            [published, retained.filter(|prefix| !prefix.is_root())]
-        });
-        Self(prefixes.flatten().cloned().collect())
+        Self(state.list_archives())
     }
 
     /// Returns the innermost archive that contains `path`.
@@ -74,14 +70,41 @@ impl GenerationTrie {
     }
 }
 
+/// The superseded generations of each archive, oldest first.
+type GenerationsByArchive<'a> = BTreeMap<Option<&'a CatalogPath>, VecDeque<u64>>;
+
+/// Returns the generations that must expire to leave `max_generations` with the current one. The
+/// archive with the most loses its oldest, until none has more than `retained_generations`.
+fn list_excess_generations(
+    mut superseded: GenerationsByArchive,
+    config: &PublishingConfig,
+) -> Vec<u64> {
+    let total_count = superseded.values().map(VecDeque::len).sum::<usize>() + 1;
+    let excess_count = total_count.saturating_sub(config.max_generations as usize);
+    let remove_from_largest = || {
+        (superseded.values_mut())
+            .filter(|generations| generations.len() >= config.retained_generations)
+            .max_by_key(|generations| (generations.len(), Reverse(generations.front().copied())))?
+            .pop_front()
+    };
+    let mut excess = Vec::from_iter(std::iter::from_fn(remove_from_largest).take(excess_count));
+    let mut trie = GenerationTrie::default();
+    for (archive, generations) in superseded {
+        for generation in generations {
+            trie.insert_generation(archive, generation);
+        }
+    }
+    excess.extend((excess.len()..excess_count).map_while(|_| trie.remove_from_largest()));
+    excess
+}
+
 /// Tells whether a generation is retained, given the later ones that supersede it, oldest first.
 fn is_retained<'a>(
     successors: impl Iterator<Item = &'a GenerationSummary>,
     config: &PublishingConfig,
     now: u64,
 ) -> bool {
-    // Before catalog format 3, a publish without changes made a generation.
-    let mut successors = successors.filter(|later| later.change_count > 0).peekable();
+    let mut successors = successors.peekable();
     successors.peek().is_none_or(|next| {
         now.saturating_sub(next.published_at) < config.minimum_retention.as_secs()
     }) || successors.take(config.retained_generations).count() < config.retained_generations
@@ -101,20 +124,35 @@ fn list_expiries(
             provenance.map_or(Some(&root), |own| own.prefix.as_ref()),
         )
     }));
-    let (mut expiries, mut superseded) = (BTreeMap::new(), GenerationTrie::default());
+    let mut expiries = BTreeMap::new();
+    // Generations without changes have a limit of their own, so that they displace no others.
+    let [mut changed, mut unchanged] = <[GenerationsByArchive; 2]>::default();
     for (index, &(summary, prefix)) in history.iter().enumerate() {
-        let (generation, later) = (summary.generation, &history[index + 1..]);
+        let (generation, has_changes) = (summary.generation, summary.change_count > 0);
+        let later = (history[index + 1..].iter())
+            .filter(|(later, _)| later.change_count > 0 || !has_changes);
         let archive = prefix.and_then(|prefix| archives.find_containing(prefix));
         let is_retained_for_archive = |archive: &&CatalogPath| {
-            let overlapping = (later.iter())
-                .filter(|(_, prefix)| prefix.is_some_and(|prefix| prefix.overlaps(archive)));
+            let mut previous = generation;
+            let successors = later.clone().filter(|(later, prefix)| {
+                prefix.is_some_and(|prefix| {
+                    if !prefix.overlaps(archive) {
+                        return false;
+                    }
+                    let previous = std::mem::replace(&mut previous, later.generation);
+                    // A command at an enclosing prefix counts only if it has changed the archive.
+                    archive.contains(prefix)
+                        || state.get_change_date(previous, archive)
+                            != state.get_change_date(later.generation, archive)
+                })
+            });
             // No later publish would expire the files of a removed archive.
             state.get_current_tree().get_entry(archive).is_some()
-                && summary.change_count > 0
-                && is_retained(overlapping.map(|(summary, _)| *summary), config, now)
+                && has_changes
+                && is_retained(successors.map(|(summary, _)| *summary), config, now)
         };
         let is_whole = state.get_retained_prefix(generation) == Some(&root);
-        if !is_retained(later.iter().map(|(summary, _)| *summary), config, now) {
+        if !is_retained(later.clone().map(|(summary, _)| *summary), config, now) {
             let Some(archive) = archive.filter(is_retained_for_archive) else {
                 expiries.insert(generation, Expiry::Whole);
                 continue;
@@ -123,15 +161,18 @@ fn list_expiries(
                 expiries.insert(generation, Expiry::Outside(archive.clone()));
             }
         }
-        if generation != state.generation() {
-            superseded.insert_generation(archive.or(prefix), generation);
+        if generation != state.generation() && later.clone().next().is_some() {
+            let queue = if has_changes {
+                &mut changed
+            } else {
+                &mut unchanged
+            };
+            (queue.entry(archive.or(prefix)).or_default()).push_back(generation);
         }
     }
-    while superseded.total_count >= config.max_generations
-        && let Some(generation) = superseded.remove_from_largest()
-    {
-        expiries.insert(generation, Expiry::Whole);
-    }
+    let excess = ([changed, unchanged].into_iter())
+        .flat_map(|superseded| list_excess_generations(superseded, config));
+    expiries.extend(excess.map(|generation| (generation, Expiry::Whole)));
     expiries
 }
 
@@ -166,7 +207,8 @@ pub(super) mod tests {
 
     use super::*;
 
-    /// Publishes generation N at time N. A `prefix` that starts with `-` is removed.
+    /// Publishes generation N at time N. A `prefix` that starts with `-` is removed, and one that
+    /// starts with `=` is unchanged.
     pub fn publish_generation(state: &mut CatalogState, prefix: &str, description: &str) {
         let (base_generation, is_archive) = (state.generation(), !prefix.starts_with('-'));
         let (time, nonce) = (base_generation + 1, base_generation.into());
@@ -174,7 +216,9 @@ pub(super) mod tests {
             base_generation,
             nonce,
         };
-        let prefix = CatalogPath::parse(prefix.trim_start_matches('-')).unwrap();
+        let has_changes = !prefix.starts_with('=');
+        let prefix = prefix.trim_start_matches(['-', '=']);
+        let prefix = CatalogPath::parse(prefix).unwrap();
         let content = Content::File(BlobRef::from_content(&time.to_le_bytes()));
         let change = match is_archive {
             true => Change::Put(prefix.join(b"index").unwrap(), content.into()),
@@ -195,7 +239,7 @@ pub(super) mod tests {
             Command::Stage {
                 id,
                 batch_index: 0,
-                changes: [change].into(),
+                changes: has_changes.then_some(change).into_iter().collect(),
             },
             Command::Commit {
                 id,
@@ -252,6 +296,20 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn removals_and_unchanged_publishes_leave_an_archive_its_history() {
+        for (prefixes, limits, expected) in [
+            ("a a =a =a =a =a", (2, 0, 99), "1 2 5 6"),
+            ("a a a =a =a =a =a =a", (2, 99, 3), "1 2 3 6 7 8"),
+        ] {
+            assert_eq!(
+                list_retained(FormatVersion::FOURTH, prefixes, limits),
+                expected,
+                "{prefixes}"
+            );
+        }
+    }
+
+    #[test]
     fn each_archive_keeps_its_own_history() {
         for (prefixes, limits, expected) in [
             ("a a a b b b b b", (2, 0, 99), "2/a 3/a 7 8"),
@@ -262,6 +320,12 @@ pub(super) mod tests {
             ("a -a/index b b b", (2, 0, 99), "1/a 2/a 4 5"),
             ("a a -a b b b", (2, 0, 99), "5 6"),
             ("/ / b b b", (2, 0, 99), "4 5"),
+            ("a a / / /", (2, 0, 99), "1/a 2/a 4 5"),
+            (
+                "b/1 b/1 b/2 b/2 b/3 b/3 a a a a a",
+                (2, 99, 10),
+                "1 2 3 4 5 6 8 9 10 11",
+            ),
         ] {
             assert_eq!(
                 list_retained(FormatVersion::THIRD, prefixes, limits),

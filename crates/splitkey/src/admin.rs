@@ -57,8 +57,16 @@ pub(crate) struct ConnectionOptions {
 
 impl ConnectionOptions {
     pub async fn connect(&self) -> anyhow::Result<Session> {
+        Ok(self.connect_with_admin().await?.1)
+    }
+
+    pub async fn connect_with_admin(&self) -> anyhow::Result<(Admin, Session)> {
         let admin = Admin::load(&self.admin.config).await?;
-        Ok(Session::connect(admin.origins, admin.credentials, self.timeout.into()).await)
+        let (origins, credentials) = (admin.origins.clone(), admin.credentials.clone());
+        Ok((
+            admin,
+            Session::connect(origins, credentials, self.timeout.into()).await,
+        ))
     }
 }
 
@@ -98,6 +106,15 @@ impl Admin {
         &self,
         request: &R::Request,
     ) -> anyhow::Result<R::Reply> {
+        self.begin_change()
+            .await?
+            .submit_request::<R>(request)
+            .await
+    }
+
+    /// Creates the ID of a change. If it is submitted after another change of the same subject, it
+    /// fails, so it may depend on what is read in between.
+    pub(crate) async fn begin_change(&self) -> anyhow::Result<PendingChange> {
         let (id, session) = tokio::join!(
             create_request_id(&self.rpc, &self.origins, DEFAULT_TIMEOUT),
             self.open_session()
@@ -106,8 +123,23 @@ impl Admin {
             timeout: DEFAULT_TIMEOUT,
             failures: format!("\n  {error:#}"),
         })?;
+        Ok(PendingChange { session, id })
+    }
+}
+
+pub(crate) struct PendingChange {
+    pub session: Session,
+    id: Option<rpc::RequestId>,
+}
+
+impl PendingChange {
+    pub async fn submit_request<R: rpc::Rpc>(
+        self,
+        request: &R::Request,
+    ) -> anyhow::Result<R::Reply> {
+        let (client, id) = (&self.session.client, self.id);
         let attempt =
-            |origin| async move { Ok(self.rpc.invoke_with_id::<R>(origin, id, request).await?) };
-        Ok(session.run_with_failover(attempt).await?)
+            |origin| async move { Ok(client.invoke_with_id::<R>(origin, id, request).await?) };
+        Ok(self.session.run_with_failover(attempt).await?)
     }
 }

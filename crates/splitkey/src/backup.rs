@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    ffi::OsString,
     fs, io,
     ops::ControlFlow,
     path::{Path, PathBuf},
@@ -18,6 +19,7 @@ use crate::files::{SECRET_MODE, write_file_durably};
 
 /// Holds `BLAKE3 hash of the rest ‖ time:u64 ‖ catalog snapshot`.
 pub const CATALOG_FILE: &str = "catalog";
+const FORMAT_NAME: &str = "splitkey-backup";
 
 pub struct BackupDirectory {
     /// Its lock excludes other backups and restores.
@@ -31,9 +33,14 @@ pub struct SavedCatalog {
     pub state: CatalogState,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is damaged; `splitkey backup --verify` replaces it from the running site")]
+pub struct DamagedCatalog(PathBuf);
+
 impl BackupDirectory {
     pub fn open(directory: &Path) -> Result<Self> {
-        let store = check_format_version(directory, "splitkey-backup", 1)
+        let store = check_is_empty_or_backup(directory)
+            .and_then(|()| check_format_version(directory, FORMAT_NAME, 1))
             .and_then(|()| BlobStore::open(directory.join("blobs")))
             .with_context(|| format!("cannot open the backup in {directory:?}"))?;
         Ok(Self {
@@ -52,7 +59,7 @@ impl BackupDirectory {
         let (time, snapshot) = (bytes.split_first_chunk::<32>())
             .filter(|(hash, rest)| blake3::hash(rest) == **hash)
             .and_then(|(_, rest)| rest.split_first_chunk())
-            .with_context(|| format!("{path:?} is damaged"))?;
+            .ok_or_else(|| DamagedCatalog(path.clone()))?;
         Ok(Some(SavedCatalog {
             time: u64::from_be_bytes(*time),
             state: CatalogState::read_snapshot(snapshot)
@@ -71,6 +78,27 @@ impl BackupDirectory {
     }
 }
 
+/// Fails if `directory` has files but no backup's format marker.
+fn check_is_empty_or_backup(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
+    let names = names.collect::<io::Result<Vec<_>>>()?;
+    let marker_prefix = format!("FORMAT-{FORMAT_NAME}-");
+    let has_marker = (names.iter()).any(|name| name.to_string_lossy().starts_with(&marker_prefix));
+    // File systems create these themselves.
+    let is_builtin = |name: &OsString| {
+        ["lost+found", ".zfs", ".snapshot", ".snapshots"]
+            .iter()
+            .any(|builtin| name == builtin)
+    };
+    match has_marker || names.iter().all(is_builtin) {
+        true => Ok(()),
+        false => Err(io::Error::other(
+            "the directory is neither empty nor a backup",
+        )),
+    }
+}
+
 pub fn list_retained_blobs(state: &CatalogState) -> BTreeSet<BlobRef> {
     let mut blobs = BTreeSet::new();
     state.visit_retained_blobs(&CatalogState::default(), |blob| {
@@ -79,19 +107,20 @@ pub fn list_retained_blobs(state: &CatalogState) -> BTreeSet<BlobRef> {
     blobs
 }
 
-/// Prints the current paths of `blobs`, each with `problem`.
+/// Prints the paths of `blobs` in the retained generations, each with `problem`.
 pub fn warn_about_blobs(state: &CatalogState, blobs: &BTreeSet<BlobRef>, problem: &str) {
-    let root = CatalogPath::default();
-    let tree = state.get_current_tree();
-    let _ = tree.visit_differences(&Tree::default(), &root, &root, |path, entry| {
-        if entry.is_some_and(|entry| {
-            entry
-                .content
-                .as_blob()
-                .is_some_and(|blob| blobs.contains(blob))
-        }) {
-            eprintln!("warning: {path} {problem}");
-        }
-        ControlFlow::<()>::Continue(())
-    });
+    let (root, mut newer_tree) = (CatalogPath::default(), &Tree::default());
+    for (generation, tree) in Vec::from_iter(state.iter_trees()).into_iter().rev() {
+        let _ = tree.visit_differences(newer_tree, &root, &root, |path, entry| {
+            let blob = entry.as_ref().and_then(|entry| entry.content.as_blob());
+            if blob.is_some_and(|blob| blobs.contains(blob)) {
+                match generation == state.generation() {
+                    true => eprintln!("warning: {path} {problem}"),
+                    false => eprintln!("warning: {path} of generation {generation} {problem}"),
+                }
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        newer_tree = tree;
+    }
 }

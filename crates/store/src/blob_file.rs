@@ -65,6 +65,15 @@ impl BlobWriter {
             path: self.finish_output()?.into_temp_path(),
         })
     }
+
+    /// Like [`Self::finish`], and syncs the descriptor that was written. A network file system may
+    /// report a write error to no other descriptor.
+    pub fn finish_durably(self) -> io::Result<StagedBlob> {
+        let (blob, file) = (self.blob, self.finish_output()?);
+        file.as_file().sync_all()?;
+        let path = file.into_temp_path();
+        Ok(StagedBlob { blob, path })
+    }
 }
 
 impl<Output: Write> BlobWriter<Output> {

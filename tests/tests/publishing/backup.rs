@@ -265,3 +265,21 @@ fn running_edge_applies_a_takedown_after_a_restore() -> Result<()> {
     run_admin(&cluster, "takedown late")?;
     wait_for_cache("leaked late", false)
 }
+
+#[test]
+fn verification_keeps_a_copy_that_it_cannot_replace() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let directory = cluster.create_directory()?;
+    cluster.publish_files(&[("one", "first content")])?;
+    run_backup(&cluster, &directory, "")?;
+    cluster.origins[0].terminate()?;
+    damage_text(&cluster.origins[0].data_directory, "first content")?;
+    cluster.origins[0].restart()?;
+    damage_text(&directory, "first content")?;
+    assert_error(
+        run_backup(&cluster, &directory, "--verify --timeout 5s"),
+        "/one is on no origin",
+    );
+    assert_eq!(find_files_with_text(&directory, "FIRST CONTENT")?.len(), 1);
+    Ok(())
+}

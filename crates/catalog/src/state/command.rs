@@ -151,7 +151,8 @@ pub enum Command {
         batch_index: usize,
         changes: Arc<[Change]>,
     },
-    /// Makes the private tree current. From format 3, it makes no generation if nothing differs.
+    /// Makes the private tree current. If nothing differs, it makes no generation in format 3, and
+    /// from format 4 one whose `change_count` is zero.
     Commit {
         id: PublicationId,
         batch_count: usize,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, Rejection,
+    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, FormatVersion, Rejection,
     former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
@@ -69,11 +69,8 @@ impl Draft {
             }
             _ => return Ok(()),
         };
-        if is_archive && let Some(held) = self.site.holds.find_overlapping(path) {
-            return Err(Rejection::Refused(format!(
-                "{held} is held, and this publish would change {path}; nothing was changed. \
-                 `splitkey hold --release {held}` ends the hold"
-            )));
+        if is_archive {
+            self.check_holds(path)?;
         }
         let content = change.get_entry().map(|entry| &entry.content);
         match self.site.tree.0.get_node(path.as_bytes()) {
@@ -81,6 +78,53 @@ impl Draft {
                 self.check_removal(path, old, removed_count)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Applies the rules that catalog format 4 adds: a publish may not make a held path immutable or
+    /// mutable, and a removed symlink counts as an immutable path's former content.
+    pub fn check_immutability(&self, change: &Change, is_archive: bool) -> Result<(), Rejection> {
+        match change {
+            Change::SetImmutable(prefix, is_immutable)
+                if is_archive
+                    && self.base.immutable_prefixes.as_set().contains(prefix) != *is_immutable =>
+            {
+                self.check_holds(prefix)
+            }
+            Change::Put(path, entry) | Change::PutFile(path, entry, _)
+                if self.replaces_removed_symlink(path, &entry.content) =>
+            {
+                self.check_replacement(path)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn replaces_removed_symlink(&self, path: &CatalogPath, content: &Content) -> bool {
+        self.site.symlink_targets.get(path).is_some_and(|targets| {
+            self.site.tree.0.get_node(path.as_bytes()).is_none()
+                && self.site.get_former_content(path).is_none()
+                && !matches!(content, Content::Symlink(target) if targets.get(target).is_some())
+        })
+    }
+
+    /// Fails unless `path` may get other content than it has had.
+    fn check_replacement(&self, path: &CatalogPath) -> Result<(), Rejection> {
+        if self.site.overlaps_immutable_prefix(path)
+            && (self.replaceable_prefixes.find_containing(path.as_bytes())).is_none()
+        {
+            return Err(Rejection::Immutable(path.clone()));
+        }
+        Ok(())
+    }
+
+    fn check_holds(&self, path: &CatalogPath) -> Result<(), Rejection> {
+        match self.site.holds.find_overlapping(path) {
+            Some(held) => Err(Rejection::Refused(format!(
+                "{held} is held, and this publish would change {path}; nothing was changed. \
+                 `splitkey hold --release {held}` ends the hold"
+            ))),
+            None => Ok(()),
         }
     }
 
@@ -208,11 +252,8 @@ impl Draft {
             return Ok(None);
         }
         let former = self.site.get_former_content(path);
-        if (old.is_some() || former.is_some_and(|former| !former.matches(&entry.content)))
-            && self.site.overlaps_immutable_prefix(path)
-            && (self.replaceable_prefixes.find_containing(path.as_bytes())).is_none()
-        {
-            return Err(Rejection::Immutable(path.clone()));
+        if old.is_some() || former.is_some_and(|former| !former.matches(&entry.content)) {
+            self.check_replacement(path)?;
         }
         let mut node = Node::new(entry.clone(), self.date);
         match &entry.content {
@@ -312,13 +353,14 @@ impl Draft {
 
     /// Returns `current` with this draft's changes, which are all at or below `prefix`. Nothing
     /// there may have changed since the draft's base. New nodes get at least `min_date`. `limits`
-    /// is `None` before catalog format 3.
+    /// applies from `format` 3.
     pub fn merge_into(
         self,
         current: &Site,
         prefix: Option<&CatalogPath>,
         min_date: u64,
-        limits: Option<&CommitLimits>,
+        limits: &CommitLimits,
+        format: FormatVersion,
     ) -> Site {
         if self.time.is_none() {
             // Such a draft conflicts with every other change.
@@ -359,9 +401,10 @@ impl Draft {
         (merged.immutable_prefixes).replace_within(&immutable_prefixes, prefix);
         merged.holds.replace_within(&holds, prefix);
         let symlink_paths = self.symlink_paths.iter().map(|(path, ())| path.clone());
-        let limits = limits.map(|limits| TrackingLimits {
+        let limits = (format >= FormatVersion::THIRD).then(|| TrackingLimits {
             own_prefix: limits.granted_prefix.as_ref().unwrap_or(prefix),
             max_step_count: limits.max_symlink_step_count,
+            counts_bytes: format >= FormatVersion::FOURTH,
         });
         merged.update_symlink_dates(current, &symlink_paths.collect(), limits);
         merged

@@ -5,7 +5,7 @@
 //! archive: outside it, their tree becomes that of the next retained generation, which costs neither
 //! blobs, memory nor snapshot records.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
@@ -93,6 +93,11 @@ impl CatalogState {
             .map(|(_, retained)| &retained.summary)
     }
 
+    /// Like [`Self::iter_generations`], with each generation's tree, which may be narrowed.
+    pub fn iter_trees(&self) -> impl Iterator<Item = (u64, &Tree)> {
+        (self.generations.iter()).map(|(generation, retained)| (*generation, &retained.tree))
+    }
+
     /// Returns `None` if `generation` is not retained, or was made in catalog format 1.
     pub fn get_provenance(&self, generation: u64) -> Option<&Provenance> {
         self.generations.get(&generation)?.provenance.as_ref()
@@ -101,6 +106,38 @@ impl CatalogState {
     /// Returns the part of the site for which `generation` is retained.
     pub fn get_retained_prefix(&self, generation: u64) -> Option<&CatalogPath> {
         Some(&self.generations.get(&generation)?.retained_prefix)
+    }
+
+    /// Returns the prefixes at which a directory was published, and that have retained generations.
+    pub fn list_archives(&self) -> BTreeSet<CatalogPath> {
+        let prefixes = self.generations.iter().flat_map(|(_, retained)| {
+            let provenance = retained.provenance.as_ref().filter(|own| own.is_archive);
+            [
+                provenance.and_then(|own| own.prefix.as_ref()),
+                Some(&retained.retained_prefix).filter(|prefix| !prefix.is_root()),
+            ]
+        });
+        let recorded = self.extensions_v4.archives.iter();
+        prefixes.flatten().chain(recorded).cloned().collect()
+    }
+
+    /// Records those of `archives` that contain the prefix of a retained generation.
+    fn record_archives(&mut self, mut archives: BTreeSet<CatalogPath>) {
+        let prefixes = (self.generations.iter())
+            .filter_map(|(_, retained)| retained.provenance.as_ref()?.prefix.clone());
+        let paths = prefixes.flat_map(|prefix| prefix.iter_ancestors().chain([prefix]));
+        self.extensions_v4.archives =
+            Arc::new(paths.filter_map(|path| archives.take(&path)).collect());
+    }
+
+    /// Returns the date of the last change at or below `path` up to `generation`, or `None` if
+    /// `path` is absent. A narrowed generation has later dates outside its prefix.
+    pub fn get_change_date(&self, generation: u64, path: &CatalogPath) -> Option<u64> {
+        let root = &self.generations.get(&generation)?.tree.0;
+        match path.is_root() {
+            true => Some(root.modified),
+            false => Some(root.get_node(path.as_bytes())?.get_modified()),
+        }
     }
 
     /// Increases whenever generations expire, in whole or in part.
@@ -141,6 +178,7 @@ impl CatalogState {
 
     pub(super) fn expire_listed_generations(&mut self, expiries: Vec<(u64, Expiry)>) {
         self.extensions_v3.expiry_count += 1;
+        let archives = self.has_fourth_format().then(|| self.list_archives());
         let generations = Arc::make_mut(&mut self.generations);
         for (generation, expiry) in expiries {
             match (expiry, generations.get_mut(&generation)) {
@@ -164,6 +202,9 @@ impl CatalogState {
                 Arc::make_mut(&mut retained).tree = next_tree.clone();
                 generations.insert(generation, retained);
             }
+        }
+        if let Some(archives) = archives {
+            self.record_archives(archives);
         }
     }
 }

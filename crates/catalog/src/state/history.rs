@@ -1,6 +1,6 @@
 //! What paths have held before.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, rc::Rc, sync::Arc};
 
 use splitkey_store::BlobRef;
 
@@ -15,6 +15,8 @@ use super::{
 
 /// Path components that `has_held_content` examines before it assumes `true`.
 const MAX_HISTORY_STEPS: usize = 20_000;
+/// Bytes of a path or a target that take about as long as one component.
+const BYTES_PER_STEP: usize = 128;
 /// Set in a former fingerprint when the path has held more than one content.
 const SEVERAL_CONTENTS: u64 = 1;
 const DIRECTORY_FINGERPRINT: u64 = 0;
@@ -112,21 +114,42 @@ impl Site {
     /// It resolves the path in every way that it could ever have resolved: each component is taken
     /// both as a directory and as each symlink that has been there. Ignoring when each existed can
     /// only turn `false` into `true`.
+    ///
+    /// With `counts_bytes`, long paths and targets take further steps. Commits before catalog format
+    /// 4 depend on the counts without them.
     pub fn has_held_content(
         &self,
         request_path: &[u8],
         ignored_blob: Option<&BlobRef>,
+        counts_bytes: bool,
     ) -> (bool, usize, usize) {
         if self.min_date > 0 {
             return (true, 0, 0);
         }
         let ignored_fingerprint = ignored_blob.map(compute_fingerprint);
         let mut step_count = 0;
-        let names = Vec::from_iter(split_path(request_path).rev());
-        let mut walks = vec![(Vec::new(), names, 0)];
-        'walks: while let Some((mut path, mut remaining_names, symlink_count)) = walks.pop() {
-            while let Some(name) = remaining_names.pop() {
-                step_count += 1;
+        let count_steps = |length: usize| usize::from(counts_bytes) * length / BYTES_PER_STEP;
+        // Linked lists of components with shared tails. Each item has the index of the next.
+        let mut names = Vec::new();
+        // A pending walk follows a target from a directory, and then a list in `names`.
+        let mut walks = vec![(Rc::<[u8]>::default(), request_path, None, 0)];
+        let mut path = Vec::new();
+        'walks: while let Some((directory, target, mut next_index, symlink_count)) = walks.pop() {
+            // Splitting reads single bytes, so it is slower than copying or comparing.
+            step_count += count_steps(directory.len() + 4 * target.len());
+            if step_count > MAX_HISTORY_STEPS {
+                return (true, step_count, walks.len());
+            }
+            directory[..].clone_into(&mut path);
+            for name in split_path(target).rev() {
+                names.push((name, next_index));
+                next_index = Some(names.len() - 1);
+            }
+            step_count += usize::from(counts_bytes && next_index.is_none());
+            while let Some(index) = next_index {
+                let name;
+                (name, next_index) = names[index];
+                step_count += 1 + count_steps(path.len());
                 if step_count + walks.len() > MAX_HISTORY_STEPS {
                     return (true, step_count, walks.len());
                 }
@@ -144,10 +167,10 @@ impl Site {
                 {
                     // More than `MAX_HISTORY_STEPS` pending walks end the search.
                     let skipped_count = targets.len().saturating_sub(2 * MAX_HISTORY_STEPS);
+                    step_count += usize::from(counts_bytes) * skipped_count;
+                    let directory = Rc::<[u8]>::from(&path[..parent_length]);
                     for (target, ()) in targets.iter().skip(skipped_count) {
-                        let mut names = remaining_names.clone();
-                        names.extend(split_path(target).rev());
-                        walks.push((path[..parent_length].to_vec(), names, symlink_count + 1));
+                        walks.push((directory.clone(), target, next_index, symlink_count + 1));
                     }
                 }
             }

@@ -39,7 +39,7 @@ pub use limits::CommitLimits;
 pub use path::{CatalogPath, Escaped, InvalidPath, MAX_PATH_LENGTH};
 use publication::Publication;
 pub use quota::Quota;
-pub use resolve::{Listing, ListingEntry, Resolution, ResolvedFile};
+pub use resolve::{Listing, ListingChild, ListingEntry, Resolution, ResolvedFile};
 use serde::{Deserialize, Serialize};
 use site::Site;
 use sorted_map::SortedMap;
@@ -115,12 +115,14 @@ impl CatalogState {
 
     /// Like [`Self::has_held_other_content`], for any `blob`, and also if `path` is absent now.
     pub fn has_held_other_content_than(&self, path: impl AsRef<[u8]>, blob: &BlobRef) -> bool {
-        self.site.has_held_content(path.as_ref(), Some(blob)).0
+        self.site
+            .has_held_content(path.as_ref(), Some(blob), true)
+            .0
     }
 
     /// Whether the request path may ever have been a file or a directory.
     pub fn has_held_content(&self, path: impl AsRef<[u8]>) -> bool {
-        self.site.has_held_content(path.as_ref(), None).0
+        self.site.has_held_content(path.as_ref(), None, true).0
     }
 
     pub fn is_revoked(&self, edge: &str) -> bool {

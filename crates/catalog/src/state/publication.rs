@@ -112,8 +112,8 @@ impl CatalogState {
         let conflict = Err(self.describe_conflict(id));
         match self.coordination.publications.get(&id) {
             Some(publication) => publication.draft.is_none().then_some(conflict),
-            None if id.base_generation == self.generation => None,
-            None => Some(self.find_committed_generation(id).unwrap_or(conflict)),
+            None => (self.find_committed_generation(id))
+                .or((id.base_generation != self.generation).then_some(conflict)),
         }
     }
 
@@ -294,6 +294,10 @@ impl CatalogState {
                     true => draft.check_change(change, is_archive, &mut removed_count),
                     false => Ok(()),
                 })
+                .and_then(|()| match self.has_fourth_format() {
+                    true => draft.check_immutability(change, is_archive),
+                    false => Ok(()),
+                })
                 .and_then(|()| publication.apply_change(&mut draft, change, &mut path_count));
             // The publisher cannot continue, and may never send its `Abort`.
             if result.is_err() && publication.details.is_some() {
@@ -369,6 +373,10 @@ impl CatalogState {
         if self.has_third_format() {
             if !draft.differs_from(&self.site, prefix) {
                 self.close_publication(id, provenance.as_ref());
+                if self.has_fourth_format() {
+                    // Only a new number makes a command conflict that compared an earlier one.
+                    return Ok(self.append_generation(id, provenance, time, description, 0));
+                }
                 let commits = Arc::make_mut(&mut self.extensions_v3.unchanged_commits);
                 commits.push_front((id.nonce, self.generation));
                 commits.truncate(MAX_PUBLICATION_COUNT);
@@ -398,17 +406,28 @@ impl CatalogState {
         } else {
             0
         };
-        let limits = self.has_third_format().then_some(&limits);
-        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, limits));
-        self.generation += 1;
+        let format = self.format_version;
+        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, &limits, format));
+        let change_count = (publication.batches.iter()).map(|batch| batch.len() as u64);
+        Ok(self.append_generation(id, provenance, time, description, change_count.sum()))
+    }
+
+    /// Retains the current tree as the generation of publication `id`, and returns its number.
+    fn append_generation(
+        &mut self,
+        id: PublicationId,
+        provenance: Option<Provenance>,
+        time: u64,
+        description: String,
+        change_count: u64,
+    ) -> u64 {
+        self.advance_generation(id.nonce);
         let retained = Generation {
             summary: GenerationSummary {
                 generation: self.generation,
                 published_at: time.min(MAX_CLOCK_TIME),
                 description,
-                change_count: (publication.batches.iter())
-                    .map(|batch| batch.len() as u64)
-                    .sum(),
+                change_count,
                 totals: self.get_totals(),
             },
             nonce: id.nonce,
@@ -417,7 +436,7 @@ impl CatalogState {
             retained_prefix: CatalogPath::default(),
         };
         Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(retained));
-        Ok(self.generation)
+        self.generation
     }
 
     /// Only the latest abandoned publication of an archive keeps its reservations.

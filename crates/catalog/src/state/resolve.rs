@@ -20,6 +20,8 @@ use super::{
 
 /// Symlinks followed in one resolution, as on Linux.
 pub(super) const MAX_SYMLINK_COUNT: usize = 40;
+/// Components followed for one request path or listed entry, including those of symlink targets.
+const MAX_REQUEST_STEP_COUNT: usize = 4096;
 
 #[derive(Clone)]
 pub enum Resolution {
@@ -59,6 +61,15 @@ pub struct ListingEntry<'a> {
     /// `None` for a directory.
     pub size: Option<u64>,
     pub last_modified: u64,
+}
+
+/// A child of a listed directory.
+pub struct ListingChild<'a> {
+    pub name: &'a [u8],
+    /// `None` for a dangling symlink and for a file that is taken down.
+    pub entry: Option<ListingEntry<'a>>,
+    /// The components that were followed to resolve it, and at least 1.
+    pub step_count: usize,
 }
 
 /// The part of a walk from its first symlink that is not transparent.
@@ -196,7 +207,8 @@ impl<'a> Walk<'a> {
 impl Site {
     /// `path` must have no `..` component.
     pub fn resolve(self: &Arc<Self>, path: &[u8]) -> Option<Resolution> {
-        let walk = Walk::start(self).follow_path(path)?;
+        let mut step_count = MAX_REQUEST_STEP_COUNT;
+        let walk = Walk::start(self).follow_limited_path(path, &mut step_count)?;
         if let Some((blob, node)) = walk.file {
             let immutable = walk.symlink_count == 0
                 && self.is_immutable(path.strip_prefix(b"/").unwrap_or(path));
@@ -233,11 +245,12 @@ impl Listing {
         self.directory.children.len()
     }
 
-    /// Iterates in byte order over the entries whose name sorts after `after`.
+    /// Iterates in byte order over the children whose name sorts after `after`. Each item takes a
+    /// bounded time.
     pub fn iter_after<'a>(
         &'a self,
         after: Option<&[u8]>,
-    ) -> impl Iterator<Item = ListingEntry<'a>> + use<'a> {
+    ) -> impl Iterator<Item = ListingChild<'a>> + use<'a> {
         let site = &*self.site;
         let parent = Walk::start(site).follow_path(&self.path).map(|mut walk| {
             // A symlink from catalog format 1 has no records, and lists its target's own dates.
@@ -248,13 +261,13 @@ impl Listing {
         });
         let has_own_dates = parent.as_ref().is_some_and(|walk| site.has_own_dates(walk));
         let children = (self.directory.children).iter_after(after.unwrap_or_default());
-        children.filter_map(move |(name, node)| {
+        let resolve_child = move |name: &'a [u8], node: &'a Node, step_count: &mut usize| {
             let parent = parent.as_ref()?;
             let (blob, date) = match &node.kind {
                 Kind::File(blob, _) if has_own_dates => (Some(blob), node.get_file_date()),
                 Kind::Directory(directory, _) => (None, directory.modified),
                 Kind::File(..) | Kind::Symlink(..) => {
-                    let walk = parent.clone().follow_path(name)?;
+                    let walk = parent.clone().follow_limited_path(name, step_count)?;
                     match walk.file {
                         Some((blob, file)) => (Some(blob), walk.get_file_date(file)),
                         None => (None, walk.changed_at.max(walk.get_directory().modified)),
@@ -267,6 +280,14 @@ impl Listing {
                 last_modified: date.max(site.min_date),
             };
             (blob.is_none_or(|blob| !site.takedowns.contains(blob))).then_some(entry)
+        };
+        children.map(move |(name, node)| {
+            let mut remaining_count = MAX_REQUEST_STEP_COUNT;
+            ListingChild {
+                name,
+                entry: resolve_child(name, node, &mut remaining_count),
+                step_count: (MAX_REQUEST_STEP_COUNT - remaining_count).max(1),
+            }
         })
     }
 }

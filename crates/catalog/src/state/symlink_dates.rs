@@ -43,6 +43,8 @@ pub(super) struct TrackingLimits<'a> {
     /// Its symlinks are compared first, and at most `MAX_PREFIX_COUNT` of them are tracked.
     pub own_prefix: &'a CatalogPath,
     pub max_step_count: usize,
+    /// For [`Site::has_held_content`]. It is set from catalog format 4.
+    pub counts_bytes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -102,6 +104,7 @@ impl Site {
             path: Vec::new(),
             remaining_step_count: MAX_STEP_COUNT,
             remaining_total_step_count: limits.as_ref().map(|limits| limits.max_step_count),
+            counts_bytes: limits.as_ref().is_some_and(|limits| limits.counts_bytes),
             is_incomplete: false,
             records: Vec::new(),
         };
@@ -169,6 +172,7 @@ struct Comparison<'a> {
     remaining_step_count: usize,
     /// For all work. `None` in catalog format 2.
     remaining_total_step_count: Option<usize>,
+    counts_bytes: bool,
     /// The comparison of the current symlink needed more steps than remained.
     is_incomplete: bool,
     records: Vec<(Box<[u8]>, SymlinkDate)>,
@@ -345,7 +349,8 @@ impl Comparison<'_> {
             return true;
         }
         let (has_held_content, mut step_count, unfinished_count) =
-            self.old.has_held_content(&self.path, None);
+            self.old
+                .has_held_content(&self.path, None, self.counts_bytes);
         if self.remaining_total_step_count.is_some() {
             step_count += unfinished_count;
         }

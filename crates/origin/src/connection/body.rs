@@ -149,7 +149,9 @@ impl Established {
             &mut context.environment.handle,
         ) {
             length = slice.len();
-            self.transport.write(slice, context);
+            if length > 0 {
+                self.transport.write(slice, context);
+            }
             if let Some(permit) = &mut body.permit {
                 permit.record_sent(length as u64, context.now);
             }

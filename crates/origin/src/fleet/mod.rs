@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use splitkey_admin_api::credentials::AssignPlacement;
+use splitkey_admin_api::credentials::{AssignPlacement, GetAssignedPlacement};
 use splitkey_catalog::{
     Catalog, Command,
     state::{CatalogState, ExtensionCommand, FormatVersion},
@@ -79,6 +79,7 @@ impl Fleet {
     pub fn create_routes(&self, admission: Admission) -> Routes {
         let (heartbeat_fleet, placement_fleet, fleet) = (self.clone(), self.clone(), self.clone());
         let (state, poll_admission) = (self.state.clone(), admission.clone());
+        let catalog = self.catalog.clone();
         Routes::default()
             .add_rpc(PollRevocations, async move |peer, known_version| {
                 let change = wait_for_revocations(state, known_version);
@@ -97,6 +98,13 @@ impl Fleet {
                 let command =
                     Command::Extension(ExtensionCommand::AssignPlacement(edge, placement));
                 propose_in_order(&placement_fleet.catalog, id, &subject, command).await
+            })
+            .add_rpc(GetAssignedPlacement, async move |_, edge: String| {
+                let state = catalog
+                    .read_barrier()
+                    .await
+                    .map_err(reject_as_unavailable)?;
+                Ok(state.get_assigned_placement(&edge).cloned())
             })
             .add_rpc(SendHeartbeat, async move |edge, heartbeat| {
                 handle_heartbeat(&heartbeat_fleet, &admission, &edge, heartbeat).await

@@ -1,21 +1,34 @@
 //! `splitkey backup`
 
-use std::{collections::BTreeSet, io, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    io::{self, Write},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use futures::future::join_all;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use splitkey_admin_api::{
     pack,
-    publishing::{GetLostBlobs, get_unix_time},
+    publishing::{BATCH_LENGTH, Call, FindMissing, get_unix_time},
 };
 use splitkey_publisher::{PublishError, Session};
-use splitkey_store::{BlobStore, ReadError};
+use splitkey_store::{BlobRef, BlobStore};
 
 use crate::{
-    admin::ConnectionOptions,
-    backup::{BackupDirectory, SavedCatalog, list_retained_blobs, warn_about_blobs},
+    admin::{Admin, ConnectionOptions},
+    backup::{
+        BackupDirectory, DamagedCatalog, SavedCatalog, list_retained_blobs, warn_about_blobs,
+    },
 };
+
+/// An origin that does not answer `FindMissing` within this time counts as holding no blob.
+const FIND_MISSING_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,58 +43,77 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
-    let session = arguments.connection.connect().await?;
+    let (admin, session) = arguments.connection.connect_with_admin().await?;
     let backup = BackupDirectory::open(directory)?;
     let store = &backup.store;
-    let previous_generation = (backup.read_catalog()?).map_or(0, |saved| saved.state.generation());
-    let mut catalog = fetch_catalog(&session).await?;
-    // A scheduled backup of a site that was created anew must not erase the only copy of the old one.
-    ensure!(
-        catalog.state.generation() >= previous_generation,
-        "the site is at generation {}, but {directory:?} holds generation {previous_generation}; \
-         restore that, or name another directory",
-        catalog.state.generation()
-    );
-    if arguments.verify {
-        remove_damaged_blobs(store)?;
-    }
+    let previous = match backup.read_catalog() {
+        Err(error) if arguments.verify && error.is::<DamagedCatalog>() => {
+            eprintln!("warning: replacing the damaged catalog");
+            None
+        }
+        result => result?,
+    };
+    let previous = previous.map(|saved| saved.state).unwrap_or_default();
+    let fetch_catalog = async || {
+        let (time, state) = (get_unix_time(), session.download_catalog().await?);
+        // A scheduled run must not erase the only copy of another site or of a lost history.
+        ensure!(
+            state.is_descendant_of(&previous),
+            "{directory:?} holds generation {}, which is not in the history of this site's \
+             generation {}; restore that, or name another directory",
+            previous.generation(),
+            state.generation()
+        );
+        Ok(SavedCatalog { time, state })
+    };
+    let mut catalog = fetch_catalog().await?;
+    let damaged = match arguments.verify {
+        true => find_damaged_blobs(store)?,
+        false => BTreeSet::new(),
+    };
 
-    let (mut retained, mut copied_size) = (list_retained_blobs(&catalog.state), 0);
-    let mut lost = BTreeSet::new();
+    let copied = Arc::new(Mutex::new(BTreeSet::new()));
+    let is_missing = |blob: &BlobRef| {
+        !store.contains(*blob) || (damaged.contains(blob) && !copied.lock().contains(blob))
+    };
+    let (mut retained, mut lost) = (list_retained_blobs(&catalog.state), BTreeSet::new());
     loop {
-        let missing = (retained.difference(&lost)).filter(|blob| !store.contains(**blob));
-        let (missing, output) = (Vec::from_iter(missing.copied()), store.clone());
-        // A pack file is changed in place, which would damage a snapshot made of hard links.
-        let store_pack = move |body| pack::store_pack(body, &output, false, |_| Ok(())).map(drop);
-        let result = session.download_blobs(&missing, store_pack).await;
-        let (copied, absent): (Vec<_>, Vec<_>) =
-            missing.into_iter().partition(|blob| store.contains(*blob));
-        copied_size += copied.iter().map(|blob| blob.size).sum::<u64>();
+        let mut missing = Vec::from_iter(retained.difference(&lost).copied().filter(is_missing));
+        let result = download_blobs(&session, &missing, store.clone(), copied.clone()).await;
+        missing.retain(is_missing);
         if let Err(PublishError::Unavailable { .. }) = result {
-            // The origins may have expired, taken down or lost one of these blobs meanwhile.
-            catalog = fetch_catalog(&session).await?;
+            // The origins may have expired, taken down or lost one of these blobs.
+            lost.extend(find_lost_blobs(&admin, &missing).await);
+            catalog = fetch_catalog().await?;
             retained = list_retained_blobs(&catalog.state);
-            lost.extend(session.call(GetLostBlobs {}).await?);
-            if (absent.iter()).any(|blob| lost.contains(blob) || !retained.contains(blob)) {
+            if (missing.iter()).any(|blob| lost.contains(blob) || !retained.contains(blob)) {
                 continue;
             }
         }
-        break result.with_context(|| format!("the backup in {directory:?} was not updated"))?;
+        let failure = format!("the backup in {directory:?} was not updated");
+        result.context(failure.clone())?;
+        ensure!(
+            missing.is_empty(),
+            "{failure}: {:?} is absent or incomplete after it was written",
+            store.get_path(missing[0])
+        );
+        break;
     }
 
     backup.write_catalog(&catalog)?;
     for blob in store.list().collect::<io::Result<Vec<_>>>()? {
         if !retained.contains(&blob) {
-            store.remove(blob)?;
+            (store.remove(blob))
+                .with_context(|| format!("cannot delete {:?}", store.get_path(blob)))?;
         }
     }
     print_outcome!(
         "Backed up generation {} to {directory:?}; copied {} of {}.",
         catalog.state.generation(),
-        ByteSize(copied_size),
+        ByteSize(copied.lock().iter().map(|blob| blob.size).sum()),
         ByteSize(retained.iter().map(|blob| blob.size).sum())
     );
-    lost.retain(|blob| retained.contains(blob) && !store.contains(*blob));
+    lost.retain(|blob| retained.contains(blob) && is_missing(blob));
     warn_about_blobs(&catalog.state, &lost, "is on no origin");
     ensure!(
         lost.is_empty(),
@@ -91,19 +123,62 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-async fn fetch_catalog(session: &Session) -> Result<SavedCatalog> {
-    Ok(SavedCatalog {
-        time: get_unix_time(),
-        state: session.download_catalog().await?,
-    })
+/// Stores `blobs` durably, and adds each to `copied`, also those before a failure. Each gets a file
+/// of its own: a pack file is changed in place, which would damage a snapshot made of hard links.
+async fn download_blobs(
+    session: &Session,
+    blobs: &[BlobRef],
+    store: BlobStore,
+    copied: Arc<Mutex<BTreeSet<BlobRef>>>,
+) -> Result<(), PublishError> {
+    let store_pack = move |body| {
+        let mut staged = Vec::new();
+        let result = pack::decode_pack(body, |blob, input| {
+            let mut writer = store.create_writer(blob)?;
+            pack::read_chunks(input, blob.size, |chunk| writer.write_all(chunk))?;
+            staged.push(writer.finish_durably()?);
+            Ok(())
+        });
+        let blobs = Vec::from_iter(staged.iter().map(|staged| staged.blob()));
+        store.commit(staged)?;
+        copied.lock().extend(blobs);
+        result
+    };
+    session.download_blobs(blobs, store_pack).await
 }
 
-fn remove_damaged_blobs(store: &BlobStore) -> io::Result<()> {
+/// Returns those of `blobs` that every origin lacks, of the origins that answer.
+async fn find_lost_blobs(admin: &Admin, blobs: &[BlobRef]) -> BTreeSet<BlobRef> {
+    let queries = admin.origins.iter().map(async |origin| {
+        let mut missing = BTreeSet::new();
+        for batch in blobs.chunks(BATCH_LENGTH) {
+            let request = FindMissing {
+                blobs: batch.into(),
+            };
+            let call = admin
+                .rpc
+                .invoke(Call::<FindMissing>::default(), origin, &request);
+            let reply = tokio::time::timeout(FIND_MISSING_TIMEOUT, call)
+                .await
+                .ok()?;
+            missing.extend(reply.ok()?.ok()?);
+        }
+        Some(missing)
+    });
+    let replies = join_all(queries).await.into_iter().flatten();
+    replies
+        .reduce(|left, right| &left & &right)
+        .unwrap_or_default()
+}
+
+/// Returns the blobs that are corrupt or unreadable. They stay until they are replaced, because a
+/// read error may be transient and the copy the last one.
+fn find_damaged_blobs(store: &BlobStore) -> io::Result<BTreeSet<BlobRef>> {
+    let verify_blob = |blob| {
+        let error = store.verify_blob(blob).err()?;
+        eprintln!("warning: replacing {:?}: {error}", store.get_path(blob));
+        Some(blob)
+    };
     let blobs = store.list().collect::<io::Result<Vec<_>>>()?;
-    (blobs.into_par_iter())
-        .filter(|blob| matches!(store.verify_blob(*blob), Err(ReadError::Corrupt(_))))
-        .try_for_each(|blob| {
-            eprintln!("warning: replacing damaged content {}", blob.hash);
-            store.remove(blob).map(drop)
-        })
+    Ok(blobs.into_par_iter().filter_map(verify_blob).collect())
 }

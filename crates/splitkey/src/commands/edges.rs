@@ -1,7 +1,12 @@
 //! `splitkey edges`.
 
 use anyhow::Context;
-use splitkey_admin_api::{credentials::AssignPlacement, status::collect_status};
+use splitkey_admin_api::{
+    credentials::{AssignPlacement, GetAssignedPlacement},
+    status::collect_status,
+};
+use splitkey_link::Placement;
+use splitkey_publisher::Session;
 
 use crate::{
     admin::{Admin, AdminArguments},
@@ -30,13 +35,17 @@ pub async fn run(
     }: Action,
 ) -> anyhow::Result<()> {
     let admin = Admin::load(&admin.config).await?;
+    let change = admin.begin_change().await?;
+    let assigned = fetch_assigned_placement(&change.session, &name).await?;
     let status = collect_status(&admin.rpc, &admin.origins).await;
     let current = status.edges.into_iter().find(|edge| edge.name == name);
-    let current = current.map(|edge| splitkey_link::Placement {
+    let current = current.map(|edge| Placement {
         region: edge.region,
         link_address: edge.link_address,
         public_addresses: edge.public_addresses,
     });
+    // The status has the placement of the edge's last heartbeat, which may precede an assignment.
+    let current = assigned.or(current);
     let is_known = current.is_some();
     let placement = placement
         .create_placement(current)
@@ -45,7 +54,7 @@ pub async fn run(
             false => format!("no running origin has heard from an edge named {name}"),
         })?;
     let request = &(name, placement);
-    admin.submit_change::<AssignPlacement>(request).await?;
+    change.submit_request::<AssignPlacement>(request).await?;
     let (name, placement) = request;
     print_outcome!(
         "{name} is bound to region {}, addresses {:?} and link address {}. Set the same in its edge.toml.",
@@ -54,4 +63,22 @@ pub async fn run(
         placement.link_address
     );
     Ok(())
+}
+
+async fn fetch_assigned_placement(
+    session: &Session,
+    edge: &str,
+) -> anyhow::Result<Option<Placement>> {
+    let request = &edge.to_owned();
+    let attempt = |origin| async move {
+        Ok((session.client.invoke(GetAssignedPlacement, origin, request)).await?)
+    };
+    match session.run_with_failover(attempt).await {
+        // An origin of release 0.3.0 sends it only with the whole catalog, and one of 0.2.0 never.
+        Err(error) if error.is_unknown_route() => match session.download_catalog().await {
+            Err(error) if error.is_unknown_route() => Ok(None),
+            state => Ok(state?.get_assigned_placement(edge).cloned()),
+        },
+        placement => Ok(placement?),
+    }
 }

@@ -71,6 +71,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
     }
     if !arguments.takedown.is_empty() {
+        // The takedown must not get the number of a lost generation.
+        state.apply(Command::RecordHistoryLoss {
+            time: get_unix_time(),
+        })?;
         take_down_paths(&mut state, &arguments.takedown, &name)?;
     }
 
@@ -84,14 +88,23 @@ pub async fn run(arguments: Arguments) -> Result<()> {
          --accept-data-loss",
         damaged.len()
     );
+    state.clear_request_order();
+    // An interrupted run must leave no catalog directory.
+    let temporary_directory = catalog_directory.with_extension("tmp");
+    if fs::exists(&temporary_directory)? {
+        fs::remove_dir_all(&temporary_directory)?;
+    }
     restore_catalog(
-        &catalog_directory,
+        &temporary_directory,
         state,
         &config.origins,
         &name,
         get_unix_time(),
     )
     .await?;
+    fs::rename(&temporary_directory, &catalog_directory)
+        .and_then(|()| fs::File::open(&config.data_directory)?.sync_all())
+        .with_context(|| format!("cannot create {catalog_directory:?}"))?;
     print_outcome!(
         "Restored generation {generation} to {name}, and verified {} distinct files.\n\
          The backup cannot know of changes after {}: repeat later publishes, removals, takedowns, \
@@ -158,9 +171,15 @@ fn copy_blobs(
             if !target.contains(blob) || target.verify_blob(blob).is_err() {
                 let mut writer = target.create_writer(blob)?;
                 match pack::write_stored_blob(source, blob, &mut buffer, &mut writer) {
-                    Ok(()) => staged.push(writer.finish()?),
-                    Err(ReadError::Io(error)) => return Err(error),
-                    Err(_) => damaged.push(blob),
+                    Ok(()) => staged.push(writer.finish_durably()?),
+                    // The error may be that of the write.
+                    Err(ReadError::Io(error)) if source.verify_blob(blob).is_ok() => {
+                        return Err(error);
+                    }
+                    Err(error) => {
+                        eprintln!("warning: {:?}: {error}", source.get_path(blob));
+                        damaged.push(blob);
+                    }
                 }
             }
             progress.inc(blob.size);

@@ -7,13 +7,14 @@
 //! postcard encodes by position. The fields and variants of a released [`FormatVersion`] never
 //! change: state goes into the struct of the next format, and commands after the last variant.
 
+mod lineage;
 mod placements;
 mod read_groups;
 mod request_order;
 mod site_settings;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -24,7 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use site_settings::{SettingsUpdate, UrlAction, UrlRule, UrlRules};
 use splitkey_link::Placement;
 
-use super::{CatalogState, Command, FormatVersion, Outcome};
+use super::{CatalogPath, CatalogState, Command, FormatVersion, Outcome};
 
 /// The state that format 2 added. Each field must be cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,7 +51,11 @@ pub(super) struct ExtensionsV3 {
 /// The state that format 4 added. Each field must be cheap to clone, and must keep its default value
 /// until [`CatalogState::has_fourth_format`], because earlier snapshots omit it.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct ExtensionsV4 {}
+pub(super) struct ExtensionsV4 {
+    lineage: lineage::Lineage,
+    /// The archives that had generations after the last expiry, which may have taken their publishes.
+    pub archives: Arc<BTreeSet<CatalogPath>>,
+}
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -28,6 +28,14 @@ impl CatalogState {
         }
     }
 
+    /// Returns the placement that an administrator has last assigned to `edge`.
+    pub fn get_assigned_placement(&self, edge: &str) -> Option<&Placement> {
+        match self.extensions.placements.get(edge)? {
+            PlacementRecord::Assigned(placement) => Some(placement),
+            PlacementRecord::Pinned(_) => None,
+        }
+    }
+
     pub(super) fn record_placement(&mut self, edge: String, record: PlacementRecord) -> Outcome {
         let placements = &mut self.extensions.placements;
         if matches!(record, PlacementRecord::Assigned(_)) || !placements.contains_key(&edge) {

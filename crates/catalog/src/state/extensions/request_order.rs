@@ -40,6 +40,12 @@ impl CatalogState {
         }
     }
 
+    /// Prepares the state for a new log. IDs are log positions, so those of the lost log would
+    /// refuse every request until the new log has passed them.
+    pub fn clear_request_order(&mut self) {
+        self.extensions_v3.last_requests = LastRequests::default();
+    }
+
     pub(super) fn apply_ordered_command(&mut self, ordered: OrderedCommand) -> Outcome {
         let OrderedCommand {
             id,

@@ -55,6 +55,7 @@ fn moved_symlink_changes_only_the_dates_of_changed_files() {
     assert_eq!(
         listing
             .iter_after(Some(b"older"))
+            .filter_map(|child| child.entry)
             .next()
             .unwrap()
             .last_modified,

@@ -167,3 +167,16 @@ fn one_batch_cannot_remove_a_huge_directory_or_rewrite_a_path() {
         assert!(rejection.to_string().contains(expected), "{rejection}");
     }
 }
+
+#[test]
+fn history_search_counts_the_bytes_of_targets_with_few_components() {
+    let mut state = create_fourth_format_state();
+    for index in 0..300 {
+        state.publish_below("", &format!("link->{}{index}", "./".repeat(2000)));
+    }
+    assert_eq!(
+        state.site.has_held_content(b"link/x", None, false),
+        (false, 602, 0)
+    );
+    assert!(state.has_held_content("link/x"));
+}

@@ -11,6 +11,7 @@ use super::*;
 mod dates;
 mod generations;
 mod limits;
+mod lineage;
 mod quotas;
 mod scopes;
 
@@ -152,7 +153,10 @@ impl CatalogState {
         match self.resolve(path) {
             Resolution::File(file) => Some((file.blob.hash.to_string(), file.last_modified)),
             Resolution::Directory(listing) => Some((
-                format!("{:?}", Vec::from_iter(listing.iter_after(None))),
+                format!(
+                    "{:?}",
+                    Vec::from_iter(listing.iter_after(None).filter_map(|child| child.entry))
+                ),
                 listing.last_modified,
             )),
             Resolution::NotFound => None,
@@ -169,6 +173,12 @@ impl CatalogState {
 fn create_third_format_state() -> CatalogState {
     let mut state = CatalogState::default();
     (state.apply(Command::RaiseFormat(FormatVersion::THIRD))).unwrap();
+    state
+}
+
+fn create_fourth_format_state() -> CatalogState {
+    let mut state = CatalogState::default();
+    (state.apply(Command::RaiseFormat(FormatVersion::FOURTH))).unwrap();
     state
 }
 

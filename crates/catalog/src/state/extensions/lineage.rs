@@ -1,0 +1,81 @@
+//! Tells one history of generations from another: a different site's, or one that was lost.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::{CatalogPath, CatalogState, tree::Directory};
+
+/// Exceeds the rate of commits that a site can sustain.
+const MAX_GENERATIONS_PER_SECOND: u64 = 1000;
+
+/// Oldest first. Each ends where the next begins.
+pub(super) type Lineage = Arc<Vec<Branch>>;
+
+/// Consecutive generations, from the first commit in catalog format 4 or after a loss of history.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Branch {
+    /// The generation that was current before that commit.
+    parent_generation: u64,
+    /// That commit's nonce, which is random.
+    nonce: u128,
+}
+
+impl CatalogState {
+    /// Advances the generation number for the commit with `nonce`. From catalog format 4, it skips
+    /// every number that a lost history can have used.
+    pub(in crate::state) fn advance_generation(&mut self, nonce: u128) {
+        let parent_generation = self.generation;
+        self.generation += 1;
+        let min_generation = self.site.min_date * MAX_GENERATIONS_PER_SECOND;
+        if self.has_fourth_format()
+            && (self.extensions_v4.lineage.is_empty() || parent_generation < min_generation)
+        {
+            self.generation = self.generation.max(min_generation);
+            Arc::make_mut(&mut self.extensions_v4.lineage).push(Branch {
+                parent_generation,
+                nonce,
+            });
+        }
+    }
+
+    /// Tells whether the current generation of `earlier` is part of this state's history.
+    pub fn is_descendant_of(&self, earlier: &Self) -> bool {
+        let [lineage, earlier_lineage] = [self, earlier].map(|state| &state.extensions_v4.lineage);
+        let Some(later_branches) = lineage.strip_prefix(&earlier_lineage[..]) else {
+            return false;
+        };
+        let last_generation =
+            (later_branches.first()).map_or(self.generation, |branch| branch.parent_generation);
+        let has_equal_nonces = earlier.generations.iter().all(|(generation, expected)| {
+            (self.generations.get(generation)).is_none_or(|own| own.nonce == expected.nonce)
+        });
+        let is_identified =
+            !earlier_lineage.is_empty() || self.generations.get(&earlier.generation).is_some();
+        earlier.generation <= last_generation
+            && has_equal_nonces
+            && (is_identified || self.has_record_of_paths(earlier))
+    }
+
+    /// Tells whether each node of `earlier` is still present, or is recorded as replaced or removed.
+    /// Nothing else remains of an expired generation from before catalog format 4.
+    fn has_record_of_paths(&self, earlier: &Self) -> bool {
+        let result = earlier.site.tree.0.visit_differences(
+            &Directory::default(),
+            &mut Vec::new(),
+            &[],
+            &mut |path, _, node| {
+                let (site, path) = (&self.site, CatalogPath::from_tree(path));
+                let own = site.tree.0.get_node(path.as_bytes());
+                let has_record = own.map(|own| own.created) == node.map(|node| node.created)
+                    || site.get_former_content(&path).is_some()
+                    || site.has_symlink_history(&path);
+                match has_record {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(()),
+                }
+            },
+        );
+        result.is_continue()
+    }
+}

@@ -1,0 +1,14 @@
+# H2: a restored site refused administrative commands
+
+**Found by.** The operations and consensus testers (models).
+
+**How it showed.** `settings`, `edges set` and `origins remove` failed with "another command has changed the settings since this
+one began".
+
+**Cause.** Request IDs are log positions. The restored state kept those of the lost log, and the new log starts below them.
+
+**Fix.** `restore` clears them.
+
+**Cost.** None.
+
+**Test.** `operations/restore_blocks_settings_and_placements.py`.
