@@ -6,7 +6,7 @@ mod consensus;
 pub mod state;
 
 pub use consensus::{
-    BarrierHandle, BarrierSchedule, Catalog, ClusterView, ConsensusConfig, FreshState,
-    OriginMember, ProposeError, Unavailable, admin, restore_catalog,
+    BarrierHandle, BarrierSchedule, BlobCheckRequest, Catalog, ClusterView, ConsensusConfig,
+    DeclareLost, FreshState, OriginMember, ProposeError, Unavailable, admin, restore_catalog,
 };
 pub use state::{CatalogState, Command, Outcome, Resolution};

@@ -1,8 +1,8 @@
 //! Starts an origin's modules and connects them.
 
-use std::{
-    fs::File,
-    sync::{Arc, OnceLock},
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use anyhow::Context;
@@ -43,8 +43,10 @@ pub struct OriginNode {
     archive: Arc<Archive>,
     store: BlobStore,
     saved_pins: Arc<SavedPins>,
-    /// Keeps a successor that could not be given the pins from deleting any blob.
-    reader_lock: OnceLock<File>,
+    replicator: Replicator,
+    sent_blobs: fill::SentBlobs,
+    /// A successor that could not be given the pins must delete no blob while this process runs.
+    has_transferred_pins: AtomicBool,
 }
 
 fn open_files<'a>(
@@ -189,7 +191,10 @@ impl OriginNode {
                 replicator.clone(),
             ))
             .merge(operations::create_renewal_routes(config, catalog.clone())?)
-            .merge(splitkey_replication::create_routes(replicator, prefetch));
+            .merge(splitkey_replication::create_routes(
+                replicator.clone(),
+                prefetch,
+            ));
         let revocations =
             Revocations::start(&config.data_directory, credentials.clone(), &catalog)?;
         let stream_revocations = revocations.clone();
@@ -222,7 +227,9 @@ impl OriginNode {
             archive,
             store,
             saved_pins,
-            reader_lock: OnceLock::new(),
+            replicator,
+            sent_blobs,
+            has_transferred_pins: AtomicBool::new(false),
         })
     }
 
@@ -244,6 +251,12 @@ impl OriginNode {
 
     /// Refuses new connections and returns when the responses in progress have finished.
     pub async fn drain(&self) {
+        // After a handover, the successor has started by now and holds a removal lock of its own.
+        if self.has_transferred_pins.load(Relaxed)
+            && let Err(error) = self.store.release_removal_lock()
+        {
+            tracing::warn!("cannot let the successor delete blobs: {error}");
+        }
         self.relay.drain().await;
     }
 
@@ -259,10 +272,11 @@ impl OriginNode {
         self.descriptor_exchange.add_successor();
         let save_result = (self.saved_pins.write_file())
             .inspect_err(|error| tracing::warn!("cannot save the pins: {error}"));
-        match self.store.hand_over() {
-            Ok(_) if save_result.is_ok() => {}
-            Ok(lock) => drop(self.reader_lock.set(lock)),
-            Err(error) => tracing::error!("cannot hand over the blob store: {error}"),
+        self.has_transferred_pins
+            .store(save_result.is_ok(), Relaxed);
+        self.sent_blobs.close_file().await;
+        if let Err(error) = self.replicator.hand_over().await {
+            tracing::error!("cannot hand over the blob store: {error}");
         }
     }
 

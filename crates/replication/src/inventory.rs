@@ -1,7 +1,7 @@
 //! Compares an origin's store with the catalog: which blobs are missing, and which are garbage.
 //! All methods block.
 
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, time::Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -10,6 +10,9 @@ use splitkey_store::{BlobRef, BlobStore};
 
 /// Work on millions of blobs holds the names of one of this many parts at a time.
 pub(super) const PART_COUNT: u8 = 64;
+
+/// The result of [`Inventory::examine_store`] stays valid for this multiple of its duration.
+const EXAMINATION_VALIDITY_FACTOR: u32 = 10;
 
 pub(super) fn get_part(blob: BlobRef) -> u8 {
     blob.hash.0[0] % PART_COUNT
@@ -22,8 +25,8 @@ pub(super) struct Inventory {
     /// Holds only retained blobs of `checked_state`: other origins may have deleted the rest, which
     /// could then never be repaired.
     missing: Mutex<FxHashSet<BlobRef>>,
-    /// Blobs reported as missing or corrupt, which may not be retained.
-    damaged: Mutex<FxHashSet<BlobRef>>,
+    /// When the last result of `examine_store` expires. Held during an examination.
+    examination_expiry: Mutex<Instant>,
     /// Held while `protected` is set.
     deletion_lock: Mutex<()>,
     /// While an audit runs, the blobs that were reported present since it began.
@@ -60,7 +63,7 @@ impl Inventory {
             store,
             checked_state: Mutex::default(),
             missing: Mutex::default(),
-            damaged: Mutex::default(),
+            examination_expiry: Mutex::new(Instant::now()),
             deletion_lock: Mutex::default(),
             protected: Mutex::default(),
             taken_down: Mutex::default(),
@@ -82,10 +85,6 @@ impl Inventory {
         let mut blobs = Vec::from_iter(self.taken_down.lock().iter().copied());
         blobs.retain(|blob| !state.get_takedowns().contains(blob));
         self.find_missing(blobs)
-    }
-
-    pub fn record_damage(&self, blob: BlobRef) {
-        self.damaged.lock().insert(blob);
     }
 
     pub fn record_repair(&self, attempted: &[BlobRef], unrepaired: &[BlobRef]) {
@@ -117,7 +116,11 @@ impl Inventory {
         if has_expired || checked_state.generation() < state.generation() {
             *checked_state = state.clone();
         }
-        let mut unverified = std::mem::take(&mut *self.damaged.lock());
+        let mut unverified = self.store.take_damage_reports();
+        for blob in unlisted.iter().chain(&candidates) {
+            unverified.remove(blob);
+        }
+        unverified.retain(|blob| !self.store.contains(*blob));
         let previous = std::mem::take(&mut *self.missing.lock());
         if has_expired {
             unverified.extend(previous);
@@ -132,28 +135,49 @@ impl Inventory {
         Ok(missing.iter().copied().collect())
     }
 
-    /// Like [`Self::list_missing`], for one part. It examines the other parts only for a new generation.
+    /// Like [`Self::list_missing`], for one part. It examines the other parts only for a new generation
+    /// and for the first part.
     pub fn list_missing_part(
         &self,
         state: &CatalogState,
         part: u8,
     ) -> io::Result<FxHashSet<BlobRef>> {
-        if self.checked_state.lock().generation() < state.generation() {
+        if part == 0 || self.checked_state.lock().generation() < state.generation() {
             self.list_missing(state)?;
         }
         let _examination = self.checked_state.lock();
         let mut blobs = FxHashSet::<BlobRef>::default();
-        for set in [&self.missing, &self.damaged] {
-            blobs.extend(set.lock().iter().filter(|blob| get_part(**blob) == part));
-        }
+        blobs.extend(
+            self.missing
+                .lock()
+                .iter()
+                .filter(|blob| get_part(**blob) == part),
+        );
         blobs.retain(|blob| !self.store.contains(*blob));
         Ok(blobs)
     }
 
+    /// Finds the retained blobs of `state` whose files have vanished or changed in size, unless it
+    /// has just done so. Fails while another call is in progress.
+    pub fn examine_store(&self, state: &CatalogState) -> io::Result<()> {
+        let mut expiry = (self.examination_expiry.try_lock())
+            .ok_or_else(|| io::Error::other("the blob store is being examined"))?;
+        let started_at = Instant::now();
+        if *expiry <= started_at {
+            for blob in self.find_unlisted(state)? {
+                self.store.report_damage(blob);
+            }
+            *expiry = Instant::now() + EXAMINATION_VALIDITY_FACTOR * started_at.elapsed();
+        }
+        Ok(())
+    }
+
+    /// Returns the retained blobs of `state` that have no copy, or one that is known to be damaged.
     fn find_unlisted(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut listed = self
             .store
             .list()
+            .filter(|blob| !matches!(blob, Ok(blob) if !self.store.contains(*blob)))
             .map(|blob| blob.map(abbreviate_blob))
             .collect::<io::Result<Vec<_>>>()?;
         listed.sort_unstable();
@@ -179,7 +203,7 @@ impl Inventory {
         self.run_with_protection(|| {
             let state = read_state()?;
             let deleted_count = self.audit_state(&state)?;
-            self.remove_unless_needed(&unreadable_packs, &state);
+            self.remove_unless_needed(&unreadable_packs, &state)?;
             self.store.erase_removed_blobs()?;
             Ok(deleted_count)
         })
@@ -187,12 +211,15 @@ impl Inventory {
 
     /// An unreadable pack may hold taken-down content. But its failure may be transient, so it stays
     /// while it could hold the last copy of a blob.
-    fn remove_unless_needed(&self, unreadable_packs: &[PathBuf], state: &CatalogState) {
+    fn remove_unless_needed(
+        &self,
+        unreadable_packs: &[PathBuf],
+        state: &CatalogState,
+    ) -> io::Result<()> {
         let Some(example) = unreadable_packs.first() else {
-            return;
+            return Ok(());
         };
-        if self.count_missing() == 0
-            && self.damaged.lock().is_empty()
+        if self.list_missing(state)?.is_empty()
             && iter_reserved_blobs(state).all(|blob| self.store.contains(blob))
         {
             self.store.remove_unreadable_packs(unreadable_packs);
@@ -203,27 +230,29 @@ impl Inventory {
                 "unreadable packs stay on disk, with any taken-down content, until no blob is missing"
             );
         }
+        Ok(())
     }
 
     /// Like [`Self::run_audit`], but it only deletes those of `blobs` that are still taken down.
-    /// Returns those that it could not delete yet.
+    /// Returns those that it could not delete yet, and the last error.
     pub fn delete_taken_down(
         &self,
         mut blobs: Vec<BlobRef>,
         read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
-    ) -> anyhow::Result<Vec<BlobRef>> {
+    ) -> anyhow::Result<(Vec<BlobRef>, io::Result<()>)> {
         self.run_with_protection(|| {
             let state = read_state()?;
             blobs.retain(|blob| state.get_takedowns().contains(blob));
             self.taken_down.lock().extend(&blobs);
-            let mut remaining = Vec::new();
-            for blob in blobs {
-                if !self.delete_unless_protected(blob)? {
-                    remaining.push(blob);
-                }
-            }
+            let mut result = Ok(());
+            blobs.retain(|blob| {
+                !self.delete_unless_protected(*blob).unwrap_or_else(|error| {
+                    result = Err(error);
+                    false
+                })
+            });
             self.store.erase_removed_blobs()?;
-            Ok(remaining)
+            Ok((blobs, result))
         })
     }
 
@@ -255,12 +284,19 @@ impl Inventory {
         let is_retained = |blob| retained.binary_search(&abbreviate_blob(blob)).is_ok();
         let is_reserved = |blob| reserved.binary_search(&abbreviate_blob(blob)).is_ok();
 
-        let mut deleted_count = 0;
+        let (mut deleted_count, mut last_failure) = (0, None);
         for blob in self.store.list() {
+            self.store.check_ownership()?;
             let blob = blob?;
             if !is_retained(blob) && !is_reserved(blob) {
-                deleted_count += usize::from(self.delete_unless_protected(blob)?);
+                match self.delete_unless_protected(blob) {
+                    Ok(is_deleted) => deleted_count += usize::from(is_deleted),
+                    Err(error) => last_failure = Some((blob, error)),
+                }
             }
+        }
+        if let Some((blob, error)) = last_failure {
+            tracing::warn!("cannot delete blob {}: {error}", blob.hash);
         }
 
         let unlisted = self.find_unlisted(state)?;
@@ -329,7 +365,7 @@ mod tests {
 
         // A repair, a report of damage and a query that all began before the expiry.
         inventory.record_repair(&[collected, lost], &[collected, lost]);
-        inventory.record_damage(collected);
+        inventory.store.report_damage(collected);
         assert_eq!(inventory.list_missing(&snapshot).unwrap(), [lost]);
 
         publish_blobs(&mut state, &[collected]);
@@ -345,7 +381,7 @@ mod tests {
         stage_blobs(&mut state, &[stored, absent]);
 
         let inventory = Inventory::new(store);
-        inventory.record_damage(absent);
+        inventory.store.report_damage(absent);
         assert_eq!(inventory.list_missing(&state).unwrap(), []);
         assert_eq!(inventory.run_audit(|| Ok(state.clone())).unwrap(), 0);
         assert_eq!(inventory.list_missing(&state).unwrap(), []);

@@ -51,6 +51,16 @@ impl Rpc for ReportMissingPart {
     type Reply = Option<FxHashSet<BlobRef>>;
 }
 
+/// Has the origin check the size of each blob's file, so that its next report is current. Releases up
+/// to 0.3.0 lack it.
+pub(super) struct ExamineStore;
+
+impl Rpc for ExamineStore {
+    const ROUTE: Route = declare_route("/origin/publishing/examine");
+    type Request = ();
+    type Reply = ();
+}
+
 pub(super) struct GetAvailability;
 
 impl Rpc for GetAvailability {

@@ -81,8 +81,7 @@ impl Replicator {
         let known = self.get_unrepaired_blobs().paths;
         blobs.retain(|blob| !known.contains_key(blob));
         for blob in self.find_missing(blobs).await {
-            self.0.inventory.record_damage(blob);
-            self.0.repair_signal.notify_one();
+            self.0.store.report_damage(blob);
         }
     }
 }

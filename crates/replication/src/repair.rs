@@ -6,20 +6,21 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anyhow::{bail, ensure};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::{StreamExt, stream::FuturesUnordered};
 use prometheus::{IntGauge, register_int_gauge};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
-use splitkey_catalog::{CatalogState, Command};
-use splitkey_link::Endpoint;
+use splitkey_catalog::{BlobCheckRequest, CatalogState, Command};
+use splitkey_link::rpc;
 use splitkey_store::{BlobRef, ReadError};
 use tokio::time::{sleep, timeout};
 
 use super::{
     Replicator,
     inventory::{PART_COUNT, get_part},
-    peer_api::{ReportMissing, ReportMissingPart},
+    peer_api::{ExamineStore, ReportMissing, ReportMissingPart},
     replicator::ReplicatorState,
 };
 
@@ -37,6 +38,9 @@ const REPAIR_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .without_max_times();
 /// An early audit waits this many times as long as the previous audit took.
 const AUDIT_PAUSE_FACTOR: u32 = 4;
+const MIN_RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A recheck of damaged blobs waits this many times as long as the previous one took.
+const RECHECK_PAUSE_FACTOR: u32 = 20;
 /// Least that a blob counts toward the scrub rate, since each one costs a seek.
 const MIN_SCRUB_COST: u64 = 256 << 10;
 
@@ -59,18 +63,18 @@ async fn list_missing(replicator: &Replicator) -> std::io::Result<Vec<BlobRef>> 
 }
 
 /// A client may be waiting for these blobs, so they do not queue behind a catch-up.
-async fn repair_reported_blobs(replicator: Replicator) {
+pub(super) async fn repair_reported_blobs(replicator: Replicator) {
     let reports = futures::stream::unfold(
         replicator.0.store.subscribe_to_damage(),
         |mut receiver| async { Some((receiver.recv().await, receiver)) },
     );
     let repair = async |report| {
+        replicator.0.repair_signal.notify_one();
         if let Ok(blob) = report
             && !replicator.is_fetching(blob)
-            && replicator.ensure_blob(blob).await.is_err()
+            && let Err(error) = replicator.ensure_blob(blob).await
         {
-            replicator.0.inventory.record_damage(blob);
-            replicator.0.repair_signal.notify_one();
+            tracing::debug!("cannot repair a blob at once: {error:#}");
         }
     };
     reports
@@ -82,7 +86,6 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     let mut states = replicator.0.catalog.subscribe();
     let mut views = replicator.0.catalog.subscribe_cluster();
 
-    splitkey_link::spawn_supervised(repair_reported_blobs(replicator.clone()));
     let mut retry_delays = REPAIR_BACKOFF.build();
     loop {
         let generation = states.borrow().generation();
@@ -175,6 +178,7 @@ pub(super) async fn audit_periodically(replicator: Replicator) {
 pub(super) async fn delete_taken_down_blobs(replicator: Replicator) {
     let states = replicator.0.catalog.subscribe();
     let (mut version, mut takedowns, mut pending) = (0, BTreeSet::new(), Vec::new());
+    let mut next_warning_at = Instant::now();
     loop {
         sleep(TAKEDOWN_CHECK_INTERVAL).await;
         let state = states.borrow().clone();
@@ -191,13 +195,30 @@ pub(super) async fn delete_taken_down_blobs(replicator: Replicator) {
                 .inventory
                 .delete_taken_down(blobs, || read_fresh_state(inner))
         });
-        match deletion.await {
-            Ok(remaining) => pending = remaining,
-            Err(error) => {
-                tracing::warn!("cannot delete the blobs that are taken down: {error:#}");
-                sleep(MAX_RETRY_DELAY).await;
-            }
+        let result = deletion.await.and_then(|(remaining, result)| {
+            pending = remaining;
+            Ok(result?)
+        });
+        if let Err(error) = result
+            && next_warning_at <= Instant::now()
+        {
+            tracing::warn!("cannot delete the blobs that are taken down: {error:#}");
+            next_warning_at = Instant::now() + MAX_RETRY_DELAY;
         }
+    }
+}
+
+/// Returns to service the blobs whose read error was transient.
+pub(super) async fn recheck_damage_periodically(replicator: Replicator) {
+    loop {
+        let started_at = Instant::now();
+        if replicator
+            .run_blocking(|inner| inner.store.recheck_damage())
+            .await
+        {
+            replicator.0.repair_signal.notify_one();
+        }
+        sleep(MIN_RECHECK_INTERVAL.max(RECHECK_PAUSE_FACTOR * started_at.elapsed())).await;
     }
 }
 
@@ -270,10 +291,16 @@ pub(super) async fn report_missing_part(
     report.await.ok()
 }
 
+pub(super) async fn examine_store(replicator: &Replicator) -> std::io::Result<()> {
+    let state = replicator.0.catalog.subscribe().borrow().clone();
+    (replicator.run_blocking(move |inner| inner.inventory.examine_store(&state))).await
+}
+
 /// Yields each member's name and report, or `None` for one that does not answer.
 fn request_reports(
     replicator: &Replicator,
     generation: u64,
+    needs_examination: bool,
 ) -> FuturesUnordered<impl Future<Output = Option<(String, Report)>>> {
     let members = replicator
         .get_cluster_view()
@@ -282,12 +309,26 @@ fn request_reports(
         .map(|member| member.endpoint);
     FuturesUnordered::from_iter(members.map(|member| async move {
         let report = if member.name == replicator.0.name {
+            if needs_examination {
+                timeout(REPORT_TIMEOUT, examine_store(replicator))
+                    .await
+                    .ok()?
+                    .ok()?;
+            }
             report_missing(replicator, generation).await
         } else {
-            let request = replicator
-                .0
-                .control_client
-                .invoke(ReportMissing, &member, &generation);
+            let client = &replicator.0.control_client;
+            if needs_examination {
+                let request = client.invoke(ExamineStore, &member, &());
+                match timeout(REPORT_TIMEOUT, request).await.ok()? {
+                    Err(rpc::Error::Status {
+                        status: http::StatusCode::NOT_FOUND,
+                        ..
+                    }) => {}
+                    result => result.ok()?,
+                }
+            }
+            let request = client.invoke(ReportMissing, &member, &generation);
             timeout(REPORT_TIMEOUT, request).await.ok()?.ok()?
         };
         Some((member.name, report))
@@ -295,7 +336,7 @@ fn request_reports(
 }
 
 async fn can_any_member_serve(replicator: &Replicator, blobs: &[BlobRef], generation: u64) -> bool {
-    let mut replies = request_reports(replicator, generation);
+    let mut replies = request_reports(replicator, generation, false);
     while let Some(reply) = replies.next().await {
         if let Some((_, Some(missing))) = reply
             && blobs.iter().any(|blob| !missing.contains(blob))
@@ -306,31 +347,48 @@ async fn can_any_member_serve(replicator: &Replicator, blobs: &[BlobRef], genera
     false
 }
 
-/// Tells whether every retained blob is on a majority of `voters`. A blob that no reachable origin
-/// holds is disregarded, because no choice of voters could protect it.
-pub(super) async fn check_voters(replicator: Replicator, voters: Vec<Endpoint>) -> bool {
-    let Ok(generation) = replicator
-        .0
-        .catalog
-        .read_barrier()
-        .await
-        .map(|state| state.generation())
-    else {
-        return false;
-    };
-    let mut replies = request_reports(&replicator, generation);
-    let voters = Vec::from_iter(voters.into_iter().map(|voter| voter.name));
+/// Fails unless every retained blob is on a majority of `request.voters`. A blob is disregarded as
+/// lost if no reachable origin holds it, and each of `request.required_members` has answered or was
+/// declared lost.
+pub(super) async fn check_voters(
+    replicator: Replicator,
+    request: BlobCheckRequest,
+) -> anyhow::Result<()> {
+    let generation = replicator.0.catalog.read_barrier().await?.generation();
+    let mut replies = request_reports(&replicator, generation, request.is_removal);
+    let (voters, mut silent_members) = (request.voters, request.required_members);
+    let lost_incarnations = &replicator.0.lost_incarnations;
+    silent_members.retain(|name, node_id| lost_incarnations.lock().get(name) != Some(node_id));
     let mut reports = HashMap::new();
     while let Some(reply) = replies.next().await {
-        reports.extend(reply);
-        if has_majority_of_copies(&voters, &reports, replies.is_empty()) {
-            return true;
+        if let Some((name, report)) = reply {
+            lost_incarnations.lock().remove(&name);
+            silent_members.remove(&name);
+            reports.insert(name, report);
+        }
+        if has_majority_of_copies(&voters, &reports, false) {
+            return Ok(());
         }
     }
+    let is_complete = silent_members.is_empty();
     // Repair shortens a report that is too long, unless its blobs are lost on every origin.
-    !reports.is_empty()
-        && reports.values().all(Option::is_none)
-        && check_voters_by_part(&replicator, generation, &voters, &reports).await
+    if has_majority_of_copies(&voters, &reports, is_complete)
+        || !reports.is_empty()
+            && reports.values().all(Option::is_none)
+            && check_voters_by_part(&replicator, generation, &voters, &reports, is_complete).await
+    {
+        return Ok(());
+    }
+    ensure!(
+        !has_majority_of_copies(&voters, &reports, true),
+        "some files may be only on {}, which did not answer; start it or, if its disk is lost, run \
+         `splitkey origins remove --accept-data-loss` for it; `splitkey status` names the files",
+        Vec::from_iter(silent_members.into_keys()).join(" or ")
+    );
+    bail!(
+        "some blobs are not yet known to be on a majority of the voters {}",
+        voters.join(", ")
+    )
 }
 
 /// Asks the members that have an entry in `reports` about each part in turn.
@@ -339,6 +397,7 @@ async fn check_voters_by_part(
     generation: u64,
     voters: &[String],
     reports: &HashMap<String, Report>,
+    is_complete: bool,
 ) -> bool {
     let mut peers = replicator.list_peers();
     peers.retain(|peer| reports.contains_key(&peer.name));
@@ -354,7 +413,7 @@ async fn check_voters_by_part(
         );
         let mut reports = HashMap::from_iter(peer_reports);
         reports.insert(replicator.0.name.clone(), own_report);
-        if !has_majority_of_copies(voters, &reports, true) {
+        if !has_majority_of_copies(voters, &reports, is_complete) {
             return false;
         }
     }

@@ -18,7 +18,7 @@ use splitkey_admin_api::{
     pack,
     publishing::{Call, FindMissing, get_unix_time, is_segmented},
 };
-use splitkey_catalog::{Catalog, ClusterView};
+use splitkey_catalog::{Catalog, ClusterView, DeclareLost};
 use splitkey_link::{
     Credentials, Endpoint,
     rpc::{self, Postcard, Routes},
@@ -28,7 +28,7 @@ use tokio::{
     sync::{Notify, Semaphore, watch},
     time::sleep,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
     PublishingConfig,
@@ -37,7 +37,7 @@ use super::{
     expiry,
     free_space::FreeSpace,
     inventory::Inventory,
-    peer_api::{GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs},
+    peer_api::{ExamineStore, GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs},
     progress::{self, RepairProgress},
     repair,
 };
@@ -70,6 +70,8 @@ pub(super) struct ReplicatorState {
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
+    /// The node ID of each member whose disk an operator has declared lost, until it answers again.
+    pub lost_incarnations: Mutex<FxHashMap<String, u64>>,
     pub progress: RepairProgress,
     /// The latest generation of which this origin was found to have all blobs that others have.
     pub complete_generation: watch::Sender<u64>,
@@ -82,7 +84,25 @@ pub(super) struct ReplicatorState {
     bulk_permits: Semaphore,
     /// Blobs being pulled. The token is cancelled when the transfer ends.
     transfers: Mutex<FxHashMap<BlobRef, CancellationToken>>,
+    /// Ends the background tasks.
+    stop_signal: CancellationToken,
     runtime: tokio::runtime::Handle,
+}
+
+/// Removes its entries from `transfers` however its task ends, or later fetches would wait for ever.
+struct Transfer {
+    replicator: Replicator,
+    blobs: Vec<BlobRef>,
+    _end_guard: DropGuard,
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        let mut transfers = self.replicator.0.transfers.lock();
+        for blob in &self.blobs {
+            transfers.remove(blob);
+        }
+    }
 }
 
 impl Replicator {
@@ -112,6 +132,8 @@ impl Replicator {
             transfers: Mutex::default(),
             repair_signal: Notify::new(),
             lost_blobs: Mutex::default(),
+            lost_incarnations: Mutex::default(),
+            stop_signal: CancellationToken::new(),
             progress: RepairProgress::default(),
             complete_generation: watch::Sender::new(0),
             runtime: tokio::runtime::Handle::current(),
@@ -120,14 +142,27 @@ impl Replicator {
         replicator
             .0
             .catalog
-            .set_blob_check(move |voters| repair::check_voters(checker.clone(), voters).boxed());
-        splitkey_link::spawn_supervised(repair::repair_missing_blobs(replicator.clone()));
-        splitkey_link::spawn_supervised(repair::audit_periodically(replicator.clone()));
-        splitkey_link::spawn_supervised(repair::delete_taken_down_blobs(replicator.clone()));
-        splitkey_link::spawn_supervised(repair::scrub_periodically(replicator.clone()));
-        splitkey_link::spawn_supervised(expiry::expire_periodically(replicator.clone()));
-        splitkey_link::spawn_supervised(progress::find_paths_periodically(replicator.clone()));
+            .set_blob_check(move |request| repair::check_voters(checker.clone(), request).boxed());
+        for task in [
+            repair::repair_missing_blobs(replicator.clone()).boxed(),
+            repair::repair_reported_blobs(replicator.clone()).boxed(),
+            repair::recheck_damage_periodically(replicator.clone()).boxed(),
+            repair::audit_periodically(replicator.clone()).boxed(),
+            repair::delete_taken_down_blobs(replicator.clone()).boxed(),
+            repair::scrub_periodically(replicator.clone()).boxed(),
+            expiry::expire_periodically(replicator.clone()).boxed(),
+            progress::find_paths_periodically(replicator.clone()).boxed(),
+        ] {
+            let stop_signal = replicator.0.stop_signal.clone();
+            splitkey_link::spawn_supervised(stop_signal.run_until_cancelled_owned(task).map(drop));
+        }
         replicator
+    }
+
+    /// Ends the background tasks, and then calls [`BlobStore::hand_over`].
+    pub async fn hand_over(&self) -> io::Result<()> {
+        self.0.stop_signal.cancel();
+        self.run_blocking(|inner| inner.store.hand_over()).await
     }
 
     /// Fetches `blob` from another origin if it is missing or corrupt here. It never queues behind
@@ -379,14 +414,17 @@ impl Replicator {
                 }
             });
         }
-        let replicator = self.clone();
+        let transfer = Transfer {
+            replicator: self.clone(),
+            blobs,
+            _end_guard: own_token.drop_guard(),
+        };
         self.0.runtime.spawn(async move {
-            replicator.pull_from_peers(blobs.clone(), is_urgent).await;
-            let mut transfers = replicator.0.transfers.lock();
-            for blob in &blobs {
-                transfers.remove(blob);
-            }
-            own_token.cancel();
+            let Transfer {
+                replicator, blobs, ..
+            } = &transfer;
+            let pull = replicator.pull_from_peers(blobs.clone(), is_urgent);
+            replicator.0.stop_signal.run_until_cancelled(pull).await;
         });
         for token in &tokens {
             token.cancelled().await;
@@ -493,6 +531,7 @@ impl Replicator {
     /// Routes for the other origins.
     pub(super) fn create_peer_routes(&self) -> Routes {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
+        let (examiner, loss_recorder) = (self.clone(), self.clone());
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_pack(blobs, Some(&SENT_BYTES))
         };
@@ -505,6 +544,22 @@ impl Replicator {
             })
             .add_rpc(ReportMissingPart, async move |_, (generation, part)| {
                 Ok(repair::report_missing_part(&part_reporter, generation, part).await)
+            })
+            .add_rpc(ExamineStore, async move |_, ()| {
+                Ok(repair::examine_store(&examiner)
+                    .await
+                    .map_err(RequestError::Storage)?)
+            })
+            .add_rpc(DeclareLost, async move |_, name| {
+                let mut members = loss_recorder.get_cluster_view().members.into_iter();
+                if let Some(member) = members.find(|member| member.endpoint.name == name) {
+                    loss_recorder
+                        .0
+                        .lost_incarnations
+                        .lock()
+                        .insert(name, member.node_id);
+                }
+                Ok(())
             })
             .add_rpc(GetTime, async |_, ()| Ok(get_unix_time()))
             .add_route(PACK_ROUTE, post(send).with_state(self.clone()))

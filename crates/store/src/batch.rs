@@ -23,7 +23,7 @@ impl<'a> BatchWriter<'a> {
     pub fn create(store: &'a BlobStore, blobs: &[BlobRef]) -> io::Result<Self> {
         let small_count = blobs.iter().copied().filter(is_small).count() as u32;
         let pack = (small_count >= MIN_PACK_LENGTH)
-            .then(|| PackWriter::create(&store.get_staging_directory(), small_count));
+            .then(|| store.create_staged(|directory| PackWriter::create(directory, small_count)));
         Ok(Self {
             store,
             pack: pack.transpose()?,

@@ -25,9 +25,11 @@ use crate::{
     align_to_groups,
     blob_file::{BlobFile, get_file_size},
     check_format_version,
+    corruption::{CorruptBlobs, is_damage},
     encoder::Encoder,
     format_version::get_marker_path,
     io_mode::IoMode,
+    ownership::{ChangeGuard, Ownership},
     pack::{PACK_DIRECTORY, Packs, StagedPack},
     pin::PinTable,
     stream::list_parts,
@@ -56,9 +58,11 @@ pub enum ReadError {
 
 impl ReadError {
     pub(crate) fn from_io(blob: BlobRef, error: io::Error) -> Self {
-        match (error.kind(), Errno::from_io_error(&error)) {
-            (io::ErrorKind::NotFound, _) => Self::Missing(blob),
-            (io::ErrorKind::UnexpectedEof, _) | (_, Some(Errno::IO)) => Self::Corrupt(blob),
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::Missing(blob),
+            kind if kind == io::ErrorKind::UnexpectedEof || is_damage(&error) => {
+                Self::Corrupt(blob)
+            }
             _ => Self::Io(error),
         }
     }
@@ -74,16 +78,19 @@ pub struct BlobStore(Arc<StoreState>);
 
 struct StoreState {
     directory: PathBuf,
-    /// Holds the lock. `syncfs` on it reports write errors since it was opened.
+    /// `syncfs` on it reports write errors since it was opened.
     directory_file: File,
     has_syncfs_failed: Mutex<bool>,
-    /// Held while a pack is added or changed, since a successor reads their tables only once.
-    is_handed_over: Mutex<bool>,
+    ownership: Ownership,
+    /// Held while the format marker changes.
+    format_lock: Mutex<()>,
     packs: Packs,
     pins: PinTable,
     open_files: quick_cache::sync::Cache<BlobRef, Arc<BlobFile>>,
-    /// Blobs that have a file which is corrupt or not yet durable.
-    unreliable: RwLock<FxHashSet<BlobRef>>,
+    corrupt: CorruptBlobs,
+    /// Blobs that have a file which is not yet durable.
+    unsynced: RwLock<FxHashSet<BlobRef>>,
+    damage_reports: Mutex<FxHashSet<BlobRef>>,
     damage_sender: broadcast::Sender<BlobRef>,
 }
 
@@ -94,33 +101,41 @@ impl BlobStore {
         let has_packs = get_marker_path(&directory, FORMAT_NAME, 2).exists();
         check_format_version(&directory, FORMAT_NAME, if has_packs { 2 } else { 1 })?;
         let directory_file = File::open(&directory)?;
-        directory_file.try_lock().map_err(|error| {
-            io::Error::other(format!(
-                "cannot lock {}, which another process may be using: {error}",
-                directory.display()
-            ))
-        })?;
+        let ownership = Ownership::acquire(&directory)?;
         let pack_directory = directory.join(PACK_DIRECTORY);
         fs::create_dir_all(&pack_directory)?;
         let store = Self(Arc::new(StoreState {
-            is_handed_over: Mutex::new(false),
+            ownership,
+            format_lock: Mutex::default(),
+            corrupt: CorruptBlobs::open(&directory)?,
             packs: Packs::open(pack_directory.clone())?,
             directory,
             directory_file,
             has_syncfs_failed: Mutex::new(false),
             pins: PinTable::new(),
             open_files: quick_cache::sync::Cache::new(MAX_OPEN_FILES),
-            unreliable: RwLock::default(),
+            unsynced: RwLock::default(),
+            damage_reports: Mutex::default(),
             damage_sender: broadcast::Sender::new(1024),
         }));
         let staging_directory = store.get_staging_directory();
         // The directory itself stays, because a full disk could not create it again.
         for entry in fs::read_dir(&staging_directory).into_iter().flatten() {
             // After a handover, the previous process may remove its own files first.
-            ignore_not_found(fs::remove_file(entry?.path()))?;
+            match ignore_not_found(fs::remove_file(entry?.path())) {
+                // A backup may be read-only.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied
+                    ) => {}
+                result => result?,
+            }
         }
         let mut directories: Vec<_> = (0..=u8::MAX)
             .map(|prefix| store.get_shard_directory(prefix))
+            // The blobs of a damaged directory count as missing.
+            .filter(|path| !fs::metadata(path).is_err_and(|error| is_damage(&error)))
             .collect();
         directories.extend([staging_directory, pack_directory, store.0.directory.clone()]);
         directories.iter().try_for_each(fs::create_dir_all)?;
@@ -131,12 +146,30 @@ impl BlobStore {
 
     /// Starts writing `blob`: write its content, call [`BlobWriter::finish`], then [`Self::commit`].
     pub fn create_writer(&self, blob: BlobRef) -> io::Result<BlobWriter> {
-        BlobWriter::create(&self.get_staging_directory(), blob)
+        self.create_staged(|directory| BlobWriter::create(directory, blob))
     }
 
     /// Like [`Self::create_writer`], for segments in any order. `blob` must exceed [`GROUP_SIZE`].
     pub fn create_partial_blob(&self, blob: BlobRef) -> io::Result<PartialBlob> {
-        PartialBlob::create(&self.get_staging_directory(), blob)
+        self.create_staged(|directory| PartialBlob::create(directory, blob))
+    }
+
+    /// Calls `create` with the staging directory.
+    pub(crate) fn create_staged<T>(
+        &self,
+        create: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let _guard = self.0.ownership.begin_change()?;
+        create(&self.get_staging_directory())
+    }
+
+    /// Durably creates the store's subdirectory `path` if it has vanished.
+    fn restore_directory(&self, path: &Path) -> io::Result<()> {
+        if path.try_exists()? {
+            return Ok(());
+        }
+        fs::create_dir(path)?;
+        self.0.directory_file.sync_all()
     }
 
     /// Makes `batch` durable and readable, replacing existing copies. After a failure or a power
@@ -145,17 +178,10 @@ impl BlobStore {
         if batch.len() <= MAX_INDIVIDUAL_SYNCS || !self.try_sync_file_system() {
             sync_paths(&batch.iter().map(|staged| &staged.path).collect::<Vec<_>>())?;
         }
-        let blobs: Vec<_> = batch.iter().map(StagedBlob::blob).collect();
-        for StagedBlob { blob, path } in batch {
-            if !self.contains(blob) {
-                self.0.unreliable.write().insert(blob);
-            }
-            // A rename between directories locks the whole file system, so it is used only to
-            // replace a file (journal/publish-speed.md).
-            if fs::hard_link(&path, self.get_path(blob)).is_err() {
-                path.persist(self.get_path(blob))?;
-            }
-            self.0.open_files.remove(&blob);
+        let guard = self.0.ownership.begin_change()?;
+        let (mut blobs, mut result) = (Vec::new(), Ok(()));
+        for staged in batch {
+            result = result.and(self.link_file(staged).map(|blob| blobs.push(blob)));
         }
         let prefixes: BTreeSet<_> = blobs.iter().map(|blob| blob.hash.0[0]).collect();
         sync_paths(
@@ -164,23 +190,31 @@ impl BlobStore {
                 .map(|prefix| self.get_shard_directory(prefix))
                 .collect::<Vec<_>>(),
         )?;
-        if (blobs.iter()).any(|blob| self.0.packs.find_blob(*blob).is_some())
-            && let is_handed_over = self.0.is_handed_over.lock()
-            && !*is_handed_over
-        {
+        if (blobs.iter()).any(|blob| self.0.packs.find_blob(*blob).is_some()) {
             self.0.packs.remove_replaced_blobs(&blobs)?;
         }
-        self.mark_reliable(&blobs);
-        Ok(())
+        self.mark_reliable(&blobs, &guard);
+        result
+    }
+
+    fn link_file(&self, StagedBlob { blob, path }: StagedBlob) -> io::Result<BlobRef> {
+        if !self.contains(blob) {
+            self.0.unsynced.write().insert(blob);
+        }
+        // A rename between directories locks the whole file system, so it is used only to
+        // replace a file (journal/publish-speed.md).
+        if fs::hard_link(&path, self.get_path(blob)).is_err() {
+            self.restore_directory(&self.get_shard_directory(blob.hash.0[0]))?;
+            path.persist(self.get_path(blob))?;
+        }
+        self.0.open_files.remove(&blob);
+        Ok(blob)
     }
 
     pub(crate) fn commit_pack(&self, pack: StagedPack) -> io::Result<()> {
-        let is_handed_over = self.0.is_handed_over.lock();
-        if *is_handed_over {
-            return Err(io::Error::other(
-                "another process has taken over the blob store",
-            ));
-        }
+        let guard = self.0.ownership.begin_change()?;
+        let _format_guard = self.0.format_lock.lock();
+        self.restore_directory(&self.0.directory.join(PACK_DIRECTORY))?;
         let [old_marker, new_marker] =
             [1, 2].map(|version| get_marker_path(&self.0.directory, FORMAT_NAME, version));
         if old_marker.exists() {
@@ -189,15 +223,19 @@ impl BlobStore {
         }
         let blobs = pack.list_blobs();
         self.0.packs.commit_pack(pack)?;
-        self.mark_reliable(&blobs);
+        self.mark_reliable(&blobs, &guard);
         Ok(())
     }
 
-    fn mark_reliable(&self, blobs: &[BlobRef]) {
-        let mut unreliable = self.0.unreliable.write();
+    fn mark_reliable(&self, blobs: &[BlobRef], guard: &ChangeGuard) {
         for blob in blobs {
-            unreliable.remove(blob);
+            self.0.unsynced.write().remove(blob);
+            self.0.corrupt.remove(*blob, guard);
         }
+    }
+
+    fn is_reliable(&self, blob: BlobRef) -> bool {
+        !self.0.corrupt.contains(blob) && !self.0.unsynced.read().contains(&blob)
     }
 
     /// Writes and commits one blob.
@@ -212,19 +250,18 @@ impl BlobStore {
     /// Tells, with at most one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
     pub fn contains(&self, blob: BlobRef) -> bool {
         (self.0.packs.find_blob(blob).is_some()
-            || self.read_file_size(blob) == Some(get_file_size(blob)))
-            && !self.0.unreliable.read().contains(&blob)
+            || self.read_file_size(blob) == Ok(get_file_size(blob)))
+            && self.is_reliable(blob)
     }
 
     /// Tells whether `blob` is stored, even if it is corrupt.
     pub fn has_copy(&self, blob: BlobRef) -> bool {
-        self.0.packs.find_blob(blob).is_some() || self.read_file_size(blob).is_some()
+        self.0.packs.find_blob(blob).is_some() || self.read_file_size(blob) != Err(Errno::NOENT)
     }
 
-    fn read_file_size(&self, blob: BlobRef) -> Option<u64> {
+    fn read_file_size(&self, blob: BlobRef) -> Result<u64, Errno> {
         let path = format_relative_path(blob);
-        let status = statat(&self.0.directory_file, path, AtFlags::empty()).ok()?;
-        status.st_size.try_into().ok()
+        Ok(statat(&self.0.directory_file, path, AtFlags::empty())?.st_size as u64)
     }
 
     /// Returns true if [`Self::contains`] would, and the kernel's caches show it. Does not wait for the
@@ -235,25 +272,17 @@ impl BlobStore {
                 .and_then(|file| file.metadata())
                 .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
         };
-        (self.0.packs.find_blob(blob).is_some() || has_file())
-            && !self.0.unreliable.read().contains(&blob)
+        (self.0.packs.find_blob(blob).is_some() || has_file()) && self.is_reliable(blob)
     }
 
     /// Lists every copy of a blob, corrupt ones included, one directory or pack at a time.
     pub fn list(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
-        let files =
-            (0..=u8::MAX).flat_map(
-                |prefix| match fs::read_dir(self.get_shard_directory(prefix)) {
-                    Ok(entries) => entries
-                        .filter_map(|entry| {
-                            entry
-                                .map(|entry| parse_file_name(entry.file_name().to_str()?))
-                                .transpose()
-                        })
-                        .collect(),
-                    Err(error) => vec![Err(error)],
-                },
-            );
+        let files = (0..=u8::MAX).flat_map(|prefix| {
+            match list_directory(&self.get_shard_directory(prefix)) {
+                Ok(blobs) => blobs.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        });
         files.chain(self.0.packs.list_blobs())
     }
 
@@ -296,30 +325,35 @@ impl BlobStore {
         self.0.pins.is_pinned(blob)
     }
 
-    /// Lets another process open the store. Until the result is closed, neither removes any blob,
-    /// because the other one does not know this one's pins.
-    pub fn hand_over(&self) -> io::Result<File> {
-        *self.0.is_handed_over.lock() = true;
-        let reader_lock = File::open(self.get_shard_directory(0))?;
-        reader_lock.lock_shared()?;
-        self.0.directory_file.unlock()?;
-        Ok(reader_lock)
+    /// Waits for the changes in progress, refuses all later ones, and lets another process open the
+    /// store. That process removes no blob before [`Self::release_removal_lock`] or the end of this
+    /// one, because it does not know this one's pins.
+    pub fn hand_over(&self) -> io::Result<()> {
+        self.0.ownership.hand_over()
     }
 
-    fn has_earlier_reader(&self) -> io::Result<bool> {
-        Ok(File::open(self.get_shard_directory(0))?.try_lock().is_err())
+    /// Lets the successor remove blobs. It must have opened the store and taken over the pins.
+    pub fn release_removal_lock(&self) -> io::Result<()> {
+        self.0.ownership.release_removal_lock()
+    }
+
+    /// Fails after [`Self::hand_over`].
+    pub fn check_ownership(&self) -> io::Result<()> {
+        self.0.ownership.begin_change().map(drop)
     }
 
     /// Deletes `blob` and returns true, or returns false if it is pinned. The caller decides again
     /// later, because the blob may be published anew before its last pin is dropped.
     /// [`Self::erase_removed_blobs`] must follow a series of removals.
     pub fn remove(&self, blob: BlobRef) -> io::Result<bool> {
-        if self.is_pinned(blob) || self.has_earlier_reader()? {
+        let guard = self.0.ownership.begin_change()?;
+        if self.is_pinned(blob) || self.0.ownership.has_earlier_reader(&guard)? {
             return Ok(false);
         }
         ignore_not_found(fs::remove_file(self.get_path(blob)))?;
         self.0.open_files.remove(&blob);
         self.0.packs.remove_blob(blob);
+        self.0.corrupt.remove(blob, &guard);
         Ok(true)
     }
 
@@ -327,6 +361,19 @@ impl BlobStore {
     /// [`Self::remove`] does not reach them.
     pub fn list_unreadable_packs(&self) -> Vec<PathBuf> {
         self.0.packs.list_unreadable_packs()
+    }
+
+    /// Reads the unreadable packs and the corrupt blobs again, because a read error may be transient.
+    /// Returns whether any of them has become readable.
+    pub fn recheck_damage(&self) -> bool {
+        let mut has_recovered = self
+            .0
+            .packs
+            .reload_unreadable_packs(|blob| !self.contains(blob));
+        for blob in self.0.corrupt.list_blobs() {
+            has_recovered |= self.has_copy(blob) && self.verify_blob(blob).is_ok();
+        }
+        has_recovered
     }
 
     /// Has [`Self::erase_removed_blobs`] delete these results of [`Self::list_unreadable_packs`].
@@ -338,9 +385,8 @@ impl BlobStore {
     pub fn erase_removed_blobs(&self) -> io::Result<()> {
         let (mut erasures, mut result) = (self.0.packs.erase_removed_blobs(), Ok(()));
         // An earlier process may still read a copy that this one has replaced.
-        while let is_handed_over = self.0.is_handed_over.lock()
-            && !*is_handed_over
-            && !self.has_earlier_reader()?
+        while let guard = self.0.ownership.begin_change()?
+            && !self.0.ownership.has_earlier_reader(&guard)?
             && let Some(erasure) = erasures.next()
         {
             result = result.and(erasure);
@@ -419,12 +465,17 @@ impl BlobStore {
         })
     }
 
-    /// Reads and verifies all of `blob`, including its stored tree nodes.
+    /// Reads and verifies all of `blob`, including its stored tree nodes. After a success, `blob` no
+    /// longer counts as corrupt.
     pub fn verify_blob(&self, blob: BlobRef) -> Result<(), ReadError> {
         self.0.open_files.remove(&blob);
         self.read_file(blob, IoMode::Blocking, |_| Ok(()))?;
         self.encode_range(blob, 0..blob.size)
-            .try_for_each(|chunk| chunk.map(drop))
+            .try_for_each(|chunk| chunk.map(drop))?;
+        if let Ok(guard) = self.0.ownership.begin_change() {
+            self.0.corrupt.remove(blob, &guard);
+        }
+        Ok(())
     }
 
     /// Returns the [verified stream](crate::stream) of `range` in chunks of about 256 KiB, each
@@ -467,7 +518,13 @@ impl BlobStore {
 
     /// Tells the subscribers that `blob` is needed and is missing or corrupt.
     pub fn report_damage(&self, blob: BlobRef) {
+        self.0.damage_reports.lock().insert(blob);
         let _ = self.0.damage_sender.send(blob);
+    }
+
+    /// Returns the blobs that were reported since the last call. Unlike a subscription, it omits none.
+    pub fn take_damage_reports(&self) -> FxHashSet<BlobRef> {
+        std::mem::take(&mut self.0.damage_reports.lock())
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -491,7 +548,7 @@ impl BlobStore {
         self.0.directory.join(format!("{prefix:02x}"))
     }
 
-    pub(crate) fn get_staging_directory(&self) -> PathBuf {
+    fn get_staging_directory(&self) -> PathBuf {
         self.0.directory.join("staging")
     }
 
@@ -537,7 +594,9 @@ impl BlobStore {
         if let (Err(ReadError::Corrupt(_)), _) | (Err(ReadError::Missing(_)), Some(_)) =
             (&result, location)
         {
-            self.0.unreliable.write().insert(blob);
+            self.0
+                .corrupt
+                .insert(blob, self.0.ownership.begin_change().ok());
         }
         if let Err(ReadError::Corrupt(_) | ReadError::Missing(_)) = result {
             self.report_damage(blob);
@@ -547,7 +606,28 @@ impl BlobStore {
 }
 
 fn format_relative_path(blob: BlobRef) -> String {
-    format!("{:02x}/{}-{}", blob.hash.0[0], blob.hash, blob.size)
+    format!("{:02x}/{}", blob.hash.0[0], format_file_name(blob))
+}
+
+pub(crate) fn format_file_name(blob: BlobRef) -> String {
+    format!("{}-{}", blob.hash, blob.size)
+}
+
+/// Returns the blobs that have a file in `directory`, or none if it is missing or damaged.
+pub(crate) fn list_directory(directory: &Path) -> io::Result<Vec<BlobRef>> {
+    let read_names = || {
+        let mut blobs = Vec::new();
+        for entry in fs::read_dir(directory)? {
+            blobs.extend(entry?.file_name().to_str().and_then(parse_file_name));
+        }
+        io::Result::Ok(blobs)
+    };
+    match read_names() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => {
+            Ok(Vec::new())
+        }
+        result => result,
+    }
 }
 
 fn parse_file_name(name: &str) -> Option<BlobRef> {
@@ -563,13 +643,14 @@ fn sync_paths<P: AsRef<Path> + Sync>(paths: &[P]) -> io::Result<()> {
         let threads: Vec<_> = paths
             .chunks(paths.len().div_ceil(SYNC_THREAD_COUNT).max(1))
             .map(|paths| {
-                scope.spawn(move || {
+                let sync = move || {
                     paths
                         .iter()
                         .try_for_each(|path| File::open(path)?.sync_all())
-                })
+                };
+                std::thread::Builder::new().spawn_scoped(scope, sync)
             })
-            .collect();
+            .collect::<io::Result<_>>()?;
         threads
             .into_iter()
             .try_for_each(|thread| thread.join().expect("fsync does not panic"))

@@ -231,16 +231,16 @@ fn damaged_pack_loses_only_the_affected_blobs() {
 fn replaced_process_keeps_reading_and_adds_no_pack() {
     let (directory, old_store, contents, blobs) = create_store();
     let _pin = old_store.pin(blobs[0]);
-    let reader_lock = old_store.hand_over().unwrap();
-    let store = BlobStore::open(&directory).unwrap();
     let (late_batch, _) = stage_batch(&old_store, &generate_contents(2)).unwrap();
+    old_store.hand_over().unwrap();
     assert!(late_batch.commit().is_err());
+    let store = BlobStore::open(&directory).unwrap();
 
     insert_batch(&store, &contents);
     assert!(!store.remove(blobs[0]).unwrap());
     store.erase_removed_blobs().unwrap();
     old_store.verify_blob(blobs[0]).unwrap();
-    drop((reader_lock, old_store));
+    drop(old_store);
     store.erase_removed_blobs().unwrap();
     assert_eq!(list_packs(&store).len(), 1);
     assert_blobs(&store, &blobs);
@@ -283,25 +283,24 @@ fn pack_that_was_unreadable_for_a_time_is_not_erased() {
 fn replaced_process_clears_no_entry_that_its_successor_has_read() {
     let (directory, old_store, contents, blobs) = create_store();
     assert!(old_store.remove(blobs[1]).unwrap());
-    let reader_lock = old_store.hand_over().unwrap();
+    old_store.hand_over().unwrap();
     let store = BlobStore::open(&directory).unwrap();
     assert!(store.contains(blobs[1]));
-    old_store.insert(&contents[0]).unwrap();
-    drop((reader_lock, old_store));
+    assert!(old_store.insert(&contents[0]).is_err());
+    assert!(old_store.erase_removed_blobs().is_err());
+    drop(old_store);
     assert_blobs(&reopen_store(store), &blobs);
 }
 
 #[test]
 fn store_opens_while_the_replaced_process_discards_its_unfinished_writes() {
-    let (directory, old_store, _, blobs) = create_store();
-    let _reader_lock = old_store.hand_over().unwrap();
-    std::thread::scope(|scope| {
-        let opener =
-            scope.spawn(|| (0..20).for_each(|_| drop(BlobStore::open(&directory).unwrap())));
-        while !opener.is_finished() {
-            drop(Vec::from_iter(
-                (0..200).map(|_| old_store.create_writer(blobs[0]).unwrap()),
-            ));
-        }
-    });
+    let (directory, mut store, _, blobs) = create_store();
+    for _ in 0..20 {
+        let writers = Vec::from_iter((0..200).map(|_| store.create_writer(blobs[0]).unwrap()));
+        store.hand_over().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| drop(writers));
+            store = BlobStore::open(&directory).unwrap();
+        });
+    }
 }

@@ -161,7 +161,9 @@ fn running_learner_with_the_only_copy_of_a_blob_is_not_removed() -> Result<()> {
     std::thread::sleep(Duration::from_secs(3));
     let early_status = removal.try_wait()?;
     learner.kill()?;
-    assert!(removal.wait()?.success());
+    assert!(!removal.wait()?.success());
     assert_eq!(early_status, None);
+    let mut forced_removal = cluster.create_admin_command(&format!("{command} --accept-data-loss"));
+    assert!(forced_removal.status()?.success());
     Ok(())
 }

@@ -15,6 +15,7 @@ use tokio_util::{
 
 use super::{
     barrier::BarrierResult,
+    blob_check::BlobCheckRequest,
     config::ConsensusConfig,
     encoding::MAX_COMMAND_LENGTH,
     errors::{ProposeError, Unavailable},
@@ -101,10 +102,13 @@ impl Catalog {
     }
 
     /// Sets the check that the leader makes before it changes the voters: is every retained blob on
-    /// a majority of these origins? No voter changes until it is set.
+    /// a majority of these origins? Until it is set, no voter changes, and a restarted origin is not ready.
     pub fn set_blob_check(
         &self,
-        check: impl Fn(Vec<Endpoint>) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+        check: impl Fn(BlobCheckRequest) -> BoxFuture<'static, anyhow::Result<()>>
+        + Send
+        + Sync
+        + 'static,
     ) {
         assert!(
             self.node.blob_check.set(Box::new(check)).is_ok(),

@@ -27,6 +27,7 @@ mod view;
 mod node;
 
 // The protocols that a replica runs.
+mod blob_check;
 mod election_timeout;
 mod leader;
 mod membership;
@@ -49,6 +50,7 @@ mod restore;
 mod model;
 
 pub use self::{
+    blob_check::{BlobCheckRequest, DeclareLost},
     catalog::{Catalog, FreshState},
     config::ConsensusConfig,
     errors::{ProposeError, Unavailable},

@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use futures::future::BoxFuture;
 use openraft::{Instant, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use splitkey_link::{Credentials, Endpoint, rpc::RequestId};
@@ -18,6 +17,7 @@ use tokio::{
 
 use super::{
     barrier::Barrier,
+    blob_check::BlobCheck,
     config::{ConsensusConfig, build_raft_config},
     errors::Unavailable,
     network::Network,
@@ -25,15 +25,13 @@ use super::{
     silence::SilenceProbes,
     storage::{Applied, StateMachine, Storage},
     transport::Transport,
-    types::{Membership, NodeId, RaftMetrics, Types, Vote, generate_node_id},
+    types::{NodeId, RaftMetrics, Types, Vote, generate_node_id},
     view::ClusterView,
 };
 
-const BLOB_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
 const SINGLE_ORIGIN_TICK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
-pub type BlobCheck = Box<dyn Fn(Vec<Endpoint>) -> BoxFuture<'static, bool> + Send + Sync>;
 
 pub struct Node {
     pub config: ConsensusConfig,
@@ -43,7 +41,8 @@ pub struct Node {
     pub view: watch::Sender<ClusterView>,
     pub barrier: Arc<Barrier>,
     pub blob_check: OnceLock<BlobCheck>,
-    /// The incarnation that a recovery started, until every retained blob is on a majority of the voters.
+    pub blob_check_failure: Mutex<Option<String>>,
+    /// The incarnation after a start or a recovery, until every retained blob is on a majority of the voters.
     pub unchecked_incarnation: Mutex<Option<NodeId>>,
     /// The origin that an operator is removing through this leader.
     pub leaving_origin: Mutex<Option<(String, Option<RequestId>)>>,
@@ -104,6 +103,7 @@ impl Node {
             start_time: std::time::Instant::now(),
             view: watch::Sender::default(),
             blob_check: OnceLock::new(),
+            blob_check_failure: Mutex::default(),
             unchecked_incarnation: Mutex::default(),
             leaving_origin: Mutex::default(),
             recovery_failure: Mutex::default(),
@@ -304,29 +304,12 @@ impl Node {
         applied.ok_or_else(|| Unavailable(self.describe_unavailability()))
     }
 
-    /// Fails unless every retained blob is on a majority of `voters`, which are in `membership`.
-    pub async fn check_blobs(
-        &self,
-        membership: &Membership,
-        voters: &BTreeSet<NodeId>,
-    ) -> anyhow::Result<()> {
-        let members = voters.iter().filter_map(|voter| membership.get_node(voter));
-        let endpoints =
-            members.map(|member| self.transport.resolve_endpoint(&member.endpoint).clone());
-        let check_blobs = self.blob_check.get().context("the origin is starting")?;
-        ensure!(
-            timeout(BLOB_CHECK_TIMEOUT, check_blobs(endpoints.collect())).await?,
-            "some blobs are not yet on a majority of the new voters"
-        );
-        Ok(())
-    }
-
     pub async fn check_ready(&self) -> Result<(), Unavailable> {
         let applied = self.wait_for_barrier().await?;
         if self.unchecked_incarnation.lock().is_some() && !self.is_only_member() {
-            return Err(Unavailable(
-                "the cluster has recovered, but some blobs may not be on a majority of the voters yet".into(),
-            ));
+            return Err(Unavailable(self.describe_blob_check_failure(
+                "some blobs may not be on a majority of the voters yet",
+            )));
         }
         // An earlier incarnation stays in the membership until this one has taken over its vote.
         let members = applied.progress.membership.nodes();

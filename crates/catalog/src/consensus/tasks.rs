@@ -22,6 +22,7 @@ impl Node {
         let loading = tokio::task::spawn_blocking(move || node.storage.load());
         loading.await.expect("loading the catalog has panicked");
         self.position.lock().node_id = generate_node_id();
+        *self.unchecked_incarnation.lock() = Some(self.get_position().node_id);
         self.start_raft().await;
         tokio::join!(
             self.run_monitor(),

@@ -186,7 +186,9 @@ impl Cluster {
             .unwrap();
             let has_blobs = self.has_blobs.clone();
             catalog.set_blob_check(move |_| {
-                std::future::ready(has_blobs.load(Ordering::SeqCst)).boxed()
+                let result = has_blobs.load(Ordering::SeqCst).then_some(());
+                std::future::ready(result.ok_or_else(|| anyhow::anyhow!("blobs are missing")))
+                    .boxed()
             });
             let runtime = tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(1)

@@ -11,17 +11,21 @@ use tokio::time::{Instant, timeout_at};
 const SEGMENTS_PER_REQUEST: usize = 256;
 
 /// Asks each segment's owner in each region to fill it, and returns after `timeout` at the latest.
-/// The blobs must be in `store`. They are pinned meanwhile, which permits their fill.
+/// It omits the blobs that are not in `store`, whose sizes are unverified. The others are pinned
+/// meanwhile, which permits their fill.
 pub async fn prefetch(
     client: &rpc::Client,
     store: &BlobStore,
     edges: Vec<EdgeStatus>,
-    blobs: Vec<BlobRef>,
+    mut blobs: Vec<BlobRef>,
     timeout: Duration,
 ) -> PrefetchReport {
     let deadline = Instant::now() + timeout;
     let store = store.clone();
     let create_plan = move || {
+        blobs.sort_unstable();
+        blobs.dedup();
+        blobs.retain(|blob| store.contains(*blob));
         let pins: Vec<_> = blobs.iter().map(|blob| store.pin(*blob)).collect();
         let segments: Vec<_> = blobs.into_iter().flat_map(Segment::list).collect();
         (pins, assign_segments(&edges, &segments), segments)

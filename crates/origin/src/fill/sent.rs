@@ -99,6 +99,8 @@ struct State {
     additions: broadcast::Sender<SentSegment>,
     interval: ReportInterval,
     report_signal: Notify,
+    /// Held while the file is replaced.
+    is_file_closed: tokio::sync::Mutex<bool>,
 }
 
 type Shard = FxHashMap<Key, HolderIndex>;
@@ -112,6 +114,7 @@ impl Default for SentBlobs {
     fn default() -> Self {
         Self(Arc::new(State {
             shards: std::array::from_fn(|_| Mutex::default()),
+            is_file_closed: Default::default(),
             holders: Mutex::new(Holders {
                 names: vec!["".into()],
                 indexes: [("".into(), 0)].into(),

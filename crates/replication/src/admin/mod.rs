@@ -21,6 +21,9 @@ use splitkey_store::BlobRef;
 pub(super) use self::commit::{CommitQueue, commit_publication};
 use super::Replicator;
 
+/// Bounds the timeouts that a publisher sends, whose deadlines could otherwise overflow.
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_hours(7 * 24);
+
 #[derive(Debug, thiserror::Error)]
 pub(super) enum RequestError {
     /// A verdict, which the reply carries.
@@ -150,7 +153,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(publications::replicate)
         .add_handler(async move |context, Prefetch { id, timeout }| {
             let blobs = publications::read_reserved_blobs(&context, id).await?;
-            Ok(prefetch(blobs, timeout).await)
+            Ok(prefetch(blobs, timeout.min(MAX_REQUEST_TIMEOUT)).await)
         })
         .add_handler(publications::commit)
         .add_handler(publications::abandon)

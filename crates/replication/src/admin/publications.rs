@@ -11,7 +11,7 @@ use splitkey_catalog::{
 };
 use splitkey_store::BlobRef;
 
-use super::{Context, Reply, RequestError, commit_publication};
+use super::{Context, MAX_REQUEST_TIMEOUT, Reply, RequestError, commit_publication};
 
 /// On a full disk a proposal fails after this time, instead of after the catalog's commit timeout.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -138,7 +138,7 @@ pub(super) async fn read_reserved_blobs(
 pub(super) async fn replicate(context: Context, request: Replicate) -> Reply<Replicate> {
     let blobs = read_reserved_blobs(&context, request.id).await?;
     let storing = context.replicator.store_on_all(blobs.into());
-    if tokio::time::timeout(request.timeout, storing)
+    if tokio::time::timeout(request.timeout.min(MAX_REQUEST_TIMEOUT), storing)
         .await
         .is_err()
     {

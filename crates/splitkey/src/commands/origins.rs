@@ -1,7 +1,10 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::ensure;
-use splitkey_catalog::admin::{self, ClusterStatus, GroupNames, OriginRole};
+use splitkey_catalog::{
+    DeclareLost,
+    admin::{self, ClusterStatus, GroupNames, OriginRole},
+};
 use splitkey_link::{Endpoint, rpc, validate_name};
 
 use crate::{
@@ -11,6 +14,7 @@ use crate::{
 
 /// How long `add` waits for an origin that was started just before it.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
+const DECLARATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,6 +51,9 @@ enum Action {
         #[command(flatten)]
         admin: AdminArguments,
         name: String,
+        /// Remove it even if it does not answer and may hold the only copy of some files
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// Let publishing continue without the read groups of regions whose origins are all stopped
     ///
@@ -96,7 +103,11 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             admin::wait_until_ready(&rpc, &added, timeout).await?;
             print_outcome!("Added {}.", added.name);
         }
-        Action::Remove { name, .. } => {
+        Action::Remove {
+            name,
+            accept_data_loss,
+            ..
+        } => {
             let status = admin::get_status(&rpc, &origins).await?;
             ensure!(
                 status
@@ -105,6 +116,9 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                     .any(|origin| origin.name == name && origin.role != OriginRole::Nonmember),
                 "{name} is not a member; see `splitkey origins list`"
             );
+            if accept_data_loss {
+                declare_lost(&rpc, status, &name).await;
+            }
             admin::remove_origin(&rpc, &origins, &name).await?;
             print_outcome!(
                 "Removed {name}. Stop it, and delete it from `origins` in each configuration file."
@@ -119,6 +133,27 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Tells every running origin, because any of them may lead during the removal. If the leader has
+/// missed it, the removal fails and gives the cause.
+async fn declare_lost(client: &rpc::Client, status: ClusterStatus, name: &String) {
+    let running = status
+        .origins
+        .into_iter()
+        .filter(|origin| origin.disk.is_some());
+    let requests = running.map(async |origin| {
+        let endpoint = Endpoint {
+            name: origin.name,
+            address: origin.address,
+        };
+        tokio::time::timeout(
+            DECLARATION_TIMEOUT,
+            client.invoke(DeclareLost, &endpoint, name),
+        )
+        .await
+    });
+    futures::future::join_all(requests).await;
 }
 
 /// Returns once `origin` has loaded its catalog directory.

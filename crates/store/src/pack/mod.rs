@@ -25,7 +25,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{BlobRef, blob_store::ignore_not_found, io_mode::IoMode};
+use crate::{BlobRef, blob_store::ignore_not_found, corruption::is_damage, io_mode::IoMode};
 
 pub(crate) const PACK_DIRECTORY: &str = "packs";
 const MAX_OPEN_PACKS: usize = 256;
@@ -170,7 +170,7 @@ impl Packs {
                     self.remove_lost_entries(&mut state, id, &entries);
                     entries.iter().map(|entry| Ok(entry.blob)).collect()
                 }
-                // The failure may be transient, so the file stays for the next start to read.
+                // The failure may be transient, so the file stays for `reload_unreadable_packs`.
                 Ok(None) => {
                     self.remove_lost_entries(&mut state, id, &[]);
                     state.live_counts.remove(&id);
@@ -186,6 +186,24 @@ impl Packs {
     pub fn list_unreadable_packs(&self) -> Vec<PathBuf> {
         let state = self.state.lock();
         Vec::from_iter(state.unreadable_packs.iter().map(|id| self.get_path(*id)))
+    }
+
+    /// Makes live the blobs of unreadable packs that can be read now and satisfy `is_missing`.
+    /// Returns whether any pack could be read.
+    pub fn reload_unreadable_packs(&self, is_missing: impl Fn(BlobRef) -> bool) -> bool {
+        let ids = self.state.lock().unreadable_packs.clone();
+        let mut has_reloaded = false;
+        for id in ids {
+            if let Ok(Some(mut entries)) = self.read_entries(id)
+                && let mut state = self.state.lock()
+                && state.unreadable_packs.remove(&id)
+            {
+                entries.retain(|entry| is_missing(entry.blob));
+                self.insert_entries(&mut state, id, &entries);
+                has_reloaded = true;
+            }
+        }
+        has_reloaded
     }
 
     pub fn remove_unreadable_packs(&self, paths: &[PathBuf]) {
@@ -265,12 +283,14 @@ impl Packs {
                 entries.filter(|entry| entry.get_range().end <= file_size),
             ))
         });
-        result
-            .map(Some)
-            .or_else(|error| match Errno::from_io_error(&error) {
-                Some(Errno::NOENT | Errno::IO) => Ok(None),
-                _ => Err(error),
-            })
+        match result {
+            Ok(entries) => Ok(Some(entries)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(None),
+            Err(error) => {
+                let message = format!("{}: {error}", self.get_path(id).display());
+                Err(io::Error::new(error.kind(), message))
+            }
+        }
     }
 
     /// Returns the packs that had a live copy of one of `entries`.

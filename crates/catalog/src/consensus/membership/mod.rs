@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::plan::{Health, plan_admission, plan_voter_change};
 use super::{
+    blob_check::BlobCheckPurpose,
     config::{COMMIT_TIMEOUT, HEARTBEATS_PER_TIMEOUT},
     messages::{IncarnationRequest, Request},
     node::{Node, Raft},
@@ -229,7 +230,9 @@ impl Node {
         let is_removal =
             leaving_name.is_some_and(|name| !get_newest_members(&next).contains_key(name));
         if is_removal || current.get_joint_config().first() != Some(voters) {
-            self.check_blobs(&next, voters).await?;
+            let purpose =
+                leaving_name.map_or(BlobCheckPurpose::VoterChange, BlobCheckPurpose::Removal);
+            self.check_blobs(current, voters, purpose).await?;
         }
         // The blob check can outlast the request.
         if let Some((name, id)) = &leaving_origin {
@@ -279,9 +282,11 @@ impl Node {
             .lock()
             .take_if(|(leaving, leaving_id)| leaving == name && *leaving_id == id);
         result.ok().with_context(|| {
+            let cause = self.describe_blob_check_failure(
+                "a majority of the remaining voters is unreachable or still copying blobs",
+            );
             format!(
-                "{name} is still a member after {COMMIT_TIMEOUT:?}: a majority of the remaining voters \
-                 is unreachable or still copying blobs; run the command again"
+                "{name} is still a member after {COMMIT_TIMEOUT:?}: {cause}; run the command again"
             )
         })?
     }

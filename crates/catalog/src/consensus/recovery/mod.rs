@@ -27,6 +27,7 @@ use self::{
     survey::Survey,
 };
 use super::{
+    blob_check::BlobCheckPurpose,
     messages::{Fence, IncarnationRequest, LeaderRequest, RecoveryOverride, Request},
     metrics::METRICS,
     node::Node,
@@ -347,8 +348,8 @@ impl Node {
         Ok(self.build_report())
     }
 
-    /// Makes the blob check that a recovery cannot make before it chooses the voters: the retained
-    /// blobs are known only once those voters have committed the log.
+    /// Makes the blob check that readiness waits for. A recovery cannot make it before it chooses the
+    /// voters: the retained blobs are known only once those voters have committed the log.
     pub async fn run_blob_check(&self) {
         loop {
             let unchecked_incarnation = *self.unchecked_incarnation.lock();
@@ -359,7 +360,7 @@ impl Node {
                             .lock()
                             .take_if(|id| *id == node_id),
                     ),
-                    Err(error) => tracing::debug!("not ready after a recovery: {error:#}"),
+                    Err(error) => tracing::debug!("not ready: {error:#}"),
                 }
             }
             self.wait_for_tick().await;
@@ -369,7 +370,8 @@ impl Node {
     async fn check_blobs_on_current_voters(&self) -> anyhow::Result<()> {
         let stored = self.wait_for_barrier().await?.progress.membership.clone();
         for voters in stored.get_joint_config() {
-            self.check_blobs(stored.membership(), voters).await?;
+            self.check_blobs(stored.membership(), voters, BlobCheckPurpose::Readiness)
+                .await?;
         }
         Ok(())
     }

@@ -29,7 +29,7 @@ impl SentBlobs {
         }
         let saved_blobs = blobs.clone();
         splitkey_link::spawn_supervised(async move {
-            loop {
+            while !*saved_blobs.0.is_file_closed.lock().await {
                 if let Err(error) = saved_blobs.write_file(path.clone()).await {
                     tracing::warn!("cannot write {}: {error:#}", path.display());
                     sleep(RETRY_DELAY).await;
@@ -39,10 +39,21 @@ impl SentBlobs {
         blobs
     }
 
+    /// Waits for a replacement of the file in progress and prevents later ones, which would discard a
+    /// successor's file.
+    pub(crate) async fn close_file(&self) {
+        *self.0.is_file_closed.lock().await = true;
+    }
+
     /// Replaces the file and appends to it. Returns when it has doubled, and may be mostly expired.
     async fn write_file(&self, path: PathBuf) -> anyhow::Result<()> {
         let (mut additions, blobs) = (self.0.additions.subscribe(), self.clone());
+        let is_closed = self.0.is_file_closed.lock().await;
+        if *is_closed {
+            return Ok(());
+        }
         let (file, entry_count) = spawn_blocking(move || blobs.write_whole_set(&path)).await??;
+        drop(is_closed);
         let (mut file, mut added_count) = (tokio::fs::File::from_std(file), 0);
         while added_count < entry_count.max(MAX_REPORT_LENGTH) {
             let mut entries = vec![additions.recv().await?];

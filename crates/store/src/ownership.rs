@@ -1,0 +1,68 @@
+//! The locks by which only one process changes a store, while the processes that it replaced still read.
+
+use std::{fs::File, io, path::Path};
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+
+pub(crate) struct Ownership {
+    /// Locked exclusively until the handover.
+    directory: File,
+    /// Releases up to 0.3.0 continue an audit after their handover. But every release skips a
+    /// removal while another process has a shared lock on this file, so the owner holds one.
+    removal_lock: Mutex<File>,
+    is_handed_over: RwLock<bool>,
+}
+
+/// Delays the handover until it is dropped. A thread must hold at most one.
+pub(crate) type ChangeGuard<'a> = RwLockReadGuard<'a, bool>;
+
+impl Ownership {
+    pub fn acquire(directory: &Path) -> io::Result<Self> {
+        let acquire_locks = || {
+            let directory_file = File::open(directory)?;
+            directory_file.try_lock()?;
+            let first_shard = directory.join("00");
+            std::fs::create_dir_all(&first_shard)?;
+            let removal_lock = File::open(first_shard)?;
+            removal_lock.lock_shared()?;
+            io::Result::Ok(Self {
+                directory: directory_file,
+                removal_lock: Mutex::new(removal_lock),
+                is_handed_over: RwLock::new(false),
+            })
+        };
+        acquire_locks().map_err(|error| {
+            io::Error::other(format!(
+                "cannot lock {}, which another process may be using: {error}",
+                directory.display()
+            ))
+        })
+    }
+
+    /// Fails after [`Self::hand_over`].
+    pub fn begin_change(&self) -> io::Result<ChangeGuard<'_>> {
+        Some(self.is_handed_over.read())
+            .filter(|is_handed_over| !**is_handed_over)
+            .ok_or_else(|| io::Error::other("another process has taken over the blob store"))
+    }
+
+    /// Waits for the changes in progress.
+    pub fn hand_over(&self) -> io::Result<()> {
+        *self.is_handed_over.write() = true;
+        self.directory.unlock()
+    }
+
+    pub fn release_removal_lock(&self) -> io::Result<()> {
+        self.removal_lock.lock().unlock()
+    }
+
+    /// Tells whether another process holds the removal lock.
+    pub fn has_earlier_reader(&self, _guard: &ChangeGuard) -> io::Result<bool> {
+        let file = self.removal_lock.lock();
+        // Linux releases the shared lock only if the conversion fails, and so only while another
+        // process holds one.
+        let is_shared = file.try_lock().is_err();
+        file.lock_shared()?;
+        Ok(is_shared)
+    }
+}

@@ -1,0 +1,70 @@
+//! Only one process changes a store, and its findings outlive it.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+};
+
+use splitkey_store::{BlobRef, BlobStore};
+
+#[test]
+fn store_refuses_every_change_after_its_handover() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(&directory).unwrap();
+    let (stored, staged) = (store.insert(b"a").unwrap(), BlobRef::from_content(b"b"));
+    let mut writer = store.create_writer(staged).unwrap();
+    writer.write_all(b"b").unwrap();
+    store.hand_over().unwrap();
+
+    assert!(store.remove(stored).is_err() && store.contains(stored));
+    assert!(store.commit(vec![writer.finish().unwrap()]).is_err() && !store.has_copy(staged));
+    assert!(store.create_writer(staged).is_err());
+}
+
+#[test]
+fn owner_keeps_an_earlier_release_from_removing_blobs() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(&directory).unwrap();
+    // The check that releases 0.2.0 and 0.3.0 make before each removal.
+    let may_remove = || {
+        File::open(directory.path().join("00"))
+            .unwrap()
+            .try_lock()
+            .is_ok()
+    };
+    assert!(!may_remove());
+    assert!(store.remove(store.insert(b"a").unwrap()).unwrap());
+    assert!(!may_remove());
+}
+
+#[test]
+fn corruption_is_known_after_a_restart_until_the_blob_is_intact() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || BlobStore::open(&directory).unwrap();
+    let blob = open_store().insert(b"a").unwrap();
+    let path = open_store().get_path(blob);
+    for is_transient in [false, true] {
+        fs::write(&path, b"b").unwrap();
+        assert!(open_store().verify_blob(blob).is_err());
+        assert!(!open_store().contains(blob));
+        if is_transient {
+            fs::write(&path, b"a").unwrap();
+            open_store().verify_blob(blob).unwrap();
+        } else {
+            open_store().insert(b"a").unwrap();
+        }
+        assert!(open_store().contains(blob));
+    }
+}
+
+#[test]
+fn successor_removes_blobs_once_its_predecessor_releases_the_removal_lock() {
+    let directory = tempfile::tempdir().unwrap();
+    let predecessor = BlobStore::open(&directory).unwrap();
+    let blob = predecessor.insert(b"a").unwrap();
+    predecessor.hand_over().unwrap();
+    let successor = BlobStore::open(&directory).unwrap();
+    assert!(!successor.remove(blob).unwrap());
+    predecessor.release_removal_lock().unwrap();
+    assert!(successor.remove(blob).unwrap());
+}
