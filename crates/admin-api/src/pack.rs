@@ -8,14 +8,17 @@ use std::{
 
 use axum::body::Body;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use serde::{Serialize, de::DeserializeOwned};
 use splitkey_link::{
     Endpoint, Role,
     rpc::{self, Route},
 };
 use splitkey_store::{BatchWriter, BlobRef, BlobStore, ReadError};
-use tokio::{sync::mpsc, task::JoinHandle};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinHandle,
+};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::publishing::split_by_size;
@@ -24,6 +27,8 @@ pub const CHUNK_SIZE: usize = 256 << 10;
 /// A pack is the unit of retry and of `fsync`.
 const MAX_PACK_LENGTH: usize = 4096;
 pub const MAX_PACK_SIZE: u64 = 64 << 20;
+/// Several times the header of [`MAX_PACK_LENGTH`] blobs.
+const MAX_HEADER_SIZE: u32 = 1 << 20;
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn split_into_packs<T>(items: &[T], get_blob: impl Fn(&T) -> BlobRef) -> Vec<&[T]> {
@@ -50,6 +55,42 @@ pub async fn request_body(
 
 fn encode_message(message: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_vec(message).expect("messages have a postcard encoding")
+}
+
+/// Runs `transfer` on a new thread within the current runtime. It waits for the network, so on one of
+/// tokio's limited blocking threads it would delay every disk access.
+pub fn spawn_transfer<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+    transfer: F,
+) -> impl Future<Output = io::Result<T>> + use<T, F> {
+    let ((sender, receiver), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
+    // A thread's name decides whether its panic aborts the process.
+    let name = std::thread::current().name().unwrap_or_default().to_owned();
+    let thread = std::thread::Builder::new().name(name).spawn(move || {
+        let _guard = runtime.enter();
+        drop(sender.send(transfer()));
+    });
+    async {
+        thread?;
+        receiver.await.map_err(io::Error::other)
+    }
+}
+
+/// Calls `read_body` through [`spawn_transfer`]. Dropping the future drops `body` at once, even while
+/// `read_body` waits for the disk, so that its sender notices.
+pub async fn receive_body<T: Send + 'static>(
+    body: Body,
+    read_body: impl FnOnce(Body) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = futures::channel::mpsc::channel(8);
+    let forward_chunks = async {
+        // It fails only once `read_body` has returned.
+        let _ = body.into_data_stream().map(Ok).forward(sender).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = spawn_transfer(|| read_body(Body::from_stream(receiver))) => result?,
+        never = forward_chunks => never,
+    }
 }
 
 struct BodyWriter(mpsc::Sender<io::Result<Bytes>>);
@@ -82,7 +123,7 @@ pub fn encode_pack(
     })
 }
 
-/// Writes `header` and calls `write_content`, on a blocking thread. If that fails, the body ends
+/// Writes `header` and calls `write_content`, on a thread of its own. If that fails, the body ends
 /// early and the task returns the error. Dropping the body ends the task without an error.
 pub fn encode_body(
     header: &(impl Serialize + ?Sized),
@@ -90,7 +131,7 @@ pub fn encode_body(
 ) -> EncodedBody {
     let (sender, mut receiver) = mpsc::channel(8);
     let header = encode_message(header);
-    let task = tokio::task::spawn_blocking(move || {
+    let transfer = spawn_transfer(move || {
         let mut output = BufWriter::with_capacity(CHUNK_SIZE, BodyWriter(sender.clone()));
         let write_body = || {
             output.write_all(&(header.len() as u32).to_le_bytes())?;
@@ -107,7 +148,10 @@ pub fn encode_body(
         })
     });
     let chunks = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
-    (Body::from_stream(chunks), task)
+    (
+        Body::from_stream(chunks),
+        tokio::spawn(async { transfer.await? }),
+    )
 }
 
 /// Calls `read_content` with each blob and its unverified content. Blocks; call it from
@@ -122,17 +166,18 @@ pub fn decode_pack(
         .try_for_each(|blob| read_content(blob, &mut input.by_ref().take(blob.size)))
 }
 
-/// Verifies and stores the blobs of a pack, also those before a failure. Blocks.
-pub fn store_pack(
+/// Verifies and stores the blobs of a pack, also those before a failure. Blocks. It holds the result of
+/// `reserve_space` while it writes a blob of that size.
+pub fn store_pack<Reservation>(
     body: Body,
     store: &BlobStore,
     may_use_pack_file: bool,
-    check_space: impl Fn(u64) -> io::Result<()>,
+    reserve_space: impl Fn(u64) -> io::Result<Reservation>,
 ) -> io::Result<Vec<BlobRef>> {
     let (blobs, mut input) = decode_body::<Vec<BlobRef>>(body)?;
     let mut batch = BatchWriter::create(store, if may_use_pack_file { &blobs } else { &[] })?;
     let result = blobs.iter().try_for_each(|&blob| {
-        check_space(blob.size)?;
+        let _reservation = reserve_space(blob.size)?;
         batch.write_blob(blob, |output| {
             read_chunks(&mut input, blob.size, |chunk| output.write_all(chunk))
         })
@@ -169,9 +214,14 @@ pub fn decode_body<Header: DeserializeOwned>(body: Body) -> io::Result<(Header, 
     let mut input = SyncIoBridge::new(StreamReader::new(Box::pin(chunks)));
     let (mut header_size, mut header) = ([0; 4], Vec::new());
     input.read_exact(&mut header_size)?;
+    let header_size = u32::from_le_bytes(header_size);
+    if header_size > MAX_HEADER_SIZE {
+        let message = format!("a pack header of {header_size} bytes exceeds {MAX_HEADER_SIZE}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
     input
         .by_ref()
-        .take(u32::from_le_bytes(header_size).into())
+        .take(header_size.into())
         .read_to_end(&mut header)?;
     let header = postcard::from_bytes_exact(&header)
         .map_err(|error| io::Error::other(format!("malformed pack header: {error}")))?;

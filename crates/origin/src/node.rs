@@ -11,7 +11,7 @@ use splitkey_link::{
     Credentials, Endpoint, Listeners, NodeListener, Protocol, digest::TokenSigner, rpc,
 };
 use splitkey_replication::Replicator;
-use splitkey_store::BlobStore;
+use splitkey_store::{BlobStore, create_private_directory};
 use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
 
@@ -81,6 +81,10 @@ impl OriginNode {
             .context("key `link_address`")?;
         let listener = NodeListener::new(listener, credentials.clone());
 
+        for name in ["blobs", "catalog"] {
+            create_private_directory(&config.data_directory.join(name))
+                .context("key `data_directory`")?;
+        }
         let store =
             BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;
         let tagging = Tagging::start(&config.tagging, store.clone(), config.workers.get())?;
@@ -106,6 +110,7 @@ impl OriginNode {
             &config.data_directory.join("catalog"),
             credentials.clone(),
         )?;
+        splitkey_link::spawn_supervised(saved_pins.clone().expire_pins(catalog.subscribe()));
         let replicator = Replicator::start(
             config.publishing.clone(),
             name.clone(),

@@ -1,23 +1,32 @@
 //! Carries the pins of responses in progress to the process that replaces this one.
 //!
 //! Edges fill those responses from the successor, and may still do so after this process has sent its
-//! last tag and exited. So the pins last for `drain_timeout`.
+//! last tag and exited. So the pins last for `drain_timeout`. That of a blob that is taken down lasts
+//! only while a replaced process runs, which it shows by a shared lock on the file.
 
 use std::{
     collections::HashMap,
-    fs, io,
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
+use splitkey_catalog::CatalogState;
 use splitkey_store::{BlobPin, BlobRef, BlobStore};
+use tokio::sync::watch;
+
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct SavedPins {
     store: BlobStore,
     path: PathBuf,
     drain_timeout: Duration,
+    /// Locked from the handover until this process exits.
+    written_file: OnceLock<File>,
     /// Each pin with its expiry.
     pins: Mutex<HashMap<BlobRef, (BlobPin, SystemTime)>>,
 }
@@ -33,26 +42,27 @@ impl SavedPins {
             Vec::new()
         });
         let pins = (entries.into_iter()).map(|(blob, expiry)| (blob, (store.pin(blob), expiry)));
-        let saved_pins = Arc::new(Self {
+        Arc::new(Self {
+            written_file: OnceLock::new(),
             pins: Mutex::new(pins.collect()),
             store,
             path,
             drain_timeout,
-        });
-        let expiring = saved_pins.clone();
-        splitkey_link::spawn_supervised(async move {
-            while let Some(expiry) = expiring.find_first_expiry() {
-                tokio::time::sleep(expiry.duration_since(SystemTime::now()).unwrap_or_default())
-                    .await;
-                let now = SystemTime::now();
-                expiring.pins.lock().retain(|_, (_, expiry)| now < *expiry);
-            }
-        });
-        saved_pins
+        })
     }
 
-    fn find_first_expiry(&self) -> Option<SystemTime> {
-        self.pins.lock().values().map(|(_, expiry)| *expiry).min()
+    /// Returns once it has released all restored pins.
+    pub async fn expire_pins(self: Arc<Self>, states: watch::Receiver<Arc<CatalogState>>) {
+        while !self.pins.lock().is_empty() {
+            let path = self.path.clone();
+            let is_locked = move || File::open(path).is_ok_and(|file| file.try_lock().is_err());
+            let has_predecessor = tokio::task::spawn_blocking(is_locked).await.unwrap_or(true);
+            let (state, now) = (states.borrow().clone(), SystemTime::now());
+            self.pins.lock().retain(|blob, (_, expiry)| {
+                now < *expiry && (has_predecessor || !state.get_takedowns().contains(blob))
+            });
+            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+        }
     }
 
     /// Adds the blobs that anything else has pinned, so a restored pin does not extend itself.
@@ -74,10 +84,10 @@ impl SavedPins {
                 .iter()
                 .map(|(blob, (_, expiry))| (*blob, *expiry)),
         );
-        fs::write(
-            &self.path,
-            postcard::to_vec(&entries).expect("pins have a postcard encoding"),
-        )
+        let mut file = File::create(&self.path)?;
+        file.set_permissions(Permissions::from_mode(0o600))?;
+        file.write_all(&postcard::to_vec(&entries).expect("pins have a postcard encoding"))?;
+        self.written_file.get_or_init(|| file).lock_shared()
     }
 }
 

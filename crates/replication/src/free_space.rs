@@ -1,8 +1,9 @@
 //! Keeps blobs from filling the disk, on which the catalog's log must be able to grow.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use bytesize::ByteSize;
+use parking_lot::Mutex;
 use splitkey_store::BlobStore;
 use tokio::sync::Notify;
 
@@ -14,8 +15,33 @@ const FULL_DISK_SIZE: ByteSize = ByteSize::mib(1);
 pub(super) struct FreeSpace {
     store: BlobStore,
     reserve: ByteSize,
+    /// Held from the check of a reservation until it is counted.
+    reservation_lock: Mutex<()>,
+    /// The sum of all reservations.
+    pending_size: Arc<Mutex<u64>>,
     /// Signals a failed check.
     pub shortage_signal: Notify,
+}
+
+/// Bytes that are about to be written, and so count as used until it is dropped.
+pub(super) struct SpaceReservation {
+    pending_size: Arc<Mutex<u64>>,
+    size: u64,
+}
+
+impl SpaceReservation {
+    /// Releases `size` bytes that have been written.
+    pub fn release_bytes(&mut self, size: u64) {
+        let size = size.min(self.size);
+        self.size -= size;
+        *self.pending_size.lock() -= size;
+    }
+}
+
+impl Drop for SpaceReservation {
+    fn drop(&mut self) {
+        self.release_bytes(self.size);
+    }
 }
 
 impl FreeSpace {
@@ -23,6 +49,8 @@ impl FreeSpace {
         Self {
             store,
             reserve,
+            reservation_lock: Mutex::default(),
+            pending_size: Arc::default(),
             shortage_signal: Notify::new(),
         }
     }
@@ -36,9 +64,27 @@ impl FreeSpace {
         Ok((ByteSize(available), reserve))
     }
 
+    /// Fails with `StorageFull` unless `size` bytes and all reservations leave the reserve free. Blocks.
+    pub fn reserve_space(&self, size: u64) -> io::Result<SpaceReservation> {
+        // `pending_size` is also locked by tasks that must not wait for the disk.
+        let _guard = self.reservation_lock.lock();
+        let pending_size = *self.pending_size.lock();
+        self.check_sizes(size, pending_size)?;
+        *self.pending_size.lock() += size;
+        Ok(SpaceReservation {
+            pending_size: self.pending_size.clone(),
+            size,
+        })
+    }
+
     /// Fails with `StorageFull` unless `size` more bytes leave the reserve free. Blocks.
     pub fn check_size(&self, size: u64) -> io::Result<()> {
+        self.check_sizes(size, 0)
+    }
+
+    fn check_sizes(&self, size: u64, pending_size: u64) -> io::Result<()> {
         let (available, reserve) = self.measure_space()?;
+        let available = ByteSize(available.as_u64().saturating_sub(pending_size));
         if size.saturating_add(reserve.as_u64()) <= available.as_u64() {
             return Ok(());
         }

@@ -246,6 +246,8 @@ impl Inventory {
             self.taken_down.lock().extend(&blobs);
             let mut result = Ok(());
             blobs.retain(|blob| {
+                // A restart leases the blobs of descriptors, but no takeover follows a takedown.
+                self.store.end_unrenewable_lease(*blob);
                 !self.delete_unless_protected(*blob).unwrap_or_else(|error| {
                     result = Err(error);
                     false

@@ -5,6 +5,7 @@
 mod admin;
 mod catch_up;
 mod clock;
+mod disk_probe;
 mod exchange;
 mod expiry;
 mod free_space;

@@ -62,6 +62,16 @@ async fn list_missing(replicator: &Replicator) -> std::io::Result<Vec<BlobRef>> 
         .await
 }
 
+fn is_taken_down(replicator: &Replicator, blob: BlobRef) -> bool {
+    replicator
+        .0
+        .catalog
+        .subscribe()
+        .borrow()
+        .get_takedowns()
+        .contains(&blob)
+}
+
 /// A client may be waiting for these blobs, so they do not queue behind a catch-up.
 pub(super) async fn repair_reported_blobs(replicator: Replicator) {
     let reports = futures::stream::unfold(
@@ -72,6 +82,7 @@ pub(super) async fn repair_reported_blobs(replicator: Replicator) {
         replicator.0.repair_signal.notify_one();
         if let Ok(blob) = report
             && !replicator.is_fetching(blob)
+            && !is_taken_down(&replicator, blob)
             && let Err(error) = replicator.ensure_blob(blob).await
         {
             tracing::debug!("cannot repair a blob at once: {error:#}");
@@ -178,13 +189,27 @@ pub(super) async fn audit_periodically(replicator: Replicator) {
 pub(super) async fn delete_taken_down_blobs(replicator: Replicator) {
     let states = replicator.0.catalog.subscribe();
     let (mut version, mut takedowns, mut pending) = (0, BTreeSet::new(), Vec::new());
-    let mut next_warning_at = Instant::now();
+    let (mut commit_count, mut next_warning_at) = (0, Instant::now());
     loop {
         sleep(TAKEDOWN_CHECK_INTERVAL).await;
         let state = states.borrow().clone();
         if state.get_takedown_version() != version {
             pending.extend(state.get_takedowns().difference(&takedowns));
             (version, takedowns) = (state.get_takedown_version(), state.get_takedowns().clone());
+        }
+        // A pull or an upload may have stored a blob after its deletion.
+        let latest_count = replicator.0.store.get_commit_count();
+        if std::mem::replace(&mut commit_count, latest_count) != latest_count
+            && !takedowns.is_empty()
+        {
+            let mut blobs = takedowns.clone();
+            let select_stored = replicator.run_blocking(move |inner| {
+                blobs.retain(|blob| inner.store.has_copy(*blob));
+                blobs
+            });
+            pending.extend(select_stored.await);
+            pending.sort_unstable();
+            pending.dedup();
         }
         if pending.is_empty() {
             continue;

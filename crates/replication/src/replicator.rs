@@ -25,7 +25,7 @@ use splitkey_link::{
 };
 use splitkey_store::{BlobRef, BlobStore};
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, watch},
     time::sleep,
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -33,6 +33,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::{
     PublishingConfig,
     admin::{CommitQueue, RequestError},
+    disk_probe::DiskProbe,
     exchange::Exchange,
     expiry,
     free_space::FreeSpace,
@@ -44,6 +45,8 @@ use super::{
 
 /// Packs that an origin pulls at once for publishes and background repair.
 const MAX_BULK_TRANSFERS: usize = 8;
+/// Uploads and downloads of one credential, each of which has a thread. A publish has up to 32.
+const MAX_CLIENT_TRANSFERS: usize = 1024;
 /// A transfer that could not write lasts this much longer, so that requests do not repeat it at once.
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROBE_DELAY: Duration = Duration::from_millis(20);
@@ -66,6 +69,7 @@ pub(super) struct ReplicatorState {
     pub catalog: Catalog,
     pub commit_queue: CommitQueue,
     pub inventory: Inventory,
+    pub disk_probe: DiskProbe,
     pub exchange: Arc<Exchange>,
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
@@ -82,6 +86,8 @@ pub(super) struct ReplicatorState {
     store_client: rpc::Client,
     pack_client: rpc::Client,
     bulk_permits: Semaphore,
+    /// By the name of a credential.
+    client_permits: Mutex<FxHashMap<Arc<str>, Arc<Semaphore>>>,
     /// Blobs being pulled. The token is cancelled when the transfer ends.
     transfers: Mutex<FxHashMap<BlobRef, CancellationToken>>,
     /// Ends the background tasks.
@@ -122,6 +128,8 @@ impl Replicator {
             name,
             config,
             commit_queue: CommitQueue::default(),
+            disk_probe: DiskProbe::new(store.clone()),
+            client_permits: Mutex::default(),
             inventory: Inventory::new(store.clone()),
             store,
             catalog,
@@ -236,7 +244,12 @@ impl Replicator {
                 .map(<[_]>::to_vec),
         );
         let results = futures::stream::iter(packs).map(|blobs| async move {
-            let _permit = self.0.bulk_permits.acquire().await;
+            // The pull of a larger blob can last as long as its upload. It needs no permit, because it
+            // has only one descriptor, and the exchange limits the segments in transit.
+            let _permit = match blobs[0].size {
+                ..=pack::MAX_PACK_SIZE => Some(self.0.bulk_permits.acquire().await),
+                _ => None,
+            };
             let has_joined_transfer = self.fetch_once(blobs.clone(), false).await;
             let mut failed = self.find_missing(blobs.clone()).await;
             // Another caller's transfer may have queried the peers before one of them held the blobs.
@@ -375,7 +388,10 @@ impl Replicator {
 
     async fn store_on_member(self, member: Endpoint, blobs: Arc<[BlobRef]>) -> anyhow::Result<()> {
         let missing = if member.name == self.0.name {
-            self.store_locally(blobs.to_vec()).await
+            self.0
+                .disk_probe
+                .run_unless_stalled(self.store_locally(blobs.to_vec()))
+                .await?
         } else {
             self.0
                 .store_client
@@ -497,13 +513,34 @@ impl Replicator {
         }
     }
 
+    /// Fails if the credential `name` has [`MAX_CLIENT_TRANSFERS`] in progress.
+    pub(super) fn acquire_client_permit(
+        &self,
+        name: &Arc<str>,
+    ) -> Result<OwnedSemaphorePermit, RequestError> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_CLIENT_TRANSFERS));
+        let permits = self
+            .0
+            .client_permits
+            .lock()
+            .entry(name.clone())
+            .or_insert_with(create_permits)
+            .clone();
+        permits.try_acquire_owned().map_err(|_| {
+            RequestError::Unavailable(format!(
+                "{name} already has {MAX_CLIENT_TRANSFERS} transfers at this origin"
+            ))
+        })
+    }
+
     /// Stores a pack durably and returns its blobs. After a failure, the complete ones are kept.
     pub(super) async fn receive_pack(&self, body: Body) -> io::Result<Arc<[BlobRef]>> {
-        self.run_blocking(|inner| {
+        let inner = self.0.clone();
+        pack::receive_body(body, move |body| {
             // Until every origin is upgraded, this one must be able to return to release 0.2.0.
             let is_upgraded = inner.catalog.subscribe().borrow().has_third_format();
             pack::store_pack(body, &inner.store, is_upgraded, |size| {
-                inner.free_space.check_size(size)
+                inner.free_space.reserve_space(size)
             })
             .map(Arc::from)
         })
@@ -515,17 +552,18 @@ impl Replicator {
         &self,
         blobs: Vec<BlobRef>,
         sent_bytes: Option<&'static IntCounter>,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Body {
         let store = self.0.store.clone();
-        let pins = Vec::from_iter(blobs.iter().map(|blob| store.pin(*blob)));
+        let header = blobs.clone();
         let mut buffer = Vec::new();
         let write_content = move |index: usize, output: &mut dyn Write| {
-            let blob = pins[index].blob();
+            let (blob, _permit) = (blobs[index], &permit);
             pack::write_stored_blob(&store, blob, &mut buffer, output)?;
             sent_bytes.inspect(|counter| counter.inc_by(blob.size));
             Ok(())
         };
-        pack::encode_pack(&blobs, write_content).0
+        pack::encode_pack(&header, write_content).0
     }
 
     /// Routes for the other origins.
@@ -533,11 +571,15 @@ impl Replicator {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
         let (examiner, loss_recorder) = (self.clone(), self.clone());
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
-            replicator.send_pack(blobs, Some(&SENT_BYTES))
+            replicator.send_pack(blobs, Some(&SENT_BYTES), None)
         };
         (self.0.exchange.create_routes())
             .add_rpc(StoreBlobs, async move |_, blobs| {
-                Ok(storer.store_locally(blobs).await)
+                let storing = storer
+                    .0
+                    .disk_probe
+                    .run_unless_stalled(storer.store_locally(blobs));
+                Ok(storing.await.map_err(RequestError::Storage)?)
             })
             .add_rpc(ReportMissing, async move |_, generation| {
                 Ok(repair::report_missing(&reporter, generation).await)

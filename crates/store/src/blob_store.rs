@@ -6,7 +6,10 @@ use std::{
     io::{self, Write},
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Instant,
 };
 
@@ -87,6 +90,7 @@ struct StoreState {
     packs: Packs,
     pins: PinTable,
     open_files: quick_cache::sync::Cache<BlobRef, Arc<BlobFile>>,
+    commit_count: AtomicU64,
     corrupt: CorruptBlobs,
     /// Blobs that have a file which is not yet durable.
     unsynced: RwLock<FxHashSet<BlobRef>>,
@@ -114,6 +118,7 @@ impl BlobStore {
             has_syncfs_failed: Mutex::new(false),
             pins: PinTable::new(),
             open_files: quick_cache::sync::Cache::new(MAX_OPEN_FILES),
+            commit_count: AtomicU64::new(0),
             unsynced: RwLock::default(),
             damage_reports: Mutex::default(),
             damage_sender: broadcast::Sender::new(1024),
@@ -152,6 +157,13 @@ impl BlobStore {
     /// Like [`Self::create_writer`], for segments in any order. `blob` must exceed [`GROUP_SIZE`].
     pub fn create_partial_blob(&self, blob: BlobRef) -> io::Result<PartialBlob> {
         self.create_staged(|directory| PartialBlob::create(directory, blob))
+    }
+
+    /// Writes and syncs a temporary file of one byte.
+    pub fn probe_disk(&self) -> io::Result<()> {
+        let mut file = self.create_staged(|directory| tempfile::tempfile_in(directory))?;
+        file.write_all(&[0])?;
+        file.sync_data()
     }
 
     /// Calls `create` with the staging directory.
@@ -232,6 +244,12 @@ impl BlobStore {
             self.0.unsynced.write().remove(blob);
             self.0.corrupt.remove(*blob, guard);
         }
+        self.0.commit_count.fetch_add(1, SeqCst);
+    }
+
+    /// Returns a number that increases after blobs have been added. Does not block.
+    pub fn get_commit_count(&self) -> u64 {
+        self.0.commit_count.load(SeqCst)
     }
 
     fn is_reliable(&self, blob: BlobRef) -> bool {
@@ -305,6 +323,11 @@ impl BlobStore {
             .pins
             .lock_leases(blob)
             .renew_lease(blob, Instant::now())
+    }
+
+    /// Ends the lease on `blob` if it can no longer be renewed. Does not block.
+    pub fn end_unrenewable_lease(&self, blob: BlobRef) {
+        (self.0.pins.lock_leases(blob)).end_unrenewable_lease(blob, Instant::now());
     }
 
     pub fn list_leases(&self) -> Vec<SavedLease> {
@@ -479,7 +502,8 @@ impl BlobStore {
     }
 
     /// Returns the [verified stream](crate::stream) of `range` in chunks of about 256 KiB, each
-    /// verified as it is read. The iterator pins `blob`. Stop at its first error.
+    /// verified as it is read. Stop at its first error. It does not pin `blob`, because a pin lets
+    /// edges fill it and delays its takedown.
     pub fn encode_range(
         &self,
         blob: BlobRef,

@@ -5,13 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::{
-    BlobPin, BlobRef, BlobStore, Proof, ReadError, blob_store::READ_SIZE, io_mode::IoMode,
+    BlobRef, BlobStore, Proof, ReadError, blob_store::READ_SIZE, io_mode::IoMode,
     stream::list_parts,
 };
 
 pub(crate) struct Encoder {
     store: BlobStore,
-    pin: BlobPin,
+    blob: BlobRef,
     remaining: Range<u64>,
     /// The proof of the current part, once its first chunk has been encoded.
     proof: Option<Proof>,
@@ -20,7 +20,7 @@ pub(crate) struct Encoder {
 impl Encoder {
     pub fn new(store: BlobStore, blob: BlobRef, range: Range<u64>) -> Self {
         Self {
-            pin: store.pin(blob),
+            blob,
             store,
             remaining: range,
             proof: None,
@@ -30,7 +30,7 @@ impl Encoder {
     /// Returns the next chunk, or `None` at the end. The first chunk of a part starts with its proof.
     /// After an error, the next call tries the same chunk again.
     pub fn encode_next(&mut self, mode: IoMode) -> Result<Option<Bytes>, ReadError> {
-        let blob = self.pin.blob();
+        let blob = self.blob;
         let Some(part) = list_parts(blob, self.remaining.clone()).next() else {
             return Ok(None);
         };

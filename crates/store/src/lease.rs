@@ -90,6 +90,16 @@ impl LeaseTable {
             .is_some()
     }
 
+    pub fn end_unrenewable_lease(&mut self, blob: BlobRef, now: Instant) {
+        if self
+            .0
+            .get(&blob)
+            .is_some_and(|lease| lease.renewable_until <= now)
+        {
+            self.0.remove(&blob);
+        }
+    }
+
     pub fn iter_leases(&self, now: Instant) -> impl Iterator<Item = SavedLease> {
         (self.0.iter())
             .filter(move |(_, lease)| now < lease.expires_at)

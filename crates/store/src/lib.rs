@@ -26,6 +26,7 @@ pub use blob_file::{BlobWriter, StagedBlob};
 pub use blob_store::{BlobStore, ProofCache, ReadError};
 pub use format_version::check_format_version;
 pub use lease::SavedLease;
+pub use ownership::create_private_directory;
 pub use partial_blob::PartialBlob;
 pub use pin::BlobPin;
 pub use proof::{GROUP_SIZE, Proof, VerifyError, align_to_groups};

@@ -1,8 +1,24 @@
 //! The locks by which only one process changes a store, while the processes that it replaced still read.
 
-use std::{fs::File, io, path::Path};
+use std::{
+    fs::{self, File, Permissions},
+    io,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+
+/// Creates `directory` if necessary, and gives only its owner access. Whoever can read a directory
+/// can lock it, and so block the node that uses it.
+pub fn create_private_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    match fs::set_permissions(directory, Permissions::from_mode(0o700)) {
+        // Another user owns it, as with a mounted volume, and has chosen its mode.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        result => result,
+    }
+}
 
 pub(crate) struct Ownership {
     /// Locked exclusively until the handover.
@@ -22,7 +38,7 @@ impl Ownership {
             let directory_file = File::open(directory)?;
             directory_file.try_lock()?;
             let first_shard = directory.join("00");
-            std::fs::create_dir_all(&first_shard)?;
+            fs::create_dir_all(&first_shard)?;
             let removal_lock = File::open(first_shard)?;
             removal_lock.lock_shared()?;
             io::Result::Ok(Self {

@@ -78,6 +78,8 @@ impl Ledger {
 
     fn try_merge_counts(&self) -> io::Result<()> {
         let lock_file = File::create(self.path.with_extension("lock"))?;
+        // Any user who can read it could lock it, and so block a handover.
+        lock_file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
         lock_file.lock()?;
         let mut totals = self.read_totals()?;
         let records = self.evidence.edges.lock().clone();

@@ -93,7 +93,11 @@ impl PublishedBlobs {
         blobs
     }
 
+    /// A blob stops being published at its takedown, although its fingerprint stays.
     pub async fn contains(&self, blob: BlobRef) -> bool {
+        if self.0.states.borrow().get_takedowns().contains(&blob) {
+            return false;
+        }
         let fingerprint = compute_fingerprint(blob);
         if self.0.fingerprints.load().contains(fingerprint) {
             return true;

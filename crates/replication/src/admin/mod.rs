@@ -96,7 +96,11 @@ impl RouteBuilder {
                 replicator: replicator.clone(),
                 peer,
             };
-            match handle(context, request).await {
+            let handling = replicator
+                .0
+                .disk_probe
+                .run_unless_stalled(handle(context, request));
+            match handling.await.map_err(RequestError::Storage)? {
                 Ok(reply) => Ok(Ok(reply)),
                 Err(RequestError::Rejected(rejection)) => Ok(Err(rejection)),
                 Err(RequestError::Unavailable(mut cause)) => {

@@ -2,9 +2,12 @@
 
 use std::io::{self, Read};
 
-use axum::{body::Body, extract::State};
+use axum::{Extension, body::Body, extract::State};
 use splitkey_admin_api::{pack, publishing::*};
-use splitkey_link::rpc::{self, Postcard};
+use splitkey_link::{
+    PeerIdentity,
+    rpc::{self, Postcard},
+};
 use splitkey_store::{BlobRef, stream::get_encoded_size};
 
 use super::{Context, Replicator, Reply, RequestError};
@@ -36,18 +39,21 @@ pub(super) async fn check_space(
 
 pub(super) async fn upload_stripe(
     State(replicator): State<Replicator>,
+    Extension(peer): Extension<PeerIdentity>,
     body: Body,
 ) -> Result<(), rpc::Rejection> {
     let notifier = replicator.clone();
-    let receive = replicator.run_blocking(move |inner| {
+    let _permit = replicator.acquire_client_permit(&peer.name)?;
+    let receive = pack::receive_body(body, move |body| {
         let (stripe, mut input) = pack::decode_body::<Stripe>(body)?;
         let blob = stripe.blob;
         if !is_segmented(&blob) {
             let message = format!("a blob of {} bytes must be sent in a pack", blob.size);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        let upload = inner.exchange.begin_upload(blob)?;
-        if stripe.index == 0 {
+        let upload = notifier.0.exchange.begin_upload(blob)?;
+        // The pull of a smaller blob would hold a shared permit until the upload ends.
+        if stripe.index == 0 && blob.size > pack::MAX_PACK_SIZE {
             notifier.start_storing_on(notifier.list_peers(), [blob].into());
         }
         let mut encoded = Vec::new();
@@ -58,10 +64,18 @@ pub(super) async fn upload_stripe(
         }
         Ok((stripe, upload))
     });
-    let (stripe, upload) = receive.await.map_err(RequestError::Storage)?;
+    let receive = replicator.0.disk_probe.run_unless_stalled(receive);
+    let (stripe, upload) = receive.await.flatten().map_err(RequestError::Storage)?;
     upload.wait_for_other_uploads().await;
     if stripe.index == 0 {
-        (replicator.ensure_blob(stripe.blob).await).map_err(RequestError::from_transient)?;
+        let commit = replicator
+            .0
+            .disk_probe
+            .run_unless_stalled(replicator.ensure_blob(stripe.blob));
+        commit
+            .await
+            .map_err(RequestError::Storage)?
+            .map_err(RequestError::from_transient)?;
         let view = replicator.get_cluster_view();
         replicator
             .store_on_majority(&view, [stripe.blob].into())
@@ -72,22 +86,30 @@ pub(super) async fn upload_stripe(
 
 pub(super) async fn upload_pack(
     State(replicator): State<Replicator>,
+    Extension(peer): Extension<PeerIdentity>,
     body: Body,
 ) -> Result<(), rpc::Rejection> {
-    let blobs = (replicator.receive_pack(body).await).map_err(RequestError::Storage)?;
+    let _permit = replicator.acquire_client_permit(&peer.name)?;
+    let receive = replicator
+        .0
+        .disk_probe
+        .run_unless_stalled(replicator.receive_pack(body));
+    let blobs = receive.await.flatten().map_err(RequestError::Storage)?;
     let view = replicator.get_cluster_view();
     Ok(replicator.store_on_majority(&view, blobs).await?)
 }
 
 pub(super) async fn download_pack(
     State(replicator): State<Replicator>,
+    Extension(peer): Extension<PeerIdentity>,
     Postcard(blobs): Postcard<Vec<BlobRef>>,
 ) -> Result<Body, rpc::Rejection> {
     if let Some(blob) = replicator.store_locally(blobs.clone()).await.first() {
         let cause = format!("no reachable origin holds blob {}", blob.hash);
         return Err(RequestError::Unavailable(cause).into());
     }
-    Ok(replicator.send_pack(blobs, None))
+    let permit = replicator.acquire_client_permit(&peer.name)?;
+    Ok(replicator.send_pack(blobs, None, Some(permit)))
 }
 
 pub(super) async fn download_snapshot(

@@ -30,7 +30,7 @@ use tokio::{
 
 use super::{
     admin::RequestError,
-    free_space::FreeSpace,
+    free_space::{FreeSpace, SpaceReservation},
     peer_api::{GetAvailability, SEGMENT_ROUTE},
     replicator::SENT_BYTES,
 };
@@ -45,6 +45,8 @@ pub(super) struct Exchange {
     /// Requests sent to each peer, which take its connections in turn.
     request_counts: Mutex<FxHashMap<String, usize>>,
     incoming: Mutex<FxHashMap<BlobRef, Weak<IncomingBlob>>>,
+    /// Held while an entry of `incoming` is created, so that a blob reserves its space once.
+    creation_lock: Mutex<()>,
     schedule: Mutex<Schedule>,
     /// Signals a change of `schedule` or of an incoming blob.
     change_signal: Notify,
@@ -53,6 +55,8 @@ pub(super) struct Exchange {
 /// Shared by the uploads and the download of one blob.
 struct IncomingBlob {
     partial: PartialBlob,
+    /// For the segments that are not written yet.
+    reservation: Mutex<SpaceReservation>,
     /// Each upload holds a clone.
     upload_token: Arc<()>,
 }
@@ -106,6 +110,7 @@ impl Exchange {
             segment_clients: std::array::from_fn(|_| rpc::Client::new(credentials.clone())),
             request_counts: Mutex::default(),
             incoming: Mutex::default(),
+            creation_lock: Mutex::default(),
             schedule: Mutex::new(Schedule::new(name)),
             change_signal: Notify::new(),
         })
@@ -132,12 +137,19 @@ impl Exchange {
         wait_until_silent: impl Fn(&'a Endpoint) -> Silence,
     ) -> io::Result<()> {
         let (exchange, owned_blobs) = (self.clone(), blobs.to_vec());
-        let incoming: Vec<_> = spawn_blocking(move || {
-            exchange.free_space.check_size(SEGMENT_SIZE)?;
-            let open = |blob| exchange.open_incoming(blob);
-            owned_blobs.into_iter().map(open).collect::<io::Result<_>>()
-        })
-        .await??;
+        let open_all = move || {
+            Vec::from_iter(
+                owned_blobs
+                    .into_iter()
+                    .map(|blob| Ok((blob, exchange.open_incoming(blob)?))),
+            )
+        };
+        // A blob that does not fit must not keep the others from being stored.
+        let mut open_result = io::Result::Ok(());
+        let (blobs, incoming): (Vec<_>, Vec<_>) = (spawn_blocking(open_all).await?.into_iter())
+            .filter_map(|result| result.map_err(|error| open_result = Err(error)).ok())
+            .unzip();
+        let blobs = &blobs[..];
         for (&blob, incoming) in blobs.iter().zip(&incoming) {
             let presence = incoming.partial.iter_presence();
             let names = peers.iter().map(|peer| &*peer.name);
@@ -168,7 +180,7 @@ impl Exchange {
         // `incoming` outlives the commit, so peers can read the segments during the `fsync`.
         spawn_blocking(move || {
             let staged = incoming.iter().filter_map(|blob| blob.partial.finish());
-            store.commit(staged.collect())
+            store.commit(staged.collect()).and(open_result)
         })
         .await?
     }
@@ -178,15 +190,17 @@ impl Exchange {
     }
 
     fn open_incoming(&self, blob: BlobRef) -> io::Result<Arc<IncomingBlob>> {
-        // The file is created outside the lock, and deleted again if another one exists.
+        let _guard = self.creation_lock.lock();
+        if let Some(existing) = self.find_incoming(blob) {
+            return Ok(existing);
+        }
         let created = Arc::new(IncomingBlob {
+            // This also bounds the memory of the tables, whose size a publisher declares.
+            reservation: Mutex::new(self.free_space.reserve_space(blob.size)?),
             partial: self.store.create_partial_blob(blob)?,
             upload_token: Arc::default(),
         });
         let mut incoming = self.incoming.lock();
-        if let Some(existing) = incoming.get(&blob).and_then(Weak::upgrade) {
-            return Ok(existing);
-        }
         incoming.retain(|_, entry| entry.strong_count() > 0);
         incoming.insert(blob, Arc::downgrade(&created));
         Ok(created)
@@ -304,6 +318,7 @@ impl Exchange {
         if let Some(incoming) = self.find_incoming(segment.blob) {
             self.free_space.check_size(segment.size())?;
             incoming.partial.write_segment(segment.index, encoded)?;
+            incoming.reservation.lock().release_bytes(segment.size());
             self.update_schedule(|schedule| schedule.record_segment(segment));
         }
         Ok(())

@@ -12,7 +12,7 @@ use splitkey_catalog::{
 use splitkey_link::{Role, validate_name};
 use splitkey_origin::config::OriginConfig;
 use splitkey_publisher::{build_path_parser, create_progress_bar, format_unix_time};
-use splitkey_store::{BlobRef, BlobStore, ReadError};
+use splitkey_store::{BlobRef, BlobStore, ReadError, create_private_directory};
 
 use crate::{
     backup::{BackupDirectory, CATALOG_FILE, SavedCatalog, list_retained_blobs, warn_about_blobs},
@@ -78,7 +78,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         take_down_paths(&mut state, &arguments.takedown, &name)?;
     }
 
-    let store = BlobStore::open(config.data_directory.join("blobs"))?;
+    let blob_directory = config.data_directory.join("blobs");
+    create_private_directory(&blob_directory)?;
+    let store = BlobStore::open(blob_directory)?;
     let blobs = Vec::from_iter(list_retained_blobs(&state));
     let damaged = copy_blobs(&blobs, &backup.store, &store)?;
     warn_about_blobs(&state, &damaged, "is damaged or missing in the backup");
@@ -102,7 +104,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         get_unix_time(),
     )
     .await?;
-    fs::rename(&temporary_directory, &catalog_directory)
+    create_private_directory(&temporary_directory)
+        .and_then(|()| fs::rename(&temporary_directory, &catalog_directory))
         .and_then(|()| fs::File::open(&config.data_directory)?.sync_all())
         .with_context(|| format!("cannot create {catalog_directory:?}"))?;
     print_outcome!(

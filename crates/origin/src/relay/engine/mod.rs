@@ -63,6 +63,8 @@ pub struct Engine {
     admission: Admission,
     /// Set by the first connection that arrives during a drain.
     last_admission_time: Option<Instant>,
+    /// Of the latest barrier's state.
+    takedown_version: u64,
     links: Slab<Link>,
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     next_batch: Vec<(ConnectionKey, InputOffset)>,
@@ -118,6 +120,7 @@ impl Engine {
             },
             admission: dependencies.admission.clone(),
             last_admission_time: None,
+            takedown_version: 0,
             links: Slab::new(),
             connections: SlotMap::with_key(),
             next_batch: Vec::new(),
@@ -294,6 +297,12 @@ impl Engine {
     /// passed in the order in which their batches were taken.
     pub fn complete_barrier(&mut self, barrier: FinishedBarrier, now: Instant) {
         let state = barrier.get_state();
+        if let Some(version) = state.map(|state| state.get_takedown_version())
+            && std::mem::replace(&mut self.takedown_version, version) != version
+        {
+            // A blob whose takedown was lifted has a path again, but may have been deleted.
+            self.environment.served_blobs.clear();
+        }
         for &(key, end) in barrier.get_requests() {
             self.update(key, now, |connection, context| {
                 connection.complete_barrier(end, state, context)

@@ -1,0 +1,64 @@
+//! Fails requests while the disk completes no write, so that their senders move to another origin.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use splitkey_store::BlobStore;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A probe is one small write, so a disk that is only busy with a large blob completes it sooner.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub(super) struct DiskProbe {
+    store: BlobStore,
+    /// The start of the probe in progress.
+    started_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl DiskProbe {
+    pub fn new(store: BlobStore) -> Self {
+        Self {
+            store,
+            started_at: Arc::default(),
+        }
+    }
+
+    /// Probes the disk while `operation` runs, and drops it once a probe has timed out.
+    pub async fn run_unless_stalled<T>(&self, operation: impl Future<Output = T>) -> io::Result<T> {
+        let wait_for_stall = async {
+            while self
+                .started_at
+                .lock()
+                .is_none_or(|start| start.elapsed() < PROBE_TIMEOUT)
+            {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                self.start_probe();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_stall => Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("this origin's disk has not completed a write within {PROBE_TIMEOUT:?}"),
+            )),
+            output = operation => Ok(output),
+        }
+    }
+
+    fn start_probe(&self) {
+        let mut own_start = self.started_at.lock();
+        if own_start.is_none() {
+            let (store, started_at) = (self.store.clone(), self.started_at.clone());
+            tokio::task::spawn_blocking(move || {
+                // An error is an answer too, and the request's own write will report it.
+                let _ = store.probe_disk();
+                started_at.lock().take();
+            });
+            *own_start = Some(Instant::now());
+        }
+    }
+}
