@@ -128,8 +128,8 @@ pub(crate) struct Environment {
     pub listing_lengths: quick_cache::unsync::Cache<(Vec<u8>, u64), u64>,
     /// This origin is shutting down.
     pub is_draining: bool,
-    /// This process leaves the quorum for its successor, and so starts no more responses.
-    pub is_replaced: bool,
+    /// When this process leaves the quorum for its successor, and starts no more responses.
+    pub replacement_time: Option<Instant>,
     /// The value of the `Date` field.
     pub date: String,
 }

@@ -246,7 +246,7 @@ impl Established {
 
     pub(super) fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {
         // The close follows the last response directly, so a client sees it before it sends more.
-        if context.environment.is_replaced
+        if (context.environment.replacement_time).is_some_and(|time| context.now >= time)
             && matches!(self.phase, Phase::Reading { .. } | Phase::Backlogged)
         {
             self.start_closing(Alert::CloseNotify, context);

@@ -85,7 +85,7 @@ impl Established {
     ) {
         self.phase = Phase::IDLE;
         // Clients repeat a request that a close leaves unanswered, but not one that gets 503.
-        if state.is_none() && context.environment.is_replaced {
+        if state.is_none() && context.environment.replacement_time.is_some() {
             return;
         }
         let covered_length = self.requests.get_length_before(end);

@@ -242,7 +242,7 @@ impl Worker {
                 Ok(Command::AddLink(identity, stream, permit)) => {
                     self.add_link(identity, *stream, permit, now)
                 }
-                Ok(Command::AnnounceSuccessor) => self.engine.announce_successor(),
+                Ok(Command::AnnounceSuccessor) => self.engine.announce_successor(now),
                 Ok(Command::Drain(signal)) => {
                     self.engine.start_drain();
                     self.drain_signals.push(signal);

@@ -18,7 +18,7 @@ use splitkey_link::{
 };
 
 use super::{
-    Dependencies,
+    DRAIN_NOTICE_PERIOD, Dependencies,
     epoch::{BarrierBatch, FinishedBarrier, InputEpoch},
     link::{Link, LinkError},
     lookup::{LookupBatch, LookupResults},
@@ -115,7 +115,7 @@ impl Engine {
                     Environment::MAX_LISTING_LENGTH_COUNT,
                 ),
                 is_draining: false,
-                is_replaced: false,
+                replacement_time: None,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
@@ -363,18 +363,15 @@ impl Engine {
     }
 
     /// Starts a drain, and has the edges open new links, which another process will accept.
-    pub(crate) fn announce_successor(&mut self) {
+    pub(crate) fn announce_successor(&mut self, now: Instant) {
+        self.environment.replacement_time = Some(now + DRAIN_NOTICE_PERIOD);
+        // A later tick then falls on the end of the notice period.
+        (self.last_admission_time, self.tick_at) = (self.environment.replacement_time, now);
         for (_, link) in &mut self.links {
             let frame = OriginFrame::Pong(SUCCESSOR_PONG);
             link.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
         self.start_drain();
-    }
-
-    /// Refuses new connections, and closes each open one after the responses that have started.
-    pub fn stop_answering(&mut self, now: Instant) {
-        self.environment.is_replaced = true;
-        (self.last_admission_time, self.tick_at) = (Some(now), now);
     }
 
     pub fn get_connection_count(&self) -> usize {
