@@ -12,7 +12,7 @@ use splitkey_admin_api::{
     cuts::CutEvidence,
     evidence::{GetCutEvidence, ReportDnsStates},
 };
-use splitkey_link::{Endpoint, rpc};
+use splitkey_link::{Endpoint, origin_membership::OriginMembership, rpc};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -33,6 +33,7 @@ pub(crate) struct EvidenceExchange {
     client: rpc::Client,
     /// The cluster's members, which the configuration need not list in full.
     pub origins: Mutex<Vec<Endpoint>>,
+    pub membership: OriginMembership,
     pub verdicts: Mutex<Verdicts>,
 }
 
@@ -42,6 +43,7 @@ impl EvidenceExchange {
             state,
             client,
             origins: Mutex::default(),
+            membership: OriginMembership::default(),
             verdicts: Mutex::default(),
         })
     }
@@ -78,6 +80,7 @@ impl EvidenceExchange {
                 origins.push(member.clone());
             }
         }
+        self.membership.retain_members(&mut origins);
         origins
     }
 

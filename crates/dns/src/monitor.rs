@@ -69,8 +69,15 @@ impl Monitor {
                     sleep(POLL_INTERVAL).await;
                 }
             };
+            let follow_origin = async |origin| {
+                let list_origins = || self.exchange.list_origins();
+                tokio::join!(
+                    follow_revocations(client, origin),
+                    (self.exchange.membership).follow_origin(client, origin, list_origins)
+                )
+            };
             tokio::select! {
-                _ = join_all(origins.iter().map(|origin| follow_revocations(client, origin))) => {}
+                _ = join_all(origins.iter().map(follow_origin)) => {}
                 () = wait_for_other_origins => {}
             }
         }

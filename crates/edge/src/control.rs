@@ -17,6 +17,7 @@ use splitkey_link::{
         AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply,
         Member, MembershipDelta, SendHeartbeat, VERSION_INTERVAL,
     },
+    origin_membership::OriginMembership,
     revocation::follow_revocations,
     rpc,
 };
@@ -38,6 +39,7 @@ pub struct ControlConfig {
     /// Also use origins that the cluster announces. A configured address always takes precedence.
     pub discover_origins: bool,
     /// Bytes per second that this edge can send to clients. DNS avoids an edge above 90% of it.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub capacity: Option<ByteSize>,
 }
 
@@ -55,6 +57,9 @@ pub struct Control(Arc<ControlState>);
 
 struct ControlState {
     configured_origins: Vec<Endpoint>,
+    /// The announced origins that are not configured.
+    discovered_origins: Mutex<Vec<Endpoint>>,
+    origin_membership: OriginMembership,
     origins: watch::Sender<Vec<Endpoint>>,
     members: watch::Sender<Arc<Vec<Member>>>,
     /// Each key with the time at which it had its stated age.
@@ -75,6 +80,8 @@ impl Control {
         Self(Arc::new(ControlState {
             origins: watch::Sender::new(origins.clone()),
             configured_origins: origins,
+            discovered_origins: Mutex::default(),
+            origin_membership: OriginMembership::default(),
             members: watch::Sender::default(),
             token_keys: watch::Sender::default(),
             membership: Mutex::default(),
@@ -141,6 +148,13 @@ impl Control {
                 revoking_sender.remove_revoked_nodes();
             }
         });
+        let (mut reports, updating_sender) =
+            (self.0.origin_membership.subscribe_reports(), sender.clone());
+        splitkey_link::spawn_supervised(async move {
+            while reports.changed().await.is_ok() {
+                updating_sender.set_origins();
+            }
+        });
         let run_tasks = async move {
             let mut tasks = HashMap::new();
             while origins.changed().await.is_ok() {
@@ -180,8 +194,10 @@ struct HeartbeatSender {
 
 impl HeartbeatSender {
     async fn follow_origin(self: Arc<Self>, origin: Endpoint) {
+        let list_origins = || self.state.origins.borrow().clone();
         tokio::join!(
             self.clone().send_heartbeats(origin.clone()),
+            (self.state.origin_membership).follow_origin(&self.client, &origin, list_origins),
             follow_revocations(&self.client, &origin)
         );
     }
@@ -290,8 +306,7 @@ impl HeartbeatSender {
         if membership.members.len() < member_count {
             self.publish_members(&membership);
         }
-        let origins = self.state.origins.borrow().clone();
-        self.set_origins(origins);
+        self.set_origins();
     }
 
     fn publish_members(&self, membership: &Membership) {
@@ -305,10 +320,14 @@ impl HeartbeatSender {
         }
         let configured = &self.state.configured_origins;
         announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
-        self.set_origins([configured.clone(), announced].concat());
+        *self.state.discovered_origins.lock() = announced;
+        self.set_origins();
     }
 
-    fn set_origins(&self, mut origins: Vec<Endpoint>) {
+    fn set_origins(&self) {
+        let discovered = self.state.discovered_origins.lock();
+        let mut origins = [&self.state.configured_origins[..], &discovered].concat();
+        self.state.origin_membership.retain_members(&mut origins);
         origins.retain(|origin| {
             !self
                 .client

@@ -14,6 +14,7 @@ mod grant;
 mod identity;
 mod listener;
 mod listener_set;
+pub mod origin_membership;
 mod outgoing;
 mod rate;
 mod relay_stream;

@@ -20,6 +20,7 @@ use splitkey_link::{
         takedown::{PollTakedownChanges, PollTakedowns},
     },
     fleet::{AnnounceVersion, SendHeartbeat},
+    origin_membership::PollOrigins,
     revocation::PollRevocations,
     rpc::{self, Limits, Route, Rpc},
 };
@@ -79,6 +80,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         PollTakedowns::ROUTE,
         PollTakedownChanges::ROUTE,
         PollRevocations::ROUTE,
+        PollOrigins::ROUTE,
         MeasureDistance::ROUTE,
         SEGMENT_ROUTE,
     ];

@@ -99,9 +99,11 @@ pub(super) async fn maintain_links(
                 entry.or_insert_with_key(start_task).assigned_at = now;
             }
         }
-        tasks.retain(|(worker_index, _), task| {
+        tasks.retain(|(worker_index, origin), task| {
             task.is_assigned.send_replace(task.assigned_at == now);
-            now < task.assigned_at + RETIREMENT_DELAY && !is_drained(*worker_index)
+            now < task.assigned_at + RETIREMENT_DELAY
+                && endpoints.contains(origin)
+                && !is_drained(*worker_index)
         });
         if let Ok(Err(_)) = timeout(ASSIGNMENT_INTERVAL, origins.changed()).await {
             // The list is final.

@@ -3,6 +3,7 @@
 mod registry;
 
 use std::{
+    collections::BTreeSet,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     time::{Duration, Instant},
@@ -11,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use splitkey_admin_api::credentials::{AssignPlacement, GetAssignedPlacement};
 use splitkey_catalog::{
-    Catalog, Command,
+    Catalog, ClusterView, Command,
     state::{CatalogState, ExtensionCommand, FormatVersion},
 };
 use splitkey_link::{
@@ -20,6 +21,7 @@ use splitkey_link::{
     fleet::{
         Cursor, EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat,
     },
+    origin_membership::PollOrigins,
     revocation::{PollRevocations, RevocationList},
     rpc::{self, Rejection, Routes},
     validate_name,
@@ -80,7 +82,15 @@ impl Fleet {
         let (heartbeat_fleet, placement_fleet, fleet) = (self.clone(), self.clone(), self.clone());
         let (state, poll_admission) = (self.state.clone(), admission.clone());
         let catalog = self.catalog.clone();
+        let (member_catalog, member_admission) = (self.catalog.clone(), admission.clone());
         Routes::default()
+            .add_rpc(PollOrigins, async move |peer, known_version| {
+                let reply = wait_for_members(&member_catalog, known_version).await?;
+                if peer.role == Role::Edge {
+                    admit_reply(&member_admission, &peer, rpc::estimate_wire_length(&reply)).await;
+                }
+                Ok(reply)
+            })
             .add_rpc(PollRevocations, async move |peer, known_version| {
                 let change = wait_for_revocations(state, known_version);
                 let reply = tokio::time::timeout(PollRevocations::MAX_WAIT, change)
@@ -178,6 +188,29 @@ async fn handle_heartbeat(
 async fn admit_reply(admission: &Admission, edge: &PeerIdentity, length: usize) {
     let is_charged = length > MAX_UNCHARGED_REPLY_LENGTH;
     admission.admit_reply(&edge.name, length, is_charged).await;
+}
+
+/// Returns the members' names once their version differs from `known_version`, or the wait ends.
+async fn wait_for_members(
+    catalog: &Catalog,
+    known_version: Option<u64>,
+) -> Result<(u64, BTreeSet<String>), Rejection> {
+    let list_members = |view: &ClusterView| {
+        let names = (view.members.iter()).map(|member| member.endpoint.name.clone());
+        let names = BTreeSet::from_iter(names);
+        (
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(&names),
+            names,
+        )
+    };
+    let mut views = catalog.subscribe_cluster();
+    let change = async {
+        let has_changed = |view: &ClusterView| Some(list_members(view).0) != known_version;
+        views.wait_for(has_changed).await.is_ok()
+    };
+    let _ = tokio::time::timeout(PollOrigins::MAX_WAIT, change).await;
+    (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+    Ok(list_members(&views.borrow()))
 }
 
 /// Returns the revocations once their version differs from `known_version`.

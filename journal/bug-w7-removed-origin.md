@@ -1,0 +1,24 @@
+# W7: edges kept relaying to a removed origin
+
+**Found by:** the operations tester (a model).
+
+**Symptom:** After `origins remove`, a rehearsal of `restore` on that machine served its old content to a third of the clients.
+Its revocations of the real origins were obeyed too.
+
+**Cause:** An edge kept the origins of its configuration for its whole run, whatever the cluster announced. So did a DNS server,
+until a reload.
+
+**Fix:** Both poll every origin for the members, which it states only after a read barrier. They drop an origin that its own
+cluster no longer lists, or that a cluster with half of the known origins omits, and retire its links at once. Only a remaining
+origin can bring it back.
+
+**Rejected or left:** A cluster identity was rejected: a rehearsal and a real restore are the same command, and edges must follow
+the latter. Trusting only the origin that supplies the fleet's membership would let the rehearsal displace the site. The knowledge
+is not stored: an edge that starts with the removed origin still in its configuration, against the manual, uses it until a member
+answers.
+
+**Cost:** One more long poll per edge and origin, with a barrier every 6 s. It takes effect once an origin runs this release. If a
+site is restored only on origins that were removed earlier, edges and DNS servers need a restart.
+
+**Test:** tests/regressions/cases/w7.txt, whose scripts fail on 0.3.0. The rule's unit tests are in
+crates/link/src/origin_membership.rs.
