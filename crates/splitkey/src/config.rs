@@ -70,6 +70,14 @@ pub(crate) fn validate_address(address: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Checks limits that would allow nothing at 0, which means "no limit" for some other keys.
+pub(crate) fn validate_limits(limits: &[(&str, u64)]) -> anyhow::Result<()> {
+    for (key, value) in limits {
+        ensure!(*value > 0, "key `{key}`: expected more than 0");
+    }
+    Ok(())
+}
+
 /// Checks the `origins` key.
 pub(crate) fn validate_origins(origins: &[Endpoint]) -> anyhow::Result<()> {
     ensure!(

@@ -58,6 +58,28 @@ pub struct CacheConfig {
     pub pooled_percent: u8,
 }
 
+impl CacheConfig {
+    pub fn validate(&self) -> io::Result<()> {
+        let CacheConfig {
+            memory_size,
+            pooled_percent,
+            ..
+        } = *self;
+        let reject = |message| Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        if memory_size < MIN_MEMORY_SIZE {
+            return reject(format!(
+                "cache.memory_size is {memory_size}; expected at least {MIN_MEMORY_SIZE}"
+            ));
+        }
+        if pooled_percent > 95 {
+            return reject(format!(
+                "cache.pooled_percent is {pooled_percent}; expected at most 95"
+            ));
+        }
+        Ok(())
+    }
+}
+
 impl Default for CacheConfig {
     fn default() -> Self {
         let system = rustix::system::sysinfo();
@@ -116,34 +138,19 @@ impl Cache {
         config: &CacheConfig,
         source: impl Source,
     ) -> io::Result<Self> {
-        let CacheConfig {
-            memory_size,
-            pooled_percent,
-            ..
-        } = *config;
-        let reject = |message| Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        if memory_size < MIN_MEMORY_SIZE {
-            return reject(format!(
-                "cache.memory_size is {memory_size}; expected at least {MIN_MEMORY_SIZE}"
-            ));
-        }
-        if pooled_percent > 95 {
-            return reject(format!(
-                "cache.pooled_percent is {pooled_percent}; expected at most 95"
-            ));
-        }
+        config.validate()?;
         let source = Arc::new(source);
         let owners = source.clone();
         let is_owned = move |segment_id| owners.is_regional_owner(segment_id);
         Ok(Self(Arc::new(Inner {
-            memory: Arc::new(MemoryTier::new(memory_size.0)),
+            memory: Arc::new(MemoryTier::new(config.memory_size.0)),
             disk: DiskTier::open(directory.into(), config, is_owned)?,
             fetches: Mutex::default(),
             scheduler: Scheduler::new(source.get_hop_budget()).into(),
             source,
             takedowns: Default::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
-            read_ahead_budget: read_ahead::Budget::new(memory_size.0),
+            read_ahead_budget: read_ahead::Budget::new(config.memory_size.0),
             opened_at: Instant::now(),
             runtime: Handle::current(),
         })))

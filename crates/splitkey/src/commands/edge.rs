@@ -4,10 +4,12 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Context;
 use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
-use splitkey_link::{Credentials, Listeners, Role, validate_name};
+use splitkey_link::{Credentials, Listeners, Placement, Role, validate_name};
 
 use crate::{
-    config::{ConfigFile, get_credential_paths_mut, validate_address, validate_origins},
+    config::{
+        ConfigFile, get_credential_paths_mut, validate_address, validate_limits, validate_origins,
+    },
     daemon::{CommonKeys, Daemon, HandoverOrder, preflight},
 };
 
@@ -21,6 +23,14 @@ impl ConfigFile for EdgeConfig {
     fn validate(&self) -> anyhow::Result<()> {
         validate_name(&self.region).context("key `region`")?;
         validate_address(&self.advertised_link_address).context("key `advertised_link_address`")?;
+        let placement = Placement {
+            region: self.region.clone(),
+            link_address: self.advertised_link_address.clone(),
+            public_addresses: self.public_addresses.clone(),
+        };
+        placement.validate()?;
+        self.cache.validate()?;
+        validate_limits(&[("relay.max_connections", self.relay.max_connections as u64)])?;
         validate_origins(&self.origins)
     }
 }

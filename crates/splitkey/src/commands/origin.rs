@@ -9,7 +9,7 @@ use splitkey_origin::{config::OriginConfig, node::OriginNode};
 use splitkey_tls::SiteCertificates;
 
 use crate::{
-    config::{ConfigFile, get_credential_paths_mut, validate_origins},
+    config::{ConfigFile, get_credential_paths_mut, validate_limits, validate_origins},
     daemon::{CommonKeys, Daemon, HandoverOrder, preflight, quorum},
 };
 
@@ -32,6 +32,25 @@ impl ConfigFile for OriginConfig {
             ..self.consensus.clone()
         }
         .validate()?;
+        splitkey_http::Site::new(&self.http)?;
+        let Self {
+            admission,
+            publishing,
+            ..
+        } = self;
+        validate_limits(&[
+            ("admission.connection_memory", admission.connection_memory.0),
+            (
+                "admission.handshakes_per_second",
+                admission.handshakes_per_second.into(),
+            ),
+            (
+                "admission.max_connections",
+                admission.max_connections.into(),
+            ),
+            ("publishing.max_generations", publishing.max_generations),
+            ("publishing.max_staged_paths", publishing.max_staged_paths),
+        ])?;
         validate_origins(&self.origins)
     }
 }

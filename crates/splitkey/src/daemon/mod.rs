@@ -12,7 +12,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use sd_notify::NotifyState;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Listeners, Role};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use self::{
@@ -133,12 +133,18 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
 
     let file = &arguments.config;
     let mut predecessor = arguments.take_over.then(|| Predecessor::new(file));
-    let mut started = Process::<D>::start(file, predecessor.as_mut()).await;
+    let stop_request = wait_for_stop_request(&mut interrupts, &mut terminations);
+    let mut started = Process::<D>::start(file, predecessor.as_mut(), stop_request).await;
     if let Ok((process, _)) = &started
         && predecessor.is_some()
         && D::HANDOVER_ORDER == HandoverOrder::AfterReady
     {
-        started = process.wait_until_ready(STANDBY_TIMEOUT).await.and(started);
+        let result = tokio::select! {
+            biased;
+            error = wait_for_stop_request(&mut interrupts, &mut terminations) => Err(error),
+            result = process.wait_until_ready(STANDBY_TIMEOUT) => result,
+        };
+        started = result.and(started);
     }
     if let Err(error) = &started
         && let Some(predecessor) = predecessor.take()
@@ -204,6 +210,17 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
     }
     tracing::info!("stopped");
     Ok(())
+}
+
+async fn wait_for_stop_request(
+    interrupts: &mut Signal,
+    terminations: &mut Signal,
+) -> anyhow::Error {
+    tokio::select! {
+        _ = interrupts.recv() => {}
+        _ = terminations.recv() => {}
+    }
+    anyhow::anyhow!("a signal stopped the new process before it took over")
 }
 
 impl ConfigFile for toml::Table {

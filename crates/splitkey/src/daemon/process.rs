@@ -44,9 +44,11 @@ pub struct Process<D: Daemon> {
 
 impl<D: Daemon> Process<D> {
     /// Everything that can be checked is checked before `predecessor` gives anything up.
+    /// `stop_request` ends a takeover until then.
     pub async fn start(
         file: &Path,
         predecessor: Option<&mut Predecessor>,
+        stop_request: impl Future<Output = anyhow::Error>,
     ) -> anyhow::Result<(Self, ControlListener)> {
         let config: D::Config = load_config(file)?;
         let initial_table = load_config(file)?;
@@ -59,10 +61,17 @@ impl<D: Daemon> Process<D> {
                 predecessors,
             } = match predecessor {
                 Some(predecessor) => {
-                    D::check_files(&config, &credentials)?;
-                    preflight::check_listen_addresses(file, &D::list_listen_addresses(&config))
-                        .await?;
-                    D::check_takeover(&config, &credentials).await?;
+                    let run_checks = async {
+                        D::check_files(&config, &credentials)?;
+                        preflight::check_listen_addresses(file, &D::list_listen_addresses(&config))
+                            .await?;
+                        D::check_takeover(&config, &credentials).await
+                    };
+                    tokio::select! {
+                        biased;
+                        error = stop_request => return Err(error),
+                        result = run_checks => result?,
+                    }
                     predecessor
                         .take_sockets(&credentials.identity().name)
                         .await?

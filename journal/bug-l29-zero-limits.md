@@ -1,0 +1,14 @@
+# L29: a limit of 0 erased the history
+
+**Found by:** the tester of the operator's tools (a model).
+
+**Symptom:** `publishing.max_generations = 0` passed `restart`, and expired every earlier generation. The limits on connections,
+handshakes and memory refused every client at 0.
+
+**Cause:** These keys were not validated, and 0 means no limit for two others.
+
+**Fix:** The configuration's validation refuses 0 for each.
+
+**Cost:** None.
+
+**Test:** tests/regressions/cases/l29.txt, whose scripts fail on 0.3.0.
