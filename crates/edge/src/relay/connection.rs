@@ -370,11 +370,17 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     /// Counts the client's acknowledgements as progress: a slow one empties the socket's buffer for
     /// longer than the timeouts.
     pub fn poll_progress(&mut self, now: Instant) {
+        // A connection that can write waits for this edge, which may have been paused.
+        if self.is_scheduled {
+            self.progress_time = now;
+        }
         let is_waiting_for_client = matches!(self.phase, Phase::Lingering)
             || (self.is_blocked && !self.is_waiting_for_content);
         if is_waiting_for_client && now - self.progress_time >= PROGRESS_POLL_DELAY {
             let length = self.socket.get_unacknowledged_length();
-            if std::mem::replace(&mut self.unacknowledged_length, length) != length {
+            if std::mem::replace(&mut self.unacknowledged_length, length) != length
+                || (length == 0 && !self.queue.is_empty())
+            {
                 self.progress_time = now;
             }
         }

@@ -138,6 +138,12 @@ impl Link {
         self.is_retired || self.liveness >= Liveness::Unavailable
     }
 
+    /// Whether the origin is reading, and frames such as a last `Detach` have not been sent to it.
+    pub fn has_deliverable_output(&self) -> bool {
+        self.liveness == Liveness::Responsive
+            && !(self.output.is_empty() && self.deferred_output.is_empty())
+    }
+
     /// Ends each connection after its current response, and takes no new ones.
     pub fn retire(&mut self) {
         if !std::mem::replace(&mut self.is_retired, true) {

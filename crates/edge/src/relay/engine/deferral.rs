@@ -103,6 +103,22 @@ mod tests {
 
     struct EmptySource;
 
+    #[test]
+    fn retired_link_sends_its_deferred_frames_before_it_closes() {
+        let now = Instant::now();
+        let mut engine = Engine::<Client, _>::new(RelayConfig::default(), EmptySource, 0, now);
+        let link_index = engine.add_link(now);
+        engine.links[link_index].handle_input(now);
+        engine.retire_link(link_index);
+        engine.get_link_output(link_index).clear();
+        engine.links[link_index].send_later(1, EdgeFrame::Detach);
+        assert_eq!(engine.handle_timeouts(now), None);
+        let flush_time = engine.links[link_index].get_flush_time().unwrap();
+        assert_eq!(engine.handle_timeouts(flush_time), None);
+        engine.get_link_output(link_index).clear();
+        assert_eq!(engine.handle_timeouts(flush_time), Some(link_index));
+    }
+
     impl ContentSource for EmptySource {
         type Reader = ();
 

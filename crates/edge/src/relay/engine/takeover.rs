@@ -77,7 +77,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 connection.complete_attach(&mut self.links, now);
                 metrics::FAILOVER_MOVES.inc();
             }
-            OriginFrame::Close(CloseReason::Refused) => {
+            // The current origin finishes a download of taken-down content, which no other may take.
+            OriginFrame::Close(reason)
+                if reason == CloseReason::Refused || connection.route.is_some() =>
+            {
                 connection.fail_attach();
                 if let Some(download) = &mut connection.download {
                     download.first_refusal_time.get_or_insert(now);

@@ -71,7 +71,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.balance_downloads(now);
         }
         self.links.iter().find_map(|(link_index, link)| {
-            let is_unused = link.is_disposable() && !link.has_connections;
+            let is_unused =
+                link.is_disposable() && !link.has_connections && !link.has_deliverable_output();
             (is_unused || link.liveness == Liveness::Expired).then_some(link_index)
         })
     }

@@ -1,0 +1,34 @@
+"""One flipped bit in one origin's file `revoked` keeps it from rejoining if origin-1 leads. --control flips no bit."""
+
+import time
+from pathlib import Path
+
+from core_helpers import IS_CONTROL
+from harness import Cluster, log_line, report_result, require_condition
+
+with Cluster(3, 2, ["workers=1"], ["relay.workers=1"]) as cluster:
+    result = cluster.run_command("revoke", "--role", "origin", "origin-3", "--force")
+    require_condition(result.returncode == 0, result.output)
+    time.sleep(1)
+    origin = cluster.origins[0]
+    cluster.kill_node(origin)
+    path = Path(origin["data_directory"]) / "revoked"
+    content = bytearray(path.read_bytes())
+    if not IS_CONTROL:
+        content[content.index(b"origin-3") + 7] ^= 2
+    path.write_bytes(content)
+    cluster.start_node(origin)
+    time.sleep(15)
+    problems = [
+        f"{edge['name']} has no link to {member['name']}"
+        for edge in cluster.edges
+        for member in cluster.origins
+        if not cluster.sum_metrics(edge, f"edge_links.*{member['name']}")
+    ]
+    for member in cluster.origins:
+        try:
+            cluster.wait_until_ready(member, timeout=5)
+        except AssertionError:
+            problems.append(f"{member['name']} is not ready")
+    log_line(cluster.run_command("status").output)
+report_result(not problems, "; ".join(problems) or "every origin is ready and linked to every edge")
