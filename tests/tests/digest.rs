@@ -7,7 +7,6 @@ use std::{
     path::Path,
     process::Command,
     thread,
-    time::Duration,
 };
 
 use anyhow::Result;
@@ -408,8 +407,6 @@ fn proxy_starts_a_pipeline_at_once_and_revalidates_responses_that_waited() -> Re
     wait_until("each request has a session", || count_sessions() == 4.0)?;
 
     cluster.publish_files(&[("changed", "new"), ("added", "added")])?;
-    // The proxy sends a response without revalidation for this long.
-    thread::sleep(Duration::from_secs(2));
     let mut reader = BufReader::new(socket);
     let mut read_body = || -> Result<Vec<u8>> {
         let mut body = vec![0; read_head(&mut reader)?.get_body_length()? as usize];

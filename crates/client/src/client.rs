@@ -229,7 +229,7 @@ impl Client {
 }
 
 /// Prepares `text` for [`Url`], which would take a backslash in a file name for a slash.
-fn escape_backslashes(text: &str) -> String {
+pub fn escape_backslashes(text: &str) -> String {
     text.replace('\\', "%5C")
 }
 

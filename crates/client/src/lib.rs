@@ -41,7 +41,7 @@ mod session;
 mod tls;
 
 pub use body::Body;
-pub use client::{Client, ClientOptions};
+pub use client::{Client, ClientOptions, escape_backslashes};
 pub use download::Output;
 pub use error::Error;
 pub use tls::load_trusted_certificates;

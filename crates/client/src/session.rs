@@ -15,9 +15,14 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use splitkey_link::digest::{MANIFEST_ALPN, Manifest};
-use tokio::{io::BufReader, net::TcpStream, sync::oneshot, time::timeout};
+use tokio::{
+    io::BufReader,
+    net::TcpStream,
+    sync::{oneshot, watch},
+    time::timeout,
+};
 use tokio_rustls::TlsConnector;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 use url::{Position, Url};
 
 use crate::{
@@ -27,6 +32,8 @@ use crate::{
 
 /// rustls reads at most one record per call, which would cost a system call each.
 const READ_BUFFER_SIZE: usize = 256 << 10;
+/// A TLS record has at most 31 segments of the least size. An edge must not prolong it byte by byte.
+const MAX_ARRIVALS_PER_OPERATION: usize = 32;
 
 pub(crate) type ByteStream = BoxStream<'static, Result<Bytes, Error>>;
 
@@ -54,6 +61,7 @@ pub(crate) struct Session {
 struct Connection {
     key_fingerprint: Option<[u8; 32]>,
     sender: SendRequest<Empty<Bytes>>,
+    timer: StallTimer,
     /// The error that ended the connection. A body reports some errors without their cause.
     failure: Shared<oneshot::Receiver<Arc<hyper::Error>>>,
 }
@@ -65,11 +73,8 @@ impl Session {
         address: SocketAddr,
         stall_timeout: Duration,
     ) -> Result<Self, Error> {
-        let (site, is_digest) = run_with_timeout(
-            stall_timeout,
-            open_connection(connector, server_name.clone(), address),
-        )
-        .await?;
+        let (site, is_digest) =
+            open_connection(connector, server_name.clone(), address, stall_timeout).await?;
         Ok(Self {
             address,
             is_digest,
@@ -117,7 +122,7 @@ impl Session {
         if let Some(defaults) = builder.headers_mut() {
             defaults.extend(headers.clone());
         }
-        exchange_messages(&mut self.site, builder, self.stall_timeout).await
+        exchange_messages(&mut self.site, builder).await
     }
 
     fn open_edge(&self) -> impl Future<Output = Result<Connection, Error>> + use<> {
@@ -125,8 +130,9 @@ impl Session {
             (self.server_name.clone(), self.address, self.stall_timeout);
         async move {
             let connector = create_edge_connector();
-            let opening = open_connection(&connector, server_name, address);
-            Ok(run_with_timeout(timeout, opening).await?.0)
+            Ok(open_connection(&connector, server_name, address, timeout)
+                .await?
+                .0)
         }
     }
 
@@ -166,7 +172,7 @@ impl Session {
         ))
         .header(header::HOST, self.address.to_string())
         .header(header::AUTHORIZATION, format!("Bearer {}", manifest.token));
-        let response = exchange_messages(self.edge.insert(edge), request, self.stall_timeout).await;
+        let response = exchange_messages(self.edge.insert(edge), request).await;
         // A status from the edge is not authentic, so it never reaches the caller as the site's.
         match response {
             Ok(response) if response.status() == StatusCode::OK => Ok(response.into_body()),
@@ -183,24 +189,32 @@ async fn open_connection(
     connector: &TlsConnector,
     server_name: ServerName<'static>,
     address: SocketAddr,
-) -> anyhow::Result<(Connection, bool)> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
-    let stream = connector
-        .connect(
-            server_name,
-            BufReader::with_capacity(READ_BUFFER_SIZE, socket),
-        )
+    stall_timeout: Duration,
+) -> Result<(Connection, bool), Error> {
+    let timer = StallTimer {
+        duration: stall_timeout,
+        arrivals: watch::Sender::new(()),
+    };
+    let socket = timer.run_operation(TcpStream::connect(address)).await?;
+    socket.set_nodelay(true).map_err(Error::from_transport)?;
+    let arrivals = timer.arrivals.clone();
+    let socket = InspectReader::new(socket, move |_| arrivals.send_replace(()));
+    let socket = BufReader::with_capacity(READ_BUFFER_SIZE, socket);
+    let stream = timer
+        .run_operation(connector.connect(server_name, socket))
         .await?;
     let is_digest = stream.get_ref().1.alpn_protocol() == Some(MANIFEST_ALPN.as_bytes());
     let key_fingerprint = get_key_fingerprint(stream.get_ref().1);
-    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    let (sender, connection) = timer
+        .run_operation(http1::handshake(TokioIo::new(stream)))
+        .await?;
     let (failure_sender, failure) = oneshot::channel();
     tokio::spawn(connection.map_err(|error| failure_sender.send(Arc::new(error))));
     Ok((
         Connection {
             key_fingerprint,
             sender,
+            timer,
             failure: failure.shared(),
         },
         is_digest,
@@ -209,19 +223,22 @@ async fn open_connection(
 
 async fn exchange_messages(
     Connection {
-        sender, failure, ..
+        sender,
+        timer,
+        failure,
+        ..
     }: &mut Connection,
     request: http::request::Builder,
-    stall_timeout: Duration,
 ) -> Result<Response<ByteStream>, Error> {
     let request = request
         .body(Empty::new())
         .map_err(|error| Error::InvalidUrl(error.to_string()))?;
-    let response = run_with_timeout(stall_timeout, async {
-        sender.ready().await?;
-        sender.send_request(request).await
-    })
-    .await?;
+    let response = timer
+        .run_operation(async {
+            sender.ready().await?;
+            sender.send_request(request).await
+        })
+        .await?;
     let status = response.status();
     if matches!(
         status,
@@ -233,16 +250,16 @@ async fn exchange_messages(
         });
     }
     Ok(response.map(|body| {
-        let state = (body.into_data_stream(), failure.clone());
-        futures::stream::try_unfold(state, move |(mut body, failure)| async move {
+        let state = (body.into_data_stream(), failure.clone(), timer.clone());
+        futures::stream::try_unfold(state, |(mut body, failure, timer)| async move {
             let read_chunk = async {
                 match body.next().await.transpose() {
                     Ok(chunk) => Ok(chunk),
                     Err(error) => Err(failure.clone().await.unwrap_or_else(|_| error.into())),
                 }
             };
-            let chunk = run_with_timeout(stall_timeout, read_chunk).await?;
-            Ok(chunk.map(|chunk| (chunk, (body, failure))))
+            let chunk = timer.run_operation(read_chunk).await?;
+            Ok(chunk.map(|chunk| (chunk, (body, failure, timer))))
         })
         .boxed()
     }))
@@ -259,12 +276,31 @@ fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
     }
 }
 
-async fn run_with_timeout<T, E: Into<anyhow::Error>>(
+/// Measures silence at a connection's socket. On a slow link, one TLS record can outlast `duration`.
+#[derive(Clone)]
+struct StallTimer {
     duration: Duration,
-    operation: impl Future<Output = Result<T, E>>,
-) -> Result<T, Error> {
-    let result = timeout(duration, operation)
-        .await
-        .map_err(|_| Error::Network(format!("no data for {duration:?}")))?;
-    result.map_err(Error::from_transport)
+    arrivals: watch::Sender<()>,
+}
+
+impl StallTimer {
+    async fn run_operation<T, E: Into<anyhow::Error>>(
+        &self,
+        operation: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Error> {
+        let mut arrivals = self.arrivals.subscribe();
+        let silence = async {
+            for _ in 0..MAX_ARRIVALS_PER_OPERATION {
+                if timeout(self.duration, arrivals.changed()).await.is_err() {
+                    return;
+                }
+            }
+            tokio::time::sleep(self.duration).await;
+        };
+        tokio::select! {
+            biased;
+            result = operation => result.map_err(Error::from_transport),
+            () = silence => Err(Error::Network(format!("no data for {:?}", self.duration))),
+        }
+    }
 }

@@ -11,6 +11,7 @@ use futures::{Stream, TryStreamExt, stream};
 use http::{Method, Request, StatusCode, header};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use splitkey_link::{Credentials, digest::Token};
 use splitkey_store::{BlobRef, stream::get_encoded_size};
 use tokio::{io::AsyncReadExt, net::TcpStream, runtime, sync::mpsc, time::timeout};
@@ -25,6 +26,15 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
 /// (journal/edge-socket-writes.md).
 const WRITE_LENGTH: usize = 259_000;
 const MAX_HEADER_SIZE: usize = 64 << 10;
+/// A manifest has at most this many ranges.
+const MAX_READS_PER_TOKEN: usize = 512;
+
+/// A connection's last token. It stays valid there, because a manifest's ranges are read in turn.
+struct AcceptedToken {
+    token: Token,
+    blob: BlobRef,
+    read_count: usize,
+}
 
 pub struct DigestServer {
     pub credentials: Credentials,
@@ -80,8 +90,13 @@ impl DigestServer {
         .await??;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_LENGTH));
 
+        let accepted_token = Mutex::new(None);
         let service = service_fn(|request| async {
-            Ok::<_, Infallible>(self.handle_request(request).await.into_response())
+            Ok::<_, Infallible>(
+                self.handle_request(request, &accepted_token)
+                    .await
+                    .into_response(),
+            )
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -101,6 +116,7 @@ impl DigestServer {
     async fn handle_request(
         &self,
         request: Request<Incoming>,
+        accepted_token: &Mutex<Option<AcceptedToken>>,
     ) -> Result<Response, (StatusCode, &'static str)> {
         let (blob, range) = parse_blob_path(request.uri().path())
             .filter(|_| request.method() == Method::GET)
@@ -116,14 +132,24 @@ impl DigestServer {
         let token = authorization
             .and_then(|value| Token::parse(value.to_str().ok()?.strip_prefix("Bearer ")?))
             .ok_or(forbidden)?;
-        let key = self
-            .control
-            .get_token_key(token.key_id)
-            .await
-            .ok_or(forbidden)?;
-        if !key.verify_token(&token, &self.credentials.identity().name, blob) {
-            return Err(forbidden);
+        let earlier_read_count = (accepted_token.lock().take())
+            .filter(|accepted| (&accepted.token, accepted.blob) == (&token, blob))
+            .map_or(0, |accepted| accepted.read_count);
+        if !(1..MAX_READS_PER_TOKEN).contains(&earlier_read_count) {
+            let key = self
+                .control
+                .get_token_key(token.key_id)
+                .await
+                .ok_or(forbidden)?;
+            if !key.verify_token(&token, &self.credentials.identity().name, blob) {
+                return Err(forbidden);
+            }
         }
+        *accepted_token.lock() = Some(AcceptedToken {
+            token,
+            blob,
+            read_count: earlier_read_count + 1,
+        });
         let length = get_encoded_size(blob, range.clone());
         let lease = self.lease_renewer.begin_read(blob);
         let stream = self

@@ -42,6 +42,9 @@ const FORWARDED_HEADERS: [HeaderName; 9] = [
 const HOP_BY_HOP_HEADERS: [&str; 4] = ["connection", "keep-alive", "transfer-encoding", "upgrade"];
 /// Holds the heads of the requests that have been started and wait for their turn.
 const HEAD_BUFFER_SIZE: usize = 64 << 10;
+/// With the default of several MiB, a slow client would stop the reads from the edge for longer than
+/// the edge's timeout.
+const MAX_UNSENT_LENGTH: u32 = 64 << 10;
 
 /// Serves `sites` (each `https://HOST[:PORT]`) on `listener` until the future is dropped.
 ///
@@ -71,12 +74,17 @@ pub async fn serve(
     }
 }
 
-async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url]>) {
-    drop(socket.set_nodelay(true));
+fn configure_socket(socket: SockRef) -> std::io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
     // Some clients take an orderly close for the end of the body, but none accepts a reset. With
     // this option the kernel sends one even if the process is killed.
-    if let Err(error) = SockRef::from(&socket).set_linger(Some(Duration::ZERO)) {
-        return tracing::warn!("cannot set SO_LINGER: {error}");
+    socket.set_linger(Some(Duration::ZERO))
+}
+
+async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url]>) {
+    if let Err(error) = configure_socket(SockRef::from(&socket)) {
+        return tracing::warn!("cannot set the socket's options: {error}");
     }
     let (input, output) = socket.split();
     let (head_writer, head_reader) = tokio::io::duplex(HEAD_BUFFER_SIZE);
@@ -156,15 +164,9 @@ fn create_site_request(
 
 /// Returns the request's site, and the prefix of its path that names it.
 fn map_request<'a>(head: &'a Parts, sites: &'a [Url]) -> Option<(&'a Url, &'a str)> {
-    let find_site = |host: &str| {
-        sites.iter().find(|site| {
-            site.host_str()
-                .is_some_and(|name| name.eq_ignore_ascii_case(host))
-        })
-    };
     let path = head.uri.path();
-    let (site, prefix_length) = if let Some(host) = head.uri.host() {
-        (find_site(host)?, 0)
+    let (site, prefix_length) = if let Some(authority) = head.uri.authority() {
+        (find_site(sites, authority.as_str())?, 0)
     } else {
         // Another host name means that a web page reached this port by DNS rebinding.
         let authority = Authority::try_from(head.headers.get(header::HOST)?.as_bytes()).ok()?;
@@ -177,12 +179,27 @@ fn map_request<'a>(head: &'a Parts, sites: &'a [Url]) -> Option<(&'a Url, &'a st
             return None;
         }
         let first_segment = path.split('/').nth(1)?;
-        match find_site(first_segment).filter(|_| sites.len() > 1) {
+        match find_site(sites, first_segment).filter(|_| sites.len() > 1) {
             Some(site) => (site, 1 + first_segment.len()),
             None => (sites.first()?, 0),
         }
     };
     Some((site, &path[..prefix_length]))
+}
+
+/// `authority` is `HOST` or `HOST:PORT`. Without a port, or with that of `http://`, it names the host's
+/// site on port 443, or else its first one.
+fn find_site<'a>(sites: &'a [Url], authority: &str) -> Option<&'a Url> {
+    let host = authority.strip_suffix(":80").unwrap_or(authority);
+    (sites.iter())
+        .filter_map(|site| {
+            let name = site.host_str()?;
+            let is_exact =
+                format!("{name}:{}", site.port_or_known_default()?).eq_ignore_ascii_case(authority);
+            (is_exact || name.eq_ignore_ascii_case(host)).then_some((site, is_exact))
+        })
+        .min_by_key(|(site, is_exact)| (!is_exact, site.port().is_some()))
+        .map(|(site, _)| site)
 }
 
 async fn handle_request(

@@ -22,7 +22,8 @@ use crate::{
 
 /// Requests of one connection that are started before their turn. Each takes a session.
 pub(super) const MAX_PIPELINE_DEPTH: usize = 16;
-/// A response that has waited longer for its turn is sent only if its version is still current.
+/// A response that arrived before its turn, or whose request is older than this at its turn, is sent
+/// only if its version is still current.
 const MAX_UNVALIDATED_AGE: Duration = Duration::from_secs(2);
 const MAX_HEAD_LENGTH: usize = 64 << 10;
 const MAX_FIELD_COUNT: usize = 100;
@@ -51,7 +52,10 @@ impl StartedRequest {
         request: SiteRequest,
     ) -> Result<Response<ByteStream>, Error> {
         match started.filter(|started| started.request == request) {
-            Some(started) if started.start_time.elapsed() < MAX_UNVALIDATED_AGE => {
+            Some(started)
+                if !started.response.is_finished()
+                    && started.start_time.elapsed() < MAX_UNVALIDATED_AGE =>
+            {
                 return join_task(started.response).await;
             }
             Some(started) => {

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use percent_encoding::percent_decode_str;
-use splitkey_client::{Client, ClientOptions, Error, Output, Url};
+use splitkey_client::{Client, ClientOptions, Error, Output, Url, escape_backslashes};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit_code::attach_exit_code;
@@ -19,12 +19,13 @@ Exit codes:
   4  refusal: the site answered 503 or 429 to every attempt
   5  network failure
   6  the file changed, and the bytes already written cannot be replaced
-  7  another HTTP status, such as 404";
+  7  another HTTP status, such as 404, or a redirect that cannot be followed";
 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
 pub struct Arguments {
     /// The https:// URL to download
+    #[arg(value_parser = |text: &str| escape_backslashes(text).parse::<Url>())]
     url: Url,
     /// File to write, or - for standard output [default: the URL's file name]
     #[arg(short, long, value_name = "FILE")]
@@ -72,7 +73,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     } = arguments;
     let path = output
         .or_else(|| get_file_name(&url))
-        .with_context(|| format!("{url} does not end in a file name: pass --output"))?;
+        .with_context(|| format!("{url} does not end in a file name: pass --output"))
+        .map_err(|error| attach_exit_code(2, error))?;
     let output = if path.as_os_str() == "-" {
         Output::Stdout
     } else {
@@ -122,7 +124,7 @@ fn get_exit_code(error: &Error) -> u8 {
         Error::Refused { .. } => 4,
         Error::Network(_) => 5,
         Error::VersionChanged => 6,
-        Error::Status(_) => 7,
+        Error::Status(_) | Error::Redirect(_) => 7,
         _ => 1,
     }
 }
