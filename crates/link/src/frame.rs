@@ -30,7 +30,7 @@ pub const SUCCESSOR_PONG: u64 = u64::MAX;
 /// and TCP's retransmission backoff, which can add as much again.
 pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
 /// The least window of a pipeline: a response starts when fewer uncredited bytes are ahead of it.
-pub const PIPELINE_WINDOW: u64 = 2 << 20;
+pub const PIPELINE_WINDOW: u64 = 512 << 10;
 /// Set in the value of a `Ping` by an edge that understands `Load` frames.
 pub const LOAD_PING_FLAG: u64 = 1 << 63;
 /// Set in the value of a `Ping` by an edge that understands the frames of version 2. The origin

@@ -3,7 +3,8 @@
 Trigger: a client pipelines a 1.9 MiB package and an index, and reads slowly. The index is replaced while the
 edge has written less than the package.
 Expected: the new index, a refusal or a closed connection. Got: the old index with status 200.
-`--control` sends the second request after the publish.
+`--control` sends the second request after the publish. `--short` makes the package 900 KiB, which the socket's buffer
+and the least window cover.
 """
 
 import sys
@@ -12,7 +13,7 @@ import time
 from harness import KIB, Cluster, create_content, report_result, require_condition
 from record_client import RecordClient
 
-IS_CONTROL, PACKAGE = "--control" in sys.argv, create_content("package", 1900 * KIB)
+IS_CONTROL, PACKAGE = "--control" in sys.argv, create_content("package", (900 if "--short" in sys.argv else 1900) * KIB)
 
 with Cluster() as cluster:
     cluster.publish_files({"/package.deb": PACKAGE, "/InRelease": b"old"})

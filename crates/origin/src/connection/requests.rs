@@ -103,7 +103,9 @@ impl Established {
             (self.requests.exemption).apply_to(&mut request, context.environment.site.get_config());
             // Closing makes the client's next request go to another origin or edge.
             let request_end = offset + request.length;
-            let is_last_request = request_end == input.len();
+            let is_last_request = input[request_end..]
+                .iter()
+                .all(|byte| b"\r\n".contains(byte));
             if is_last_request && (context.peer.is_draining || state.is_none()) {
                 request.keep_alive = false;
             }
