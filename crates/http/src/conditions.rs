@@ -20,6 +20,8 @@ pub(super) struct Validators<'a> {
     pub last_modified: HttpDate,
     /// No other content has been served at the URL with this date. Otherwise no date matches.
     pub is_date_unique: bool,
+    /// The content may have been served during the second of `last_modified`.
+    pub was_served_at_date: bool,
 }
 
 /// What a request's conditions say about the version to which its ranges refer.
@@ -58,10 +60,12 @@ impl Validators<'_> {
 
     pub fn is_not_modified(&self, request: &Request) -> bool {
         if request.if_none_match.is_empty() {
-            request
+            // wget sends a partial file's own modification time. After a 200 it compares the size.
+            let may_be_partial = self.was_served_at_date && request.has_user_agent("Wget/");
+            let is_same_date = request
                 .if_modified_since
-                .and_then(|date| self.is_same_date(date))
-                == Some(true)
+                .and_then(|date| self.is_same_date(date));
+            is_same_date == Some(true) && !may_be_partial
         } else {
             iterate_etags(&request.if_none_match).any(|etag| {
                 etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag))

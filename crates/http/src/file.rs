@@ -53,7 +53,6 @@ pub(super) fn create_blob_response(
     };
     let mut response = Response::new(status, body);
     response.add_field("Content-Type", &[content_type.as_bytes()]);
-    response.add_field("Accept-Ranges", &[b"bytes"]);
     response
 }
 
@@ -102,6 +101,9 @@ pub(super) fn create_range_response(
             return response;
         }
     };
+    if !ranges.is_empty() {
+        response.add_field("Accept-Ranges", &[b"bytes"]);
+    }
     response.add_field("Content-Range", &[content_range.as_bytes()]);
     response
 }

@@ -13,8 +13,23 @@ pub(super) const CHUNKED_BODY_END: &str = "\r\n0\r\n\r\n";
 const USER_AGENT_PREFIXES: [&str; 4] = ["Python-urllib/", "python-requests/", "pip/", "Java/"];
 /// Clients that compare the length themselves, although their fields can have the order of one that
 /// does not. `Python/` is aiohttp.
-const LENGTH_CHECKING_AGENTS: [&str; 4] =
-    ["conda/", "python-urllib3/2", "python-httpx/", "Python/"];
+const LENGTH_CHECKING_AGENTS: [&str; 15] = [
+    "conda/",
+    "python-urllib3/2",
+    "python-httpx/",
+    "Python/",
+    "aria2/",
+    "Wget/",
+    "curl/",
+    "rclone/",
+    "npm/",
+    "pnpm/",
+    "yarn/",
+    "axios/",
+    "node",
+    "Ruby",
+    "bundler/",
+];
 /// Fields that only an intermediary adds.
 const INTERMEDIARY_FIELDS: [&str; 8] = [
     "Via",
@@ -42,32 +57,36 @@ pub(super) fn has_intermediary_field(headers: &[Header]) -> bool {
 }
 
 /// Selects the framing for an HTTP/1.1 request. Either is valid for every client.
-pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], target: &str) -> Framing {
-    if !ignores_truncation(headers, user_agent) {
-        return Framing::Length;
-    }
+pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: bool) -> Framing {
+    // A cache needs the length to answer ranges. It moves `Host` or `Connection`, so a request in a
+    // library's own order has its proxy's field from the program itself.
+    let may_ignore_truncation = has_library_order(headers, user_agent)
+        || (!is_proxied && resembles_library(headers, user_agent));
     let checks_length =
         (LENGTH_CHECKING_AGENTS.iter()).any(|prefix| user_agent.starts_with(prefix.as_bytes()));
-    // pip cannot unpack a truncated archive, and needs the length to show progress and resume.
-    let is_pip_archive = user_agent.starts_with(b"pip/")
-        && ([".whl", ".zip", ".tar.gz"].iter()).any(|suffix| target.ends_with(suffix));
-    if checks_length || is_pip_archive {
-        Framing::Length
-    } else {
+    if may_ignore_truncation && !checks_length {
         Framing::Chunked
+    } else {
+        Framing::Length
     }
 }
 
-/// Recognizes a library by the order of its fields, because programs replace `User-Agent`, and
-/// reverse proxies forward it.
-fn ignores_truncation(headers: &[Header], user_agent: &[u8]) -> bool {
+fn is_identity(header: &Header) -> bool {
+    header.name == "Accept-Encoding" && header.value == b"identity"
+}
+
+fn is_close(header: &Header) -> bool {
+    header.name == "Connection" && header.value == b"close"
+}
+
+/// Recognizes urllib, requests and Java by the order of their default fields, because programs replace
+/// `User-Agent`, and reverse proxies forward it.
+fn has_library_order(headers: &[Header], user_agent: &[u8]) -> bool {
     let have_names = |headers: &[Header], names: &[&str]| {
         headers.len() >= names.len()
             && (headers.iter().zip(names))
                 .all(|(header, name)| header.name.eq_ignore_ascii_case(name))
     };
-    let is_identity =
-        |header: &Header| header.name == "Accept-Encoding" && header.value == b"identity";
     let is_requests = have_names(
         headers,
         &[
@@ -78,26 +97,41 @@ fn ignores_truncation(headers: &[Header], user_agent: &[u8]) -> bool {
             "Connection",
         ],
     );
-    let is_http_client = match headers {
-        [host, encoding, ..] if host.name == "Host" && is_identity(encoding) => {
-            !user_agent.starts_with(b"Python-urllib/")
-        }
-        [encoding, .., last] if is_identity(encoding) => {
-            !user_agent.is_empty() && last.name == "Connection" && last.value == b"close"
-        }
-        _ => false,
-    };
+    let is_urllib = matches!(headers, [encoding, host, .., last]
+        if is_identity(encoding) && host.name == "Host" && is_close(last) && !user_agent.is_empty());
     let is_java = headers.len() > 3
         && have_names(
             &headers[headers.len() - 3..],
             &["Host", "Accept", "Connection"],
         );
+    is_requests || is_urllib || is_java
+}
+
+/// Recognizes what remains of a library's order when a program sets fields of its own.
+fn resembles_library(headers: &[Header], user_agent: &[u8]) -> bool {
+    let [host, agent, accept, encoding, connection] = [
+        "Host",
+        "User-Agent",
+        "Accept",
+        "Accept-Encoding",
+        "Connection",
+    ]
+    .map(|name| (headers.iter()).position(|header| header.name.eq_ignore_ascii_case(name)));
+    let has_library_agent =
+        (USER_AGENT_PREFIXES.iter()).any(|prefix| user_agent.starts_with(prefix.as_bytes()));
+    let is_urllib = agent.is_some() && encoding.is_some() && headers.last().is_some_and(is_close);
+    let is_java = agent.is_some() && agent < host && accept.is_some() && connection.is_some();
+    let is_http_client = match (headers, encoding) {
+        ([first, ..], _) if first.name != "Host" => false,
+        (_, Some(1)) => {
+            !user_agent.starts_with(b"Python-urllib/")
+                && (is_identity(&headers[1]) || connection.is_none())
+        }
+        // With any other `User-Agent`, these are also the fields of Go and of libcurl.
+        _ => user_agent.starts_with(b"python-urllib3/"),
+    };
     // A proxy removes `Connection`, or puts its own directly after `Host`.
-    let is_named = USER_AGENT_PREFIXES
-        .iter()
-        .any(|prefix| user_agent.starts_with(prefix.as_bytes()))
-        && (headers.iter().skip(2)).any(|header| header.name == "Connection");
-    is_requests || is_http_client || is_java || is_named
+    is_urllib || is_java || is_http_client || (has_library_agent && connection > Some(1))
 }
 
 /// Returns `parts` with chunked framing, and appends the first chunk's size line to `head`.

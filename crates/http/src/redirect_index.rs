@@ -3,7 +3,7 @@
 //! A client applies its copy of such a URL to the target, often without showing its `Range` or its
 //! date to the redirect. See journal/bug-w5-moved-redirect.md.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use splitkey_catalog::state::{CatalogState, UrlAction};
 
@@ -16,7 +16,7 @@ const MAX_ALIAS_COUNT: usize = 1024;
 #[derive(Default)]
 pub(super) struct RedirectIndex {
     /// By the target's decoded path, without a final slash.
-    redirects_by_target: HashMap<Vec<u8>, Vec<Redirect>>,
+    redirects_by_target: BTreeMap<Vec<u8>, Vec<Redirect>>,
     /// The host names of all rules, and an empty one that represents every other name.
     hosts: BTreeSet<String>,
 }

@@ -187,10 +187,9 @@ impl<'a> Request<'a> {
         }
         // A body is never read, so that it cannot be mistaken for the next request.
         request.keep_alive &= !has_close_option && !has_body;
-        // A cache needs the length to answer ranges.
-        if !is_http_1_0 && !request.is_proxied {
+        if !is_http_1_0 {
             let user_agent = request.user_agent.unwrap_or_default();
-            request.framing = select_framing(head.headers, user_agent, request.target);
+            request.framing = select_framing(head.headers, user_agent, request.is_proxied);
         }
         Ok(request)
     }

@@ -11,8 +11,9 @@ use super::{
     framing::{CHUNKED_BODY_END, Framing, encode_chunks},
 };
 
-/// micromamba ignores `no-cache`, and revalidates only with `max-age=0`.
-const REVALIDATE_CACHE_CONTROL: &str = "no-cache, max-age=0";
+/// micromamba ignores `no-cache`, and revalidates only with `max-age=0`. Without `must-revalidate`, npm
+/// uses its old copy when the revalidation fails.
+const REVALIDATE_CACHE_CONTROL: &str = "no-cache, max-age=0, must-revalidate";
 
 pub enum Body {
     /// A 204 or 304 response, which has no `Content-Length` either.

@@ -2,7 +2,7 @@
 
 Trigger: the connection closes once, 1 MiB into a file of 4 MiB. Expected: a failure or the whole file. Got: exit 0 with a prefix.
 
-`--control` leaves the connections whole. Absent clients are skipped.
+`--control` leaves the connections whole. The other arguments name the clients, as keys of `COMMANDS`.
 """
 
 import os
@@ -33,20 +33,20 @@ public class Download {
 PYTHON = [sys.executable, "-c", PYTHON_SOURCE]
 JAVA = ["java", "-Djavax.net.ssl.trustStore=trust.p12", "-Djavax.net.ssl.trustStorePassword=changeit", "Download.java"]
 COMMANDS = {
-    "PHP file_get_contents": [
+    "php": [
         "php",
         "-r",
         '$body = file_get_contents($argv[1]); if ($body === false) exit(1); file_put_contents("output", $body);',
     ],
-    "Perl getstore": ["perl", "-MLWP::Simple", "-e", 'exit !is_success(getstore($ARGV[0], "output"))'],
-    "Python": PYTHON,
-    "Python with Via": [*PYTHON, "Via: 1.1 cache"],
-    "Python with X-Forwarded-For": [*PYTHON, "X-Forwarded-For: 127.0.0.1"],
-    "Python with HTTP/1.0": [*PYTHON, "HTTP/1.0"],
-    "Python with its own fields": [*PYTHON, "User-Agent: tool/1", "Accept-Encoding: gzip"],
-    "Java": JAVA,
-    "Java with X-Forwarded-For": [*JAVA, "X-Forwarded-For", "127.0.0.1"],
-    "Java with its own fields": [*JAVA, "User-Agent", "tool/1", "Accept", "*/*"],
+    "perl": ["perl", "-MLWP::Simple", "-e", 'exit !is_success(getstore($ARGV[0], "output"))'],
+    "python": PYTHON,
+    "python-via": [*PYTHON, "Via: 1.1 cache"],
+    "python-forwarded": [*PYTHON, "X-Forwarded-For: 127.0.0.1"],
+    "python-http-1.0": [*PYTHON, "HTTP/1.0"],
+    "python-own-fields": [*PYTHON, "User-Agent: tool/1", "Accept-Encoding: gzip"],
+    "java": JAVA,
+    "java-forwarded": [*JAVA, "X-Forwarded-For", "127.0.0.1"],
+    "java-own-fields": [*JAVA, "User-Agent", "tool/1", "Accept", "*/*"],
 }
 
 failures = []
@@ -73,9 +73,8 @@ with Cluster() as cluster:
         "SSL_CERT_FILE": cluster.ca_certificate,
         "PERL_LWP_SSL_CA_FILE": cluster.ca_certificate,
     }
-    for name, command in COMMANDS.items():
-        if not shutil.which(command[0]):
-            continue
+    for name in [argument for argument in sys.argv[1:] if argument != "--control"] or COMMANDS:
+        command = COMMANDS[name]
         output_path.unlink(missing_ok=True)
         proxy.schedule_cuts(MIB, 0 if IS_CONTROL else 1)
         exit_code = run_program(

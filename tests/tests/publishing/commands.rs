@@ -173,7 +173,7 @@ fn immutable_prefix_is_cacheable_and_refuses_replacement() -> Result<()> {
     );
     assert_eq!(
         cluster.get(0, "/InRelease")?.get_header("cache-control"),
-        Some("no-cache, max-age=0")
+        Some("no-cache, max-age=0, must-revalidate")
     );
     source.write_file("pool/a.deb", "2")?;
     expect_failure(

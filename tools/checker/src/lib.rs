@@ -18,6 +18,8 @@ use model::Model;
 pub use report::{Guarantee, Report};
 
 const MAX_ORIGIN_SHARE_PERCENT: u64 = 5;
+/// What releases 0.2.0 and 0.3.0 send for a mutable path.
+const PREVIOUS_CACHE_CONTROL: &str = "no-cache, max-age=0";
 const IMMUTABLE_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 
 pub fn check_history(history: &[Event]) -> Report {
@@ -199,8 +201,10 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     let is_immutable = model.is_immutable(&exchange.request.path);
     let cache_control = if is_immutable {
         IMMUTABLE_CACHE_CONTROL
+    } else if response.cache_control.as_deref() == Some(PREVIOUS_CACHE_CONTROL) {
+        PREVIOUS_CACHE_CONTROL
     } else {
-        "no-cache, max-age=0"
+        "no-cache, max-age=0, must-revalidate"
     };
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet

@@ -80,19 +80,20 @@ impl Selection<'_> {
             return None;
         };
         (file.last_modified, file.changed_at) = (directory_date, directory_date);
-        let rules = self.settings.find_rules(self.host, &path);
-        let rules = if self.rules.has_exact_content_fields {
-            &self.rules
-        } else {
-            &rules
-        };
+        let mut rules = self.settings.find_rules(self.host, &path);
+        if self.rules.has_exact_content_type {
+            rules.content_type = self.rules.content_type;
+        }
+        if self.rules.has_exact_content_encoding {
+            rules.content_encoding = self.rules.content_encoding;
+        }
         Some(Representation {
             file,
             content_type: (rules.content_type)
                 .map_or_else(|| get_content_type(&path, self.config), Cow::from),
             content_encoding: rules.content_encoding,
             history_path: None,
-            has_guarded_alias: false,
+            has_redirect_history: false,
             // All variants share the date.
             is_date_unique: false,
         })
@@ -106,6 +107,7 @@ impl Selection<'_> {
             // In catalog format 2, a change of the settings advanced no date.
             is_date_unique: self.state.get_settings_date() > 0
                 || self.state.get_site_settings().is_empty(),
+            was_served_at_date: true,
         };
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.

@@ -16,6 +16,9 @@ use crate::{
     url_history::{Source, UrlHistory},
 };
 
+/// Seconds by which a publish's date may be ahead of a client's clock, as after a burst of publishes.
+const CLOCK_MARGIN: u64 = 60;
+
 /// A file as one URL serves it.
 pub(super) struct Representation<'a> {
     /// With the URL's dates.
@@ -24,8 +27,8 @@ pub(super) struct Representation<'a> {
     pub content_encoding: Option<&'a str>,
     /// The catalog path whose history is all of the URL's. Without one, the URL counts as changed.
     pub history_path: Option<&'a [u8]>,
-    /// Whether a URL that redirects to this one has had other content, and has the resume guard.
-    pub has_guarded_alias: bool,
+    /// Whether the resume guard applies because of a redirect to this URL, or an unrecorded one from it.
+    pub has_redirect_history: bool,
     pub is_date_unique: bool,
 }
 
@@ -64,7 +67,7 @@ impl Selection<'_> {
                 .map_or_else(|| get_content_type(catalog_path, self.config), Cow::from),
             content_encoding: self.rules.content_encoding,
             history_path: change_date.is_none().then_some(catalog_path),
-            has_guarded_alias: aliases.is_guarded,
+            has_redirect_history: aliases.is_guarded || self.state.has_had_undated_settings(),
             is_date_unique: change_date != Some(0),
         })
     }
@@ -116,6 +119,7 @@ impl Selection<'_> {
             ),
             last_modified: to_http_date(file.last_modified),
             is_date_unique: representation.is_date_unique,
+            was_served_at_date: file.last_modified + CLOCK_MARGIN >= file.changed_at,
         };
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
         let mut response = self.respond_conditionally(&validators, |range_version| {
@@ -148,24 +152,28 @@ impl Selection<'_> {
         // A client would apply `Content-Encoding` to the multipart text.
         let ranges = (self.get_ranges(version, blob.size))
             .filter(|ranges| ranges.len() < 2 || representation.content_encoding.is_none());
-        let Some(ranges) = ranges else {
-            return create_blob_response(StatusCode::OK, blob, 0..blob.size, content_type);
+        let is_guarded = self.is_guarded(&self.rules, representation.file.changed_at);
+        let has_changed = || {
+            representation.has_redirect_history
+                || (representation.history_path)
+                    .is_none_or(|path| self.state.has_held_other_content(path))
         };
-        let hazard =
-            find_hazard(self.request, &ranges, Some(blob.size), self.config).filter(|_| {
-                version == RangeVersion::Unknown
-                    && self.is_guarded(&self.rules, representation.file.changed_at)
-            });
-        let is_unchanged = |path| !self.state.has_held_other_content(path);
-        match hazard {
-            Some(Hazard::EarlierVersion)
-                if !representation.has_guarded_alias
-                    && representation.history_path.is_some_and(is_unchanged) =>
-            {
-                create_range_response(blob, &ranges, content_type)
+        let Some(ranges) = ranges else {
+            let mut response =
+                create_blob_response(StatusCode::OK, blob, 0..blob.size, content_type);
+            // uv reads a wheel's metadata from ranges if they are offered, and fails on a 412.
+            if !(self.request.has_user_agent("uv/") && is_guarded && has_changed()) {
+                response.add_field("Accept-Ranges", &[b"bytes"]);
             }
-            Some(hazard) => hazard.create_response(),
-            None => create_range_response(blob, &ranges, content_type),
+            return response;
+        };
+        match find_hazard(self.request, &ranges, Some(blob.size), self.config)
+            .filter(|_| version == RangeVersion::Unknown && is_guarded)
+        {
+            Some(hazard) if matches!(hazard, Hazard::Gap) || has_changed() => {
+                hazard.create_response()
+            }
+            _ => create_range_response(blob, &ranges, content_type),
         }
     }
 }

@@ -7,13 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use globset::{Glob, GlobBuilder};
 use http::{HeaderName, HeaderValue, StatusCode, Uri};
 use percent_encoding::percent_encode;
 use serde::Deserialize;
 use splitkey_catalog::state::{UrlAction, UrlRule};
 
-use super::normalize_host;
+use super::{normalize_host, pattern::translate_pattern};
 use crate::target::{Target, URL_ESCAPES};
 
 /// Each name costs a catalog lookup for each request of a directory.
@@ -84,8 +83,9 @@ pub(crate) struct Rules<'a> {
     /// These two describe a file, so they are not among `fields`, which every status gets.
     pub content_type: Option<&'a str>,
     pub content_encoding: Option<&'a str>,
-    /// A `path` location has set one of the two.
-    pub has_exact_content_fields: bool,
+    /// A `path` location has set the field.
+    pub has_exact_content_type: bool,
+    pub has_exact_content_encoding: bool,
     index: Option<&'a Index>,
     pub listings: Option<bool>,
     /// How long after a path's last change the resume guard applies. `None` is for ever.
@@ -187,9 +187,8 @@ impl Location {
         Ok(key)
     }
 
-    pub fn compile_pattern(&self) -> anyhow::Result<Option<Glob>> {
-        let compile = |pattern| GlobBuilder::new(pattern).literal_separator(true).build();
-        (self.pattern.as_deref().map(compile).transpose()).context("key `pattern`")
+    pub fn compile_pattern(&self) -> anyhow::Result<Option<String>> {
+        (self.pattern.as_deref().map(translate_pattern).transpose()).context("key `pattern`")
     }
 
     pub fn needs_third_format(&self) -> bool {
@@ -241,10 +240,10 @@ impl Location {
             let value = Some(&**value).filter(|value| !value.is_empty());
             if name.eq_ignore_ascii_case("content-type") {
                 rules.content_type = value;
-                rules.has_exact_content_fields |= self.path.is_some();
+                rules.has_exact_content_type |= self.path.is_some();
             } else if name.eq_ignore_ascii_case("content-encoding") {
                 rules.content_encoding = value;
-                rules.has_exact_content_fields |= self.path.is_some();
+                rules.has_exact_content_encoding |= self.path.is_some();
             } else {
                 rules
                     .fields

@@ -1,15 +1,12 @@
 //! The site's replicated settings: roots per host name, and rules per location.
 
 mod location;
+mod pattern;
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ffi::OsStr,
-    os::unix::ffi::OsStrExt,
-};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, ensure};
-use globset::GlobSet;
+use regex::RegexSet;
 use serde::Deserialize;
 use splitkey_catalog::state::{
     CatalogState, MAX_DATE_LEAD, SettingsUpdate, UrlAction, UrlRule, UrlRules,
@@ -44,11 +41,12 @@ struct SettingsFile {
 pub struct Settings {
     /// Host name to a catalog path without a trailing slash.
     roots: BTreeMap<String, String>,
-    /// By `prefix` without a trailing slash, or by `path`. Later entries take precedence.
-    locations: HashMap<Vec<u8>, Vec<Location>>,
+    /// By `prefix` without a trailing slash, or by `path`. Later entries take precedence. Hashing each
+    /// prefix of a path would take time quadratic in its length.
+    locations: BTreeMap<Vec<u8>, Vec<Location>>,
     /// The locations with a `pattern`, in the order of the file and of `patterns`.
     pattern_locations: Vec<Location>,
-    patterns: GlobSet,
+    patterns: RegexSet,
     url_rules: UrlRules,
 }
 
@@ -103,7 +101,7 @@ impl Settings {
             globs.len() <= MAX_PATTERN_COUNT,
             "more than {MAX_PATTERN_COUNT} locations have a `pattern`"
         );
-        settings.patterns = GlobSet::new(globs).context("key `pattern`")?;
+        settings.patterns = RegexSet::new(globs).context("key `pattern`")?;
         ensure!(
             field_lengths.values().sum::<usize>() <= MAX_FIELDS_LENGTH,
             "the longest values of all headers exceed 8 KiB together"
@@ -173,9 +171,12 @@ impl Settings {
         let prefix_matches = iterate_prefixes(path).flat_map(|(prefix, rest)| {
             find_locations(prefix, false).map(move |location| (location, rest))
         });
-        let whole_matches = (self.patterns.matches(OsStr::from_bytes(path)).into_iter())
-            .map(|index| &self.pattern_locations[index])
-            .chain(find_locations(path, true));
+        let whole_matches = (self
+            .patterns
+            .matches(&String::from_utf8_lossy(path))
+            .into_iter())
+        .map(|index| &self.pattern_locations[index])
+        .chain(find_locations(path, true));
         (prefix_matches.chain(whole_matches.map(|location| (location, &[][..]))))
             .filter(|(location, _)| location.matches_host(host))
             .for_each(|(location, rest)| location.apply(rest, &mut rules));

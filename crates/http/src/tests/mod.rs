@@ -191,7 +191,10 @@ fn targets_are_normalized() {
 
 #[test]
 fn head_has_the_fields_of_get_and_compressed_files_have_no_encoding() {
-    let reply = get("/pool/primary.xml.gz", &["Accept-Encoding: gzip"]);
+    let reply = get(
+        "/pool/primary.xml.gz",
+        &["Accept: */*", "Accept-Encoding: gzip"],
+    );
     assert_eq!(reply.get_field("Content-Type"), Some("application/gzip"));
     assert_eq!(reply.get_field("Content-Encoding"), None);
     assert_eq!(
@@ -217,6 +220,7 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("If-None-Match: *", 304),
         ("If-None-Match: \"x\"|If-Modified-Since: DATE", 200),
         ("If-Modified-Since: DATE", 304),
+        ("If-Modified-Since: DATE|User-Agent: Wget/1.21", 200),
         ("If-Modified-Since: LATER", 200),
         ("If-Match: W/ETAG", 412),
         ("If-Unmodified-Since: LATER", 412),
@@ -275,6 +279,39 @@ fn conditions_and_the_resume_guard_select_the_status() {
 }
 
 #[test]
+fn wget_revalidates_a_date_from_before_the_publish() {
+    let mut state = create_state();
+    publish_with_date(&mut state, &["old"], CONTENT, Some(1000));
+    let condition = format!("If-Modified-Since: {}", to_http_date(1000));
+    let fields = [&*condition, "User-Agent: Wget/1.21"];
+    assert_eq!(send(&state, "GET", "/old", &fields).status, 304);
+}
+
+#[test]
+fn time_of_a_request_is_linear_in_its_segment_count() {
+    let mut state = create_state();
+    settings::apply_settings(
+        &mut state,
+        "location = [{ prefix = '/a', redirect = '/b' }]",
+    );
+    // Other processes can only add time, so the minimum is that of an idle machine.
+    let measure_request = |segment_count| {
+        let target = "/a".repeat(segment_count);
+        let durations = (0..40).map(|_| {
+            let start_time = std::time::Instant::now();
+            send(&state, "GET", &target, &[]);
+            start_time.elapsed()
+        });
+        durations.min().unwrap()
+    };
+    let (short, long) = (measure_request(500), measure_request(8000));
+    assert!(
+        long < 60 * short,
+        "{long:?} for 16 times the segments of {short:?}"
+    );
+}
+
+#[test]
 fn lftp_resumes_but_gets_no_segment() {
     for (range, expected_status) in [
         ("Range: bytes=5-", 206),
@@ -293,7 +330,9 @@ fn framing_is_chunked_only_for_clients_that_ignore_truncation() {
         "Host: h|User-Agent: pip/23.2|Accept-Encoding: gzip|Accept: */*|Connection: keep-alive";
     for (target, fields, expected_framing) in [
         ("/simple/a/", PIP, Chunked),
-        ("/a.whl", PIP, Length),
+        ("/a.whl", PIP, Chunked),
+        ("/", "Host: h|Accept-Encoding: gzip", Chunked),
+        ("/", "Host: h|User-Agent: go|Accept-Encoding: gzip", Length),
         ("/", "Host: h|Accept-Encoding: identity", Chunked),
         (
             "/",

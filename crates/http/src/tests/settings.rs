@@ -266,9 +266,15 @@ fn headers_are_inherited_replaced_and_removed_on_every_status() {
             "/pool/primary.xml.gz",
             "Range: bytes=99-",
             416,
-            "no-cache, max-age=0",
+            "no-cache, max-age=0, must-revalidate",
         ),
-        ("PUT", "/pool/", "A: b", 405, "no-cache, max-age=0"),
+        (
+            "PUT",
+            "/pool/",
+            "A: b",
+            405,
+            "no-cache, max-age=0, must-revalidate",
+        ),
     ] {
         let reply = send(&state, method, target, &[field]);
         assert_eq!(reply.status, expected_status);

@@ -188,6 +188,23 @@ fn moved_redirect_to_another_server_is_guarded() {
 }
 
 #[test]
+fn settings_from_the_second_format_guard_every_url_after_later_updates() {
+    let mut state = create_state();
+    let command = ExtensionCommand::SetSiteSettings {
+        text: "# none".into(),
+        roots: [].into(),
+    };
+    state.apply(Command::Extension(command)).unwrap();
+    for text in ["# first", "# second", "# third"] {
+        assert_eq!(
+            send(&state, "GET", "/file", &["Range: bytes=5-"]).status,
+            412
+        );
+        apply_settings(&mut state, text);
+    }
+}
+
+#[test]
 fn roots_and_redirects_from_the_second_format_are_part_of_the_history() {
     const TEXT: &str = "roots.h = '/v2'\nlocation = [{ path = '/latest', redirect = '/changed' }]";
     let mut state = create_releases();

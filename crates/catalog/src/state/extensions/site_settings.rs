@@ -13,6 +13,10 @@ use crate::state::{CatalogState, MAX_CLOCK_TIME, Outcome, Rejection};
 /// Every root that each host name had in catalog format 2, which stored no dates.
 pub(super) type RootHistory = BTreeMap<String, BTreeSet<String>>;
 
+/// From format 4 on, this key of [`RootHistory`] remains when the first dated update replaces settings
+/// of format 2. No host name in `roots` is empty.
+const UNDATED_SETTINGS_KEY: &str = "";
+
 /// A setting that decides the content of the URLs at, or at and below, some path.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UrlRule {
@@ -76,6 +80,13 @@ impl CatalogState {
         self.extensions_v3.settings_history.changed_at
     }
 
+    /// Whether the site has had settings in catalog format 2, which recorded no redirects. Any URL may
+    /// then have had other content.
+    pub fn has_had_undated_settings(&self) -> bool {
+        !self.extensions.root_history.is_empty()
+            || (self.get_settings_date() == 0 && !self.extensions.site_settings.is_empty())
+    }
+
     /// Iterates over the roots that `host` has had, while [`Self::get_settings_date`] is zero.
     pub fn iterate_undated_roots(&self, host: &str) -> impl Iterator<Item = &str> {
         let roots = self.extensions.root_history.get(host);
@@ -124,7 +135,12 @@ impl CatalogState {
                 "the catalog's dates are too far ahead of the clock".into(),
             ));
         }
+        let keeps_undated_key = self.has_fourth_format() && self.has_had_undated_settings();
         let undated_roots = Arc::unwrap_or_clone(std::mem::take(&mut self.extensions.root_history));
+        if keeps_undated_key {
+            let root_history = [(UNDATED_SETTINGS_KEY.into(), BTreeSet::new())];
+            self.extensions.root_history = Arc::new(root_history.into());
+        }
         let root_rules = undated_roots.into_iter().flat_map(|(host, roots)| {
             (roots.into_iter()).map(move |root| (Vec::new(), UrlRule::from_root(&host, &root)))
         });

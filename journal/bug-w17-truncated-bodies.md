@@ -1,0 +1,20 @@
+# W17: clients exited 0 after a cut
+
+- **Found** by the clients tester (a model). Python and Java with fields of their own kept a prefix, and so did the clients below.
+- **Cause.** The origin recognized these libraries only with their default fields, and took any `Via` or `X-Forwarded-For` for a cache.
+- **Fix.** It also recognizes the order that remains when a program sets `User-Agent`, `Accept` or `Accept-Encoding`. A proxy's field no longer counts if the other fields are in a library's own order, which caches change.
+- **Cost.** Unknown clients with a similar order lose `Content-Length`.
+- **Test.** `tests/regressions/cases/w17.txt`. The first script now takes the names of its clients, and no longer skips absent ones.
+
+## Open
+
+A plain Python TLS server cut one response for each client in six ways: with a length or chunks, and by FIN between records, FIN inside a record, or a reset.
+
+| Client | Result | Why the origin cannot help |
+|---|---|---|
+| PHP's `file_get_contents`, Perl's `getstore`, wget2 1.99.1 | Exit 0 with a prefix, 6 of 6 | HTTP/1.1 has no other framing |
+| Ruby's `URI.open` | Exit 0 with the prefix and then the file, 6 of 6 | Its retry is the request of a fresh download |
+| urllib forced to HTTP/1.0 | Notices only chunks | RFC 9112, section 6.1, forbids chunks for HTTP/1.0 |
+
+rclone deletes files whose `HEAD` found a dead edge; no server takes part in that. Behind a proxy that terminates TLS, the proxy chooses the
+framing. `http.client` with its own `User-Agent` and then its own `Accept-Encoding` sends Go's fields, and still gets the length, as all Go programs would otherwise lose it.
