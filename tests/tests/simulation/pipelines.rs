@@ -81,3 +81,27 @@ fn window_closes_while_a_client_reads_nothing() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn no_response_starts_behind_600_kb_that_a_client_does_not_read() -> Result<()> {
+    run_seeds(4, |site, seed| {
+        let mut world = World::start(site, seed, &[1000])?;
+        let requests = vec![Request::for_file(MEDIUM_FILE)];
+        let client = world.add_client_with_buffer(Mode::Sha1, requests, 16 << 10)?;
+        (client.is_persistent, client.pipeline_depth) = (true, 10);
+        world.run_for(5 * SECOND)?;
+        // A second credit ends the assumption that a new client is fast.
+        world.clients[0].add_request(Request::for_file(SMALL_FILE));
+        world.run_for(20 * SECOND)?;
+        ensure!(world.clients[0].is_complete());
+
+        world.clients[0].is_stalled = true;
+        world.misses.prefetch_count.set(0);
+        for file_index in [MEDIUM_FILE; 2] {
+            world.clients[0].add_request(Request::for_file(file_index));
+        }
+        world.run_for(10 * SECOND)?;
+        ensure!(world.misses.prefetch_count.get() == 0);
+        Ok(())
+    })
+}
