@@ -17,6 +17,9 @@ timeout changes only after the log is flushed.
 The first attempt changed only the installation, and one script still failed: its voter had applied the snapshot's
 entries already, and openraft then waits for the log instead.
 
+An election had the same effect, because a new leader sends nothing more before its first entries are acknowledged. A
+voter now acknowledges those after an election timeout, if others have committed them.
+
 ## Cost
 
 None.

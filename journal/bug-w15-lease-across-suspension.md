@@ -26,4 +26,5 @@ succeeds.
 
 ## Test
 
-The cases in `tests/regressions/cases/w15.txt`, with the remainder as an expected failure.
+`suspension_counts_against_the_lease`, and the case in `tests/regressions/cases/w15.txt`.
+`pause_of_all_clocks_ends_the_lease` shows the remainder as an expected failure.

@@ -2,7 +2,7 @@
 
 Trigger: three origins, default settings; one edge uses only one follower. That follower's disk refuses writes
 (RLIMIT_FSIZE, so EFBIG). Publishing continues until the leader compacts its log. With --latency, the round trip between
-origins rises to 120 ms for 8 s instead.
+origins rises to 120 ms for 8 s instead. With --election, another origin becomes the leader instead.
 
 Expected: the follower "votes and serves what it has", so an old file gets 200.
 Got: every request to it gets 503 for as long as the disk refuses writes. With --latency its Raft node is stopped too.
@@ -14,11 +14,11 @@ import collections
 import sys
 import time
 
-from consensus_helpers import IS_CONTROL, PipedLogCluster
+from consensus_helpers import IS_CONTROL, PipedLogCluster, set_link, wait_until
 from harness import report_result, require_condition
 
 with PipedLogCluster(3, 1) as cluster:
-    proxies = cluster.route_through_proxies() if "--latency" in sys.argv else {}
+    proxies = cluster.route_through_proxies() if {"--latency", "--election"} & set(sys.argv) else {}
     cluster.restart_origins()
     leader = cluster.find_leader()
     follower = next(origin for origin in cluster.origins if origin is not leader)
@@ -30,11 +30,23 @@ with PipedLogCluster(3, 1) as cluster:
         cluster.fetch_until_answered("/hello.txt", 10)[0] == 200, "the follower did not serve before the trigger"
     )
 
-    if proxies and not IS_CONTROL:
+    if "--latency" in sys.argv and not IS_CONTROL:
         for delay, duration in ((0.06, 8), (0, 1)):
             for proxy in proxies.values():
                 proxy.delay = delay
             time.sleep(duration)
+    elif "--election" in sys.argv and not IS_CONTROL:
+        # The follower's own vote must not elect it, so it misses a publish first.
+        (successor,) = (origin for origin in cluster.origins if origin not in (leader, follower))
+        set_link(proxies, leader, follower, False)
+        publish = cluster.start_publish({"file": b"missed"}, config=cluster.create_admin_config([leader]))
+        require_condition(publish.wait() == 0, "the publish failed")
+        set_link(proxies, leader, successor, False)
+        require_condition(
+            wait_until(lambda: cluster.sum_metrics(successor, "consensus_is_leader"), 30), "no other origin leads"
+        )
+        for origin in (follower, successor):
+            set_link(proxies, leader, origin, True)
     elif not IS_CONTROL:
         for version in range(2):
             cluster.publish_files({f"pool/{index:0200}": b"%d" % version for index in range(6000)})
@@ -44,6 +56,6 @@ with PipedLogCluster(3, 1) as cluster:
     statuses = collections.Counter(cluster.fetch_path("/hello.txt")[0] for _ in range(10))
     disks = {origin["name"]: (origin["disk"], origin["last_log_index"]) for origin in cluster.list_origins()["origins"]}
     report_result(
-        statuses[200] > 0,
+        statuses[200] > (8 if "--election" in sys.argv else 0),
         f"statuses of GET /hello.txt at {follower['name']}: {dict(statuses)}; disks and log indexes {disks}",
     )

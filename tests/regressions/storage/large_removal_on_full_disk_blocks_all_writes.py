@@ -5,13 +5,17 @@ Expected: "Removals commit on a full disk". At the least, a later removal or tak
 Got: the removal is staged path by path, exceeds the log's 4 MiB reservation, and exits 1. Every later removal and takedown,
 the only command that frees space at once, exits 1 too.
 
+With --long-paths, the removal exceeds even the space reserved for a catalog of this size, and may be refused.
 --control omits the removal of the large directory. Needs root. All settings are defaults.
 """
 
+import sys
 import time
 
 from harness import MIB, Cluster, create_content, log_line, report_result
 from storage_helpers import IS_CONTROL, enter_namespaces, fetch_responses, get_option, use_loop_disks
+
+HAS_LONG_PATHS = "--long-paths" in sys.argv
 
 enter_namespaces("-m")
 with (
@@ -25,7 +29,7 @@ with (
             for index in range(40_000)
         },
         "--prefix",
-        "/old",
+        "/old/" + "d" * 250 if HAS_LONG_PATHS else "/old",
     )
     cluster.publish_files({"a.bin": create_content("a", MIB), "b.bin": create_content("b", 50 * MIB)})
     time.sleep(3)
@@ -37,4 +41,7 @@ with (
         exit_codes[" ".join(command)] = result.returncode
         log_line(*command, f"exit {result.returncode} after {result.duration} s: {result.output}")
     statuses = [status for status, _ in fetch_responses(cluster, ["/a.bin", "/b.bin"])]
-    report_result(statuses == [404, 404], f"exit codes: {exit_codes}; /a.bin and /b.bin answer {statuses}")
+    report_result(
+        statuses == [404, 404] and (HAS_LONG_PATHS or not any(exit_codes.values())),
+        f"exit codes: {exit_codes}; /a.bin and /b.bin answer {statuses}",
+    )

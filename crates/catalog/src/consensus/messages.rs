@@ -27,6 +27,9 @@ pub enum Request {
     /// Succeeds if the origin reaches a majority and every read group. Release 0.2.0 closes the
     /// connection at this request.
     ProbeReadGroups,
+    /// Returns whether the log has space for this many bytes. Release 0.3.0 closes the connection at
+    /// this request.
+    ReserveLogSpace(u64),
 }
 
 /// Keeps the index of a variant that no supported release sends.

@@ -83,6 +83,9 @@ impl Node {
                 Request::ProbeReadGroups => {
                     send_reply(output, self.wait_for_read_groups().await).await?
                 }
+                Request::ReserveLogSpace(length) => {
+                    send_reply(output, self.reserve_log_space(length).await).await?
+                }
                 Request::Recover(options) => {
                     send_reply(
                         output,
@@ -121,17 +124,46 @@ impl Node {
         request: AppendEntriesRequest<Types>,
     ) -> anyhow::Result<AppendReply> {
         let raft = self.find_incarnation(node_id)?;
+        let (vote, leader_commit) = (request.vote, request.leader_commit);
+        let acknowledge_applied = async |log_id: Option<LogId>| {
+            let result = submit_heartbeat(&raft, vote, leader_commit).await?;
+            anyhow::Ok(AppendReply::from(result.map(|_| log_id)))
+        };
         if request.entries.is_empty() && self.has_applied(request.prev_log_id) {
-            let result = submit_heartbeat(&raft, request.vote, request.leader_commit).await?;
-            return Ok(result.map(|_| request.prev_log_id).into());
+            return acknowledge_applied(request.prev_log_id).await;
         }
-        let result = raft.append_entries(request).await?;
-        if let Ok(log_id) = result
-            && !self.has_applied(log_id)
-        {
-            self.storage.log.wait_until_durable(log_id).await;
+        let is_probe =
+            (request.prev_log_id).is_none_or(|log_id| log_id.leader_id != request.vote.leader_id);
+        let last_log_id = (request.entries.last())
+            .map(|entry| entry.log_id)
+            .filter(|_| is_probe);
+        let write_entries = async {
+            let result = raft.append_entries(request).await?;
+            if let Ok(log_id) = result
+                && !self.has_applied(log_id)
+            {
+                self.storage.log.wait_until_durable(log_id).await;
+            }
+            Ok(result.into())
+        };
+        // A new leader sends nothing more before the reply to its probe. A learner must not pass for
+        // caught up, so only a voter replies without its disk.
+        let wait_for_commit = async {
+            let is_voter = || {
+                let applied = self.storage.state.get_applied();
+                (applied.progress.membership.voter_ids()).any(|voter| voter == node_id)
+            };
+            loop {
+                tokio::time::sleep(self.config.election_timeout).await;
+                if is_voter() && self.has_applied(last_log_id) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            reply = write_entries => reply,
+            () = wait_for_commit, if last_log_id.is_some() => acknowledge_applied(last_log_id).await,
         }
-        Ok(result.into())
     }
 
     async fn serve_incarnation_request(

@@ -448,3 +448,71 @@ impl<Waiter> Driver<Waiter> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::{
+        consensus::types::Member,
+        state::{GroupLayout, GroupMember, ReadGroupCommand},
+    };
+
+    const LEASE: Duration = Duration::from_secs(8);
+
+    /// Returns whether a group serves without a majority after a pause that the monotonic clock has
+    /// missed, and of which the other clocks have counted `measured_duration`.
+    fn is_proven_after_pause(measured_duration: Duration) -> bool {
+        let members = BTreeMap::from([1, 2].map(|node_id| (node_id, Member::default())));
+        let membership = Membership::new(vec![[1, 2].into()], members).unwrap();
+        let member = GroupMember {
+            node_id: 1,
+            endpoint: Default::default(),
+        };
+        let layout = GroupLayout {
+            groups: [("region".into(), vec![member])].into(),
+            lease: Some(LEASE),
+        };
+        let mut read_groups = ReadGroups::default();
+        read_groups
+            .apply(ReadGroupCommand::SetLayout(layout))
+            .unwrap();
+        let [position, peer_position] = [1, 2].map(|node_id| Position {
+            node_id,
+            ..Position::default()
+        });
+        let local = LocalState {
+            applied: None,
+            membership: &membership,
+            read_groups: &read_groups,
+            position,
+        };
+        let now = Instant::now();
+        let mut driver = Driver::new(ConsensusConfig::default(), now);
+        driver.set_peers(["peer"], local);
+        driver.run(local, now).for_each(drop);
+        driver.handle_reply(0, driver.sequence, peer_position, now);
+        driver.run(local, now).for_each(drop);
+        driver.record_suspension(measured_duration);
+        driver.add_waiter(Scope::Responses, (), 1);
+        let proof = Action::FinishRound(vec![()], Verdict::ProvenByGroup);
+        driver.run(local, now).any(|action| action == proof)
+    }
+
+    #[test]
+    fn suspension_counts_against_the_lease() {
+        assert!(is_proven_after_pause(LEASE / 2));
+        assert!(!is_proven_after_pause(LEASE));
+    }
+
+    /// An expected failure: the open part of W15.
+    #[test]
+    #[should_panic(expected = "the lease outlived the pause")]
+    fn pause_of_all_clocks_ends_the_lease() {
+        assert!(
+            !is_proven_after_pause(Duration::ZERO),
+            "the lease outlived the pause"
+        );
+    }
+}

@@ -7,6 +7,8 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
+
 use crate::{consensus::metrics::METRICS, state::FormatVersion};
 
 pub const LOG_FILE: &str = "log";
@@ -20,6 +22,7 @@ pub struct Directory {
     pub path: PathBuf,
     /// Holds the lock.
     pub handle: File,
+    pub snapshot_length: Mutex<u64>,
 }
 
 fn get_marker_path(directory: &Path, version: FormatVersion) -> PathBuf {

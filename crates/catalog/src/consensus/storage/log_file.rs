@@ -9,7 +9,10 @@ use std::{
     os::unix::fs::FileExt,
 };
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -23,6 +26,7 @@ use crate::consensus::{
 
 const FIRST_RECORD_OFFSET: u64 = HEADER_LENGTH + 8;
 /// Allocated past the end of the file, so that deletions can still commit when blobs fill the disk.
+/// The snapshot's length is added, because a deletion lists each path.
 const RESERVED_LENGTH: u64 = 4 << 20;
 
 /// Whether a disk may hold all that its origin ever acknowledged. A disk that was rolled back
@@ -109,6 +113,8 @@ pub struct LogFile {
     /// The bytes between the header's length and `length`, until they, the header and the file's
     /// name are known to be durable.
     unconfirmed_tail: Option<Vec<u8>>,
+    /// The offset up to which space is known to be allocated.
+    allocated_length: u64,
 }
 
 /// Returns whether the operating system failed a read, which says nothing about the file's content.
@@ -148,6 +154,7 @@ impl LogFile {
             file,
             length,
             unconfirmed_tail: Some(tail),
+            allocated_length: length,
         })
     }
 
@@ -166,6 +173,7 @@ impl LogFile {
             file,
             length,
             unconfirmed_tail: Some(Vec::new()),
+            allocated_length: length,
         })
     }
 
@@ -186,8 +194,27 @@ impl LogFile {
             let payloads = records.iter().map(encode_message);
             self.sync_length(write_frames(&self.file, self.length, payloads)?)?;
         }
-        reserve_space(&self.file, self.length);
+        // Has no effect on a full disk, which is when the earlier reservation is used.
+        let snapshot_length = *directory.snapshot_length.lock();
+        if self.reserve_space(RESERVED_LENGTH) {
+            self.reserve_space(RESERVED_LENGTH + snapshot_length);
+        }
         Ok(())
+    }
+
+    /// Allocates `length` bytes past the end of the file. Returns false if the disk lacks the space.
+    pub(super) fn reserve_space(&mut self, length: u64) -> bool {
+        let (start, end) = (
+            self.allocated_length.max(self.length),
+            self.length.saturating_add(length),
+        );
+        if start < end {
+            match fallocate(&self.file, FallocateFlags::KEEP_SIZE, start, end - start) {
+                Ok(()) => self.allocated_length = end,
+                Err(error) => return !matches!(error, Errno::NOSPC | Errno::DQUOT),
+            }
+        }
+        true
     }
 
     /// Syncs the first `length` bytes, and then a header that says so. With a single `fsync`, a torn
@@ -199,11 +226,6 @@ impl LogFile {
         self.length = length;
         Ok(())
     }
-}
-
-/// Has no effect on a full disk, which is when the earlier reservation is used.
-fn reserve_space(file: &File, length: u64) {
-    let _ = fallocate(file, FallocateFlags::KEEP_SIZE, length, RESERVED_LENGTH);
 }
 
 /// Returns the offset after the last frame.

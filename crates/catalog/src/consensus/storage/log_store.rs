@@ -14,7 +14,7 @@ use openraft::{
     type_config::TypeConfigExt,
 };
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{
     directory::Directory,
@@ -203,6 +203,13 @@ impl LogStore {
             matches!(receiver.await, Ok(Ok(()))),
             "the log writer has panicked"
         );
+    }
+
+    /// Returns whether the log file has space for `length` more bytes.
+    pub async fn reserve_space(&self, length: u64) -> anyhow::Result<bool> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_request(WriteRequest::Reserve(length, sender));
+        Ok(receiver.await?)
     }
 
     /// Waits until the entry `log_id`, which has been appended, is durable.

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{
     directory::{Directory, LOG_FILE, SNAPSHOT_FILE, WRITE_RETRY_INTERVAL},
@@ -19,6 +19,8 @@ pub enum WriteRequest {
     Compact(Vec<Record>),
     /// Writes the snapshot file that later requests depend on.
     SaveSnapshot(Box<dyn Fn() -> io::Result<()> + Send>),
+    /// Replies whether the file has space for this many more bytes.
+    Reserve(u64, oneshot::Sender<bool>),
     /// Completes when all earlier requests are durable. The log then ends with this ID.
     Notify(IOFlushed<Types>, Option<LogId>),
 }
@@ -53,6 +55,10 @@ impl LogWriter {
                     WriteRequest::SaveSnapshot(save_snapshot) => {
                         self.write_records(&std::mem::take(&mut records))?;
                         self.retry_write(SNAPSHOT_FILE, |_| save_snapshot())?
+                    }
+                    WriteRequest::Reserve(length, reply) => {
+                        self.write_records(&std::mem::take(&mut records))?;
+                        let _ = reply.send(self.file.as_mut()?.reserve_space(length));
                     }
                     WriteRequest::Notify(callback, log_id) => callbacks.push((callback, log_id)),
                 }

@@ -13,6 +13,7 @@ use std::{fs::File, io, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use backon::{BlockingRetryable, ConstantBuilder};
+use tokio::sync::Semaphore;
 
 use self::{
     directory::{Directory, LOG_FILE, SNAPSHOT_FILE},
@@ -45,6 +46,8 @@ fn retry_read<T>(name: &str, read: impl FnMut() -> io::Result<T>) -> io::Result<
 pub struct Storage {
     pub log: LogStore,
     pub state: Arc<StateStore>,
+    /// Has a permit taken for each byte of the large commands that this leader is committing.
+    pub proposed_bytes: Semaphore,
     directory: Arc<Directory>,
 }
 
@@ -69,11 +72,13 @@ impl Storage {
         let directory = Arc::new(Directory {
             path: path.to_owned(),
             handle,
+            snapshot_length: Default::default(),
         });
         let log = LogStore::new(position.clone());
         Ok(Self {
             state: Arc::new(StateStore::new(directory.clone(), log.clone(), position)),
             log,
+            proposed_bytes: Semaphore::new(Semaphore::MAX_PERMITS),
             directory,
         })
     }

@@ -122,7 +122,6 @@ pub struct StateStore {
     log: LogStore,
     /// The latest snapshot. One that was installed may not be on the disk yet.
     snapshot: Mutex<Arc<Applied>>,
-    snapshot_file_length: Mutex<u64>,
     /// Held during file I/O, so the consensus thread never takes it.
     snapshot_file_lock: Mutex<()>,
     state_machine_lock: Arc<AsyncMutex<()>>,
@@ -137,7 +136,6 @@ impl StateStore {
             catalog: watch::Sender::default(),
             snapshot: Mutex::default(),
             log,
-            snapshot_file_length: Mutex::default(),
             snapshot_file_lock: Mutex::default(),
             state_machine_lock: Arc::default(),
         }
@@ -165,7 +163,7 @@ impl StateStore {
 
     pub fn is_snapshot_due(&self) -> bool {
         let index = self.snapshot.lock().progress.log_id.next_index();
-        let length = *self.snapshot_file_length.lock();
+        let length = *self.directory.snapshot_length.lock();
         self.log.estimate_length_from(index) > MIN_LOG_LENGTH_PER_SNAPSHOT.max(length / 2)
     }
 
@@ -175,7 +173,7 @@ impl StateStore {
             result => result?,
         };
         let applied = Arc::new(Applied::read_from(&file)?);
-        *self.snapshot_file_length.lock() = file.metadata()?.len();
+        *self.directory.snapshot_length.lock() = file.metadata()?.len();
         *self.snapshot.lock() = applied.clone();
         self.set_applied(applied);
         Ok(())
@@ -231,7 +229,7 @@ impl StateStore {
             fs::remove_file(path)?;
         }
         directory.handle.sync_all()?;
-        *self.snapshot_file_length.lock() = length;
+        *self.directory.snapshot_length.lock() = length;
         Ok(applied)
     }
 }

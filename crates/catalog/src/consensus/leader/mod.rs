@@ -1,5 +1,7 @@
 //! Requests that only the leader can execute, and their forwarding from other origins.
 
+mod log_space;
+
 use std::time::Duration;
 
 use openraft::errors::{ClientWriteError, RaftError};
@@ -146,11 +148,20 @@ impl Node {
     }
 
     pub async fn handle_leader_request(&self, request: LeaderRequest) -> LeaderReply {
-        let Some((raft, _)) = self.get_leadership() else {
+        let Some((raft, metrics)) = self.get_leadership() else {
             return LeaderReply::NotLeader;
         };
         let (id, change) = match request {
-            LeaderRequest::Propose(proposal) => return write_proposal(&raft, proposal).await,
+            LeaderRequest::Propose(proposal) => {
+                let membership = metrics.membership_config.membership();
+                return match self
+                    .check_log_space(membership, proposal.command.len())
+                    .await
+                {
+                    Ok(_permit) => write_proposal(&raft, proposal).await,
+                    Err(error) => LeaderReply::Finished(Err(error)),
+                };
+            }
             LeaderRequest::PrepareAndPropose {
                 command,
                 voters_version,

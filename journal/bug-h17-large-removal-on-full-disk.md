@@ -1,0 +1,29 @@
+# H17: a large removal on full disks blocked every later one
+
+Found by the storage tester (a model). `remove` of 40,000 paths failed, and so did each later removal and takedown.
+
+## Cause
+
+A removal lists each path, which exceeded the log's 4 MiB of reserved space. The entry that did not fit was retried for
+ever, ahead of all others.
+
+## Fix
+
+The reservation grows by the snapshot's size. Before a command over 16 KiB, the leader asks the voters to allocate it
+plus 1 MiB, and refuses if those that cannot leave no majority. Asking only the leader's disk would refuse publishes
+that two healthy followers can commit.
+
+## What remains
+
+On full disks, a removal whose paths are longer in total than the reservation is refused, and must be split. Thousands
+of small commands can still use up the last MiB.
+
+## Cost
+
+Disk space of one more snapshot, and one round trip for each large command. The request `ReserveLogSpace` is new; a
+voter of release 0.3.0 counts as having space.
+
+## Test
+
+`storage/large_removal_on_full_disk_blocks_all_writes.py`, which now also requires the large removal to commit, and its
+`--long-paths` for the refusal.

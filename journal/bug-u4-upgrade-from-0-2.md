@@ -1,0 +1,22 @@
+# U4: administrative commands are unordered while an origin runs 0.2.0 (open)
+
+Found by the models that added the ordering, as a limit. A `settings` request that is delayed on the network undoes a
+later one.
+
+## Cause
+
+The order is replicated state of catalog format 3, which release 0.2.0 cannot apply.
+
+## Why it stays open
+
+An origin of release 0.2.0 accepts the delayed request and commits it, by itself if it leads. The others must apply that
+entry as it does, or the replicas diverge. So no change to the newer release can prevent it. Refusing commands at the
+newer origins would only narrow it, and would block `revoke` and `origins remove` during an upgrade. No fix was built.
+It ends when the last origin is upgraded.
+
+The second part, `/ready` staying at 503 after a recovery with over 100,000 lost files, needs a route that release 0.2.0
+lacks. It was not run.
+
+## Test
+
+The expected failure in `tests/regressions/cases/u4.txt`.
