@@ -8,6 +8,9 @@
 
 **Fix.** `--verify` replaces a catalog whose hash is wrong, and other runs advise that.
 
-**Cost.** That run cannot check that the directory belongs to this site.
+**Rejected.** The first fix replaced it unconditionally, which erased another site's content, as the persistence tester (a model) showed
+in `operations/verify_with_damaged_catalog_erases_other_site.py`.
+
+**Cost.** If the directory has content that the site lacks, the operator must delete `catalog` first.
 
 **Test.** `operations/backup_verify_cannot_repair_catalog.py`.

@@ -18,3 +18,6 @@ nothing. `unchanged_publishes_make_no_generation_and_use_no_quota` asserted the 
 `unchanged_publishes_displace_no_generation_and_use_no_quota`.
 
 **Test.** `publishing/older_scan_undoes_unchanged_publish.py`, `history/repeat_with_if_generation_undoes_unchanged_publish.py`.
+
+**Open.** Once such a generation has expired, another archive's older `--if-generation` exits with 3, which in release 0.3.0 only an
+expired change caused: `operations/unchanged_publishes_fail_other_publisher.py`, by the persistence tester (a model).

@@ -16,3 +16,7 @@ every format, so it also covers a loss that was recorded before the format was r
 loss.
 
 **Test.** `mirrors/restore_reuses_generation_numbers.py`; `generation_numbers_of_a_lost_history_are_skipped`.
+
+**Missed at first.** A backup of format 3 could commit before the leader raised the format, as the persistence tester (a model) showed in
+`operations/restore_of_old_backup_reuses_generation.py`. `restore` now raises it, so every origin needs this release. By reading, the
+same short race remains after a second `bootstrap`.

@@ -11,6 +11,8 @@ const FIRST_FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/
 /// Written by `create-data-0.2.0`.
 const SECOND_FIXTURE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.2.0.tar.gz");
+/// Written by `create-data-0.3.0`. It has the second fixture's site, and a pack, a hold and a backup.
+const THIRD_FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.3.0.tar.gz");
 
 #[test]
 fn data_directories_of_the_first_release_open_whole() -> Result<()> {
@@ -128,7 +130,7 @@ fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
+fn assert_fixture_content_is_served(cluster: &Cluster) -> Result<()> {
     let mut client = cluster.connect(0, Mode::Sha256)?;
     for (path, expected) in [
         ("/debian/index", "third"),
@@ -151,6 +153,12 @@ fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
             .status,
         412
     );
+    Ok(())
+}
+
+fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
+    assert_fixture_content_is_served(cluster)?;
+    let mut client = cluster.connect(0, Mode::Sha256)?;
     let validators = fs::read_to_string(cluster.state_directory.join("validators"))?;
     assert_eq!(validators.lines().count(), 6);
     for line in validators.lines() {
@@ -254,5 +262,76 @@ fn data_directories_and_credentials_of_the_second_release_open_whole() -> Result
         !has_blob(0, "cd") && !has_blob(1, "5e")
     })?;
     assert!(has_blob(0, "5e"));
+    Ok(())
+}
+
+fn start_third_fixture() -> Result<Cluster> {
+    let options = ClusterOptions {
+        origin_regions: Some(2),
+        ..ClusterOptions::new(4, 1)
+    };
+    Cluster::start_from_archive(options, THIRD_FIXTURE_PATH)
+}
+
+fn assert_third_fixture_is_whole(cluster: &Cluster) -> Result<()> {
+    assert_fixture_content_is_served(cluster)?;
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    for index in 1..=500 {
+        let response = client.get(&format!("/fedora/small/{index}"), &[])?;
+        assert_eq!(response.get_text(), format!("small {index}"));
+    }
+    let run_admin = |arguments| cluster.create_admin_command(arguments).run_checked();
+    assert_contains(&run_admin("hold --list")?, &["/fedora"]);
+    assert_eq!(
+        run_admin("ls padding --generation 5 --json")?
+            .lines()
+            .count(),
+        300
+    );
+    assert_second_fixture_grants_apply(cluster)
+}
+
+#[test]
+fn data_directories_and_credentials_of_the_third_release_open_whole() -> Result<()> {
+    let cluster = start_third_fixture()?;
+    let validators = fs::read_to_string(cluster.state_directory.join("validators"))?;
+    assert_eq!(validators.lines().count(), 6);
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    for line in validators.lines() {
+        let fields = Vec::from_iter(line.split('\t'));
+        for condition in [
+            ("If-None-Match", fields[1]),
+            ("If-Modified-Since", fields[2]),
+        ] {
+            assert_eq!(client.get(fields[0], &[condition])?.status, 304, "{line}");
+        }
+    }
+    assert_third_fixture_is_whole(&cluster)?;
+    let mut backup = cluster.create_admin_command("backup --verify");
+    let output = backup
+        .arg(cluster.state_directory.join("backup"))
+        .run_checked()?;
+    assert_contains(&output, &["copied 0 B"]);
+    Ok(())
+}
+
+#[test]
+fn backup_of_the_third_release_restores_whole() -> Result<()> {
+    let cluster = start_third_fixture()?;
+    for node in cluster.origins.iter().chain(&cluster.edges) {
+        node.kill()?;
+        fs::remove_dir_all(&node.data_directory)?;
+    }
+    Command::new(&cluster.binary)
+        .args(["restore", "--config"])
+        .args([
+            &cluster.origins[0].config,
+            &cluster.state_directory.join("backup"),
+        ])
+        .run_checked()?;
+    cluster.origins.iter().try_for_each(|node| node.start())?;
+    (cluster.origins.iter()).try_for_each(|node| node.wait_until_ready())?;
+    cluster.edges[0].restart()?;
+    assert_third_fixture_is_whole(&cluster)?;
     Ok(())
 }

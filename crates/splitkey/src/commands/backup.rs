@@ -48,6 +48,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let store = &backup.store;
     let previous = match backup.read_catalog() {
         Err(error) if arguments.verify && error.is::<DamagedCatalog>() => {
+            let retained = list_retained_blobs(&session.download_catalog().await?);
+            for blob in store.list() {
+                ensure!(
+                    retained.contains(&blob?),
+                    "the catalog in {directory:?} is damaged, and the directory has content that this \
+                     site lacks; name another directory, or delete `catalog` to give up that content"
+                );
+            }
             eprintln!("warning: replacing the damaged catalog");
             None
         }

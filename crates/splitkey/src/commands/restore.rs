@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use splitkey_admin_api::{pack, publishing::get_unix_time};
 use splitkey_catalog::{
     CatalogState, Command, Resolution, restore_catalog,
-    state::{CatalogPath, Change, Provenance, PublicationId},
+    state::{CatalogPath, Change, FormatVersion, Provenance, PublicationId},
 };
 use splitkey_link::{Role, validate_name};
 use splitkey_origin::config::OriginConfig;
@@ -60,6 +60,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let backup = BackupDirectory::open(directory)?;
     let SavedCatalog { time, mut state } = backup.read_catalog()?.with_context(describe_absence)?;
     let generation = state.generation();
+    // In an earlier format, the next commit would take the number of a lost generation.
+    state.apply(Command::RaiseFormat(FormatVersion::FOURTH))?;
     for name in arguments.revoke {
         validate_name(&name).context("--revoke")?;
         ensure!(
