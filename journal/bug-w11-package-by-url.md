@@ -3,7 +3,7 @@
 - **Found by** the mirrors and clients testers (models). `dnf download URL` and `pacman -U URL` resumed across a publish and exited 0.
 - **Cause.** Both were exempt from the resume guard, but have a checksum only for a repository's packages.
 - **Fix.** Their `bytes=N-` is guarded. Ranges with a last position, as zchunk's, stay exempt.
-- **Cost.** At a guarded URL, dnf downloads the whole file again, and pacman fails until its partial file is deleted.
+- **Cost.** At a guarded URL, dnf downloads the whole file again, and pacman fails once (see H39).
 
 ## Open: a new version that is shorter than the partial file
 

@@ -20,8 +20,8 @@ pub(super) struct Validators<'a> {
     pub last_modified: HttpDate,
     /// No other content has been served at the URL with this date. Otherwise no date matches.
     pub is_date_unique: bool,
-    /// The content may have been served during the second of `last_modified`.
-    pub was_served_at_date: bool,
+    /// The client may hold only a prefix, received during the second of `last_modified`.
+    pub may_match_partial_copy: bool,
 }
 
 /// What a request's conditions say about the version to which its ranges refer.
@@ -61,7 +61,7 @@ impl Validators<'_> {
     pub fn is_not_modified(&self, request: &Request) -> bool {
         if request.if_none_match.is_empty() {
             // wget sends a partial file's own modification time. After a 200 it compares the size.
-            let may_be_partial = self.was_served_at_date && request.has_user_agent("Wget/");
+            let may_be_partial = self.may_match_partial_copy && request.has_user_agent("Wget/");
             let is_same_date = request
                 .if_modified_since
                 .and_then(|date| self.is_same_date(date));

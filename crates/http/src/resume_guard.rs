@@ -26,7 +26,7 @@ pub(super) enum Hazard {
 }
 
 impl Hazard {
-    pub fn create_response(self) -> Response {
+    pub fn create_response(self, request: &Request) -> Response {
         let message = match self {
             Self::EarlierVersion => {
                 "This path has held other content, and the request does not say which version it \
@@ -44,7 +44,17 @@ impl Hazard {
                  Download the file without If-Modified-Since."
             }
         };
-        Response::with_message(StatusCode::PRECONDITION_FAILED, message)
+        Response::with_message(self.get_status(request), message)
+    }
+
+    pub fn get_status(self, request: &Request) -> StatusCode {
+        // libalpm deletes its partial file after an HTTP error. In a resumption, libcurl reports
+        // a 412 as a lack of range support instead, after which the file remains.
+        let is_libalpm = request.has_user_agent("pacman") || request.has_user_agent("Pamac");
+        match self {
+            Self::EarlierVersion if is_libalpm => StatusCode::RANGE_NOT_SATISFIABLE,
+            _ => StatusCode::PRECONDITION_FAILED,
+        }
     }
 }
 

@@ -101,20 +101,27 @@ impl Selection<'_> {
 
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
         let etag = format_listing_etag(root, &listing);
+        // Only one slice is measured here, which bounds the time of a selection.
+        let has_complete_copy = self.request.has_user_agent("Wget/")
+            && self.get_resume_offset().is_some_and(|offset| {
+                let mut body = ListingBody::new(root, self.target.path.clone(), listing.clone());
+                body.measure_slice();
+                body.is_measured() && body.get_length() == offset
+            });
         let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),
             // In catalog format 2, a change of the settings advanced no date.
             is_date_unique: self.state.get_settings_date() > 0
                 || self.state.get_site_settings().is_empty(),
-            was_served_at_date: true,
+            may_match_partial_copy: !has_complete_copy,
         };
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.
             let ranges = self.get_ranges(range_version, u64::MAX).unwrap_or_default();
             if range_version == RangeVersion::Unknown && ranges.iter().any(|range| range.start > 0)
             {
-                return Hazard::EarlierVersion.create_response();
+                return Hazard::EarlierVersion.create_response(self.request);
             }
             let body = ListingBody::new(root, self.target.path.clone(), listing);
             let mut response = Response::new(StatusCode::OK, Body::Listing(Box::new(body)));

@@ -119,7 +119,8 @@ impl Selection<'_> {
             ),
             last_modified: to_http_date(file.last_modified),
             is_date_unique: representation.is_date_unique,
-            was_served_at_date: file.last_modified + CLOCK_MARGIN >= file.changed_at,
+            may_match_partial_copy: file.last_modified + CLOCK_MARGIN >= file.changed_at
+                && self.get_resume_offset() != Some(file.blob.size),
         };
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
         let mut response = self.respond_conditionally(&validators, |range_version| {
@@ -171,7 +172,7 @@ impl Selection<'_> {
             .filter(|_| version == RangeVersion::Unknown && is_guarded)
         {
             Some(hazard) if matches!(hazard, Hazard::Gap) || has_changed() => {
-                hazard.create_response()
+                hazard.create_response(self.request)
             }
             _ => create_range_response(blob, &ranges, content_type),
         }

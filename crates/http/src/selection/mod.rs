@@ -14,7 +14,7 @@ use super::{
     conditions::{RangeVersion, Validators},
     range::parse_ranges,
     redirect_index::RedirectIndex,
-    resume_guard::is_shared_cache_revalidation,
+    resume_guard::{Hazard, is_shared_cache_revalidation},
     settings::Rules,
     target::{Target, join_path},
     url_history::{Source, UrlHistory},
@@ -84,6 +84,19 @@ impl Selection<'_> {
         parse_ranges(self.request.range.filter(|_| is_applicable)?, size)
     }
 
+    /// Returns `N` of `Range: bytes=N-`, which is the size of a resuming client's copy.
+    fn get_resume_offset(&self) -> Option<u64> {
+        match self.get_ranges(RangeVersion::Unknown, u64::MAX)?[..] {
+            [
+                Range {
+                    start,
+                    end: u64::MAX,
+                },
+            ] => Some(start),
+            _ => None,
+        }
+    }
+
     /// Evaluates the preconditions, calls `create_response` if they hold, and adds the validators.
     fn respond_conditionally(
         &self,
@@ -100,7 +113,8 @@ impl Selection<'_> {
             is_shared_cache_revalidation(self.request)
                 .then(|| create_response(range_version))
                 .filter(|response| {
-                    response.status == StatusCode::PRECONDITION_FAILED || response.needs_digest
+                    response.status == Hazard::EarlierVersion.get_status(self.request)
+                        || response.needs_digest
                 })
                 .unwrap_or_else(|| Response::new(StatusCode::NOT_MODIFIED, Body::None))
         } else {

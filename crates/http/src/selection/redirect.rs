@@ -42,7 +42,7 @@ impl Selection<'_> {
         if let Some(date) = self.find_change_date(Source::Catalog(&catalog_path, blob.as_ref()))
             && let Some(hazard) = self.find_redirect_hazard(date, blob.map(|blob| blob.size))
         {
-            return hazard.create_response();
+            return hazard.create_response(self.request);
         }
         let encoding = destination.rules.content_encoding;
         let find_etag = || Some(format_etag(&blob?, encoding, &mut [0; 64]).into());
@@ -72,7 +72,7 @@ impl Selection<'_> {
     fn refuse_external_redirect(&self, destination: &str) -> Option<Response> {
         let date = self.find_change_date(Source::External(destination))?;
         if let Some(hazard) = self.find_redirect_hazard(date, None) {
-            return Some(hazard.create_response());
+            return Some(hazard.create_response(self.request));
         }
         // apt keeps its index in place of an older one whatever the status, so a refusal gains nothing.
         let is_apt = self.request.has_user_agent("Debian APT-");
@@ -82,7 +82,7 @@ impl Selection<'_> {
             Some(create_version_mismatch())
         } else {
             (has_copy_before(self.request, date) && !is_apt)
-                .then(|| Hazard::EarlierDate.create_response())
+                .then(|| Hazard::EarlierDate.create_response(self.request))
         }
     }
 

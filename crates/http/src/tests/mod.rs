@@ -240,7 +240,24 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("Range: bytes=5-|If-None-Match: \"x\"", 412),
         ("Range: bytes=5-|If-Unmodified-Since: not a date", 412),
         ("Range: bytes=5-|User-Agent: Wget/1.21 (not pacman)", 412),
-        ("Range: bytes=5-|User-Agent: pacman/7.1.0", 412),
+        ("Range: bytes=5-|User-Agent: pacman/7.1.0", 416),
+        ("Range: bytes=5-|User-Agent: Pamac/11.7", 416),
+        (
+            "Range: bytes=19-|If-Modified-Since: DATE|User-Agent: Wget/1",
+            412,
+        ),
+        (
+            "Range: bytes=20-|If-Modified-Since: DATE|User-Agent: Wget/1",
+            304,
+        ),
+        (
+            "Range: bytes=21-|If-Modified-Since: DATE|User-Agent: Wget/1",
+            412,
+        ),
+        (
+            "Range: bytes=20-|If-Modified-Since: LATER|User-Agent: Wget/1",
+            412,
+        ),
         ("Range: bytes=20-|User-Agent: libdnf", 412),
         ("Range: bytes=5-9|User-Agent: libdnf", 206),
         ("Range: bytes=0-|User-Agent: Axel/2.17.11", 412),
@@ -285,6 +302,25 @@ fn wget_revalidates_a_date_from_before_the_publish() {
     let condition = format!("If-Modified-Since: {}", to_http_date(1000));
     let fields = [&*condition, "User-Agent: Wget/1.21"];
     assert_eq!(send(&state, "GET", "/old", &fields).status, 304);
+}
+
+#[test]
+fn wget_revalidates_only_a_complete_listing() {
+    let state = create_state();
+    let reply = send(&state, "GET", "/pool/", &[]);
+    let condition = format!(
+        "If-Modified-Since: {}",
+        reply.get_field("Last-Modified").unwrap()
+    );
+    let length: u64 = reply.get_field("Content-Length").unwrap().parse().unwrap();
+    for (offset, expected_status) in [(length, 304), (length - 1, 412)] {
+        let range = format!("Range: bytes={offset}-");
+        let fields = [&*condition, &*range, "User-Agent: Wget/1.21"];
+        assert_eq!(
+            send(&state, "GET", "/pool/", &fields).status,
+            expected_status
+        );
+    }
 }
 
 #[test]
