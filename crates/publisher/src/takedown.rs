@@ -19,7 +19,7 @@ pub struct TakedownConfirmation {
 
 impl TakedownConfirmation {
     /// Prints `paths`, and asks on the terminal if any is not confirmed yet.
-    fn confirm_paths(&mut self, paths: Vec<CatalogPath>) -> Result<()> {
+    pub fn confirm_paths(&mut self, paths: Vec<CatalogPath>) -> Result<()> {
         let mut unnamed_count = 0;
         for path in &paths {
             let is_named = self.confirmed_paths.contains(path);

@@ -322,16 +322,20 @@ fn backup_of_the_third_release_restores_whole() -> Result<()> {
         node.kill()?;
         fs::remove_dir_all(&node.data_directory)?;
     }
+    let blob = splitkey_store::BlobRef::from_content(b"newer");
     Command::new(&cluster.binary)
         .args(["restore", "--config"])
         .args([
             &cluster.origins[0].config,
             &cluster.state_directory.join("backup"),
         ])
+        .arg(format!("--takedown-content={} {}", blob.hash, blob.size))
         .run_checked()?;
     cluster.origins.iter().try_for_each(|node| node.start())?;
     (cluster.origins.iter()).try_for_each(|node| node.wait_until_ready())?;
     cluster.edges[0].restart()?;
     assert_third_fixture_is_whole(&cluster)?;
+    cluster.publish_files(&[("newer", "newer")])?;
+    assert_eq!(cluster.get(0, "/newer")?.status, 404);
     Ok(())
 }

@@ -1,6 +1,11 @@
 //! `splitkey restore`
 
-use std::{collections::BTreeSet, fs, io, path::PathBuf};
+use std::{
+    collections::{BTreeSet, HashSet},
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
@@ -11,7 +16,9 @@ use splitkey_catalog::{
 };
 use splitkey_link::{Role, validate_name};
 use splitkey_origin::config::OriginConfig;
-use splitkey_publisher::{build_path_parser, create_progress_bar, format_unix_time};
+use splitkey_publisher::{
+    TakedownConfirmation, build_path_parser, create_progress_bar, format_unix_time,
+};
 use splitkey_store::{BlobRef, BlobStore, ReadError, create_private_directory};
 
 use crate::{
@@ -30,9 +37,15 @@ pub struct Arguments {
     /// Repeat a revocation that is newer than the backup, in every role
     #[arg(long, value_name = "NAME")]
     revoke: Vec<String>,
-    /// Repeat a takedown that is newer than the backup
+    /// Repeat a takedown of the content that the backup has at this path
     #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
     takedown: Vec<CatalogPath>,
+    /// Repeat a takedown of any content, named as in `takedown --list`
+    #[arg(long, value_name = "HASH SIZE", value_parser = parse_blob)]
+    takedown_content: Vec<BlobRef>,
+    /// Do not ask when the content of --takedown also has paths that were not named
+    #[arg(long, requires = "takedown")]
+    yes: bool,
     /// Proceed without damaged files, which get status 503 until they are published again
     #[arg(long)]
     accept_data_loss: bool,
@@ -55,6 +68,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         !fs::exists(&catalog_directory)?,
         "{catalog_directory:?} exists; stop all origins and move their catalog directories away"
     );
+    if let Ok(metadata) = fs::metadata(&config.data_directory) {
+        // The origin could not open the files of another user.
+        let probe = tempfile::tempfile_in(&config.data_directory)
+            .with_context(|| format!("cannot write in {:?}", config.data_directory))?;
+        ensure!(
+            metadata.uid() == 0 || probe.metadata()?.uid() != 0,
+            "{:?} belongs to user {}; run this command as that user, not as root",
+            config.data_directory,
+            metadata.uid()
+        );
+    }
     let describe_absence = || format!("{directory:?} holds no finished backup");
     ensure!(directory.join(CATALOG_FILE).is_file(), describe_absence());
     let backup = BackupDirectory::open(directory)?;
@@ -72,12 +96,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             state.apply(Command::Revoke { edge: key })?;
         }
     }
-    if !arguments.takedown.is_empty() {
-        // The takedown must not get the number of a lost generation.
+    let mut takedowns = resolve_takedowns(&state, &arguments.takedown, arguments.yes)?;
+    takedowns.extend(arguments.takedown_content);
+    if !takedowns.is_empty() {
+        // The takedown must have a higher number and version than the lost ones.
         state.apply(Command::RecordHistoryLoss {
             time: get_unix_time(),
         })?;
-        take_down_paths(&mut state, &arguments.takedown, &name)?;
+        take_down_blobs(&mut state, takedowns, &name)?;
     }
 
     let blob_directory = config.data_directory.join("blobs");
@@ -121,16 +147,55 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn take_down_paths(state: &mut CatalogState, paths: &[CatalogPath], author: &str) -> Result<()> {
-    let changes = paths
-        .iter()
-        .map(|path| match state.resolve(path.as_bytes()) {
-            Resolution::File(file) if file.blob.size > 0 => {
-                Ok(Change::SetTakenDown(file.blob, true))
-            }
-            _ => bail!("--takedown {path}: the backup has no file with content there"),
-        });
-    let changes = changes.collect::<Result<_>>()?;
+fn parse_blob(text: &str) -> Result<BlobRef> {
+    let blob = text.split_once(' ').and_then(|(hash, size)| {
+        Some(BlobRef {
+            hash: hash.parse().ok()?,
+            size: size.parse().ok()?,
+        })
+    });
+    (blob.filter(|blob| blob.size > 0))
+        .context("expected a BLAKE3 hash, a space and a size above 0 bytes")
+}
+
+/// Returns the content at `paths`. As `splitkey takedown` does, it prints every path of that
+/// content, and needs a confirmation for those that were not named.
+fn resolve_takedowns(
+    state: &CatalogState,
+    paths: &[CatalogPath],
+    confirms_all: bool,
+) -> Result<HashSet<BlobRef>> {
+    let mut blobs = HashSet::new();
+    for path in paths {
+        let file = match state.resolve(path.as_bytes()) {
+            Resolution::File(file) if file.blob.size > 0 => file,
+            _ => bail!(
+                "--takedown {path}: the backup has no file with content there; use --takedown-content"
+            ),
+        };
+        let (BlobRef { hash, size }, date) = (file.blob, format_unix_time(file.last_modified));
+        eprintln!("In the backup, {path} has the content {hash} {size}, modified {date}.");
+        blobs.insert(file.blob);
+    }
+    if !blobs.is_empty() {
+        let mut confirmation = TakedownConfirmation {
+            confirmed_paths: paths.iter().cloned().collect(),
+            confirms_all,
+        };
+        confirmation.confirm_paths((state.get_current_tree()).find_paths(
+            &blobs,
+            &CatalogPath::default(),
+            usize::MAX,
+        ))?;
+    }
+    Ok(blobs)
+}
+
+fn take_down_blobs(state: &mut CatalogState, blobs: HashSet<BlobRef>, author: &str) -> Result<()> {
+    let changes = blobs
+        .into_iter()
+        .map(|blob| Change::SetTakenDown(blob, true))
+        .collect();
     let id = PublicationId {
         base_generation: state.generation(),
         nonce: rand::random(),
