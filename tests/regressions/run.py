@@ -83,7 +83,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("selectors", nargs="*", default=["all"], help="sections (L) or bugs (L1); the default is all")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, and expect a pass")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     options = parser.parse_args()
     cases = [case for selector in options.selectors for case in list_cases(selector)]
     if options.control:

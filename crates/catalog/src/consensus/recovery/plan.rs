@@ -16,7 +16,7 @@ use crate::consensus::{
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum RecoveryError {
     #[error(
-        "no reachable origin has a catalog; if this is a new cluster, run `splitkey bootstrap`"
+        "no reachable origin has a catalog; if this is a new cluster, run `splitkey bootstrap --first`"
     )]
     NoCatalog,
     #[error(
