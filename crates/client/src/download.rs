@@ -3,7 +3,10 @@
 use std::{
     fs::{File, Permissions},
     io::{self, Write},
-    os::{fd::AsFd, unix::fs::PermissionsExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{MetadataExt, PermissionsExt, fchown},
+    },
     path::{Path, PathBuf},
 };
 
@@ -129,11 +132,18 @@ fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile>)> {
     if let Some(link) = find_descriptor_link(path) {
         return Ok((open_descriptor_link(&link)?, None));
     }
-    let (path, permissions) = match path.metadata() {
-        Ok(metadata) if metadata.is_file() => (path.canonicalize()?, metadata.permissions()),
+    let (path, replaced) = match path.metadata() {
+        Ok(metadata) if metadata.is_file() => (path.canonicalize()?, Some(metadata)),
         Ok(_) => return Ok((File::options().write(true).open(path)?, None)),
-        Err(_) => (path.into(), Permissions::from_mode(0o666)),
+        Err(_) => (path.into(), None),
     };
-    let (file, pending_file) = PendingFile::create(&path, permissions)?;
+    let mode = (replaced.as_ref()).map_or(0o666, |metadata| metadata.mode() & 0o777);
+    let (file, pending_file) = PendingFile::create(&path, Permissions::from_mode(mode))?;
+    if let Some(replaced) = replaced {
+        // Only root may give a file away, and some file systems have neither owners nor modes. The
+        // file then belongs to the caller, and has at most the permissions of `mode`.
+        let _ = fchown(&file, Some(replaced.uid()), Some(replaced.gid()));
+        let _ = file.set_permissions(Permissions::from_mode(mode));
+    }
     Ok((file, Some(pending_file)))
 }
