@@ -3,9 +3,11 @@
 Trigger: `--delete-after 3days` keeps a package, and 20 publishes follow. The origin's clock steps 4 days ahead and, 3 s later, back.
 Expected: the package is served, and a rollback to a generation of a few seconds ago works. Got: 404, and "not retained".
 
+--restart starts the origin again while its clock is ahead.
 --control leaves the clock alone. Needs cc. All settings are defaults.
 """
 
+import sys
 import time
 
 from consensus_helpers import IS_CONTROL, ConsensusCluster
@@ -20,6 +22,12 @@ with ConsensusCluster() as cluster:
     for index in range(20):
         cluster.publish_files({"InRelease": b"%d" % index}, "--prefix", "/debian", "--delete-after", "3days")
     clock.set_offset(0 if IS_CONTROL else 4 * 86400)
+    if "--restart" in sys.argv:
+        cluster.kill_node(cluster.origins[0])
+        environment, cluster.environment = cluster.environment, clock.environment
+        cluster.start_node(cluster.origins[0])
+        cluster.environment = environment
+        cluster.wait_until_ready(cluster.origins[0])
     time.sleep(3)
     clock.set_offset(0)
     status = cluster.fetch_until_answered("/debian/old.deb", 10)[0]
