@@ -1,6 +1,6 @@
 //! Refuses a `--delete` that looks like the result of a failed mount or transfer.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bytesize::ByteSize;
 use splitkey_catalog::state::{CatalogPath, Content, Entry};
@@ -11,6 +11,7 @@ use super::{skipped::SkipReason, source::SourceDirectory};
 /// Below these amounts, a deletion is plausible whatever share of the tree it is.
 const MIN_FILE_COUNT: u64 = 10;
 const MIN_FILE_COUNT_IF_ONE_REMAINS: u64 = 3;
+const MIN_FILE_COUNT_IF_TENTH_OF_PREFIX: u64 = 100;
 const MIN_SIZE: ByteSize = ByteSize::gib(1);
 const MIN_SIZE_IF_NONE_REMAINS: ByteSize = ByteSize::mib(100);
 const MIN_SIZE_IF_TENTH_OF_PREFIX: ByteSize = ByteSize::mib(64);
@@ -34,6 +35,7 @@ pub struct ExcessiveDeletion {
 pub(super) struct FileTotals {
     count: u64,
     size: u64,
+    symlink_count: u64,
 }
 
 impl FileTotals {
@@ -42,52 +44,97 @@ impl FileTotals {
             self.count += 1;
             self.size = self.size.saturating_add(blob.size);
         }
+        self.symlink_count += u64::from(matches!(content, Content::Symlink(_)));
     }
 
-    /// Tells a mount from a package's directory. `prefix_size` is the size that the prefix keeps.
-    fn is_large_directory(&self, prefix_size: u64) -> bool {
+    /// Each test is made with and without this, so that remaining symlinks hide no loss of files.
+    fn include_symlinks(self) -> Self {
+        Self {
+            count: self.count + self.symlink_count,
+            size: self.size,
+            symlink_count: 0,
+        }
+    }
+
+    /// Tells a mount from a package's directory. `prefix` is what the prefix keeps.
+    fn is_large_directory(&self, prefix: Self) -> bool {
         self.size >= LARGE_DIRECTORY_SIZE.as_u64()
             || (self.count >= MIN_FILE_COUNT
                 && self.size >= MIN_SIZE_IF_TENTH_OF_PREFIX.as_u64()
-                && self.size >= prefix_size / 9)
+                && self.size >= prefix.size / 9)
+            || (self.count >= MIN_FILE_COUNT_IF_TENTH_OF_PREFIX && self.count >= prefix.count / 9)
     }
 }
 
-/// `withdrawn` are the entries that the publish removes or sets to expire, and `added` the files
-/// that it puts at new paths. `new_directories` are those of `directories` that the catalog lacks.
-/// `max_file_count` replaces every other test.
+pub struct DeletionLimit {
+    /// `--max-delete`, which replaces every other test.
+    pub max_file_count: Option<u64>,
+    /// Mount points of an earlier publish that are none now.
+    pub lost_mount_points: BTreeSet<CatalogPath>,
+}
+
+fn sum_contents<'a>(contents: impl Iterator<Item = &'a Content>) -> FileTotals {
+    let mut totals = FileTotals::default();
+    contents.for_each(|content| totals.add_content(content));
+    totals
+}
+
+/// The publish removes or sets to expire `withdrawn` and `explained`, of which only `--max-delete`
+/// counts the latter. `added` are the files that it puts at new paths. `new_directories` are those
+/// of `directories` that the catalog lacks.
 pub(super) fn check_deletion(
     directories: &[SourceDirectory],
     new_directories: &HashSet<CatalogPath>,
     withdrawn: &[&(CatalogPath, Entry)],
+    explained: &[&(CatalogPath, Entry)],
     added: FileTotals,
-    max_file_count: Option<u64>,
+    limit: &DeletionLimit,
 ) -> Result<(), ExcessiveDeletion> {
-    let (mut removed, mut remaining) = (FileTotals::default(), FileTotals::default());
-    for (_, entry) in withdrawn {
-        removed.add_content(&entry.content);
-    }
-    if removed.count == 0 {
+    let total = sum_contents(
+        withdrawn
+            .iter()
+            .chain(explained)
+            .map(|(_, entry)| &entry.content),
+    )
+    .include_symlinks();
+    if total.count == 0 {
         return Ok(());
     }
-    for child in directories.iter().flat_map(|directory| &directory.children) {
-        remaining.add_content(&child.content);
-    }
-    let reason = match max_file_count {
-        Some(limit) => (removed.count > limit).then(|| format!("more than --max-delete {limit}")),
-        None => describe_shrinkage(removed, added, remaining)
+    let removed = sum_contents(withdrawn.iter().map(|(_, entry)| &entry.content));
+    let children = directories.iter().flat_map(|directory| &directory.children);
+    let remaining = sum_contents(children.map(|child| &child.content));
+    let reason = match limit.max_file_count {
+        Some(limit) => (total.count > limit).then(|| format!("more than --max-delete {limit}")),
+        None => describe_lost_mount(withdrawn, &limit.lost_mount_points)
+            .or_else(|| describe_shrinkage(removed, added, remaining))
             .or_else(|| {
-                describe_missing_directory(directories, new_directories, withdrawn, remaining.size)
+                describe_shrinkage(
+                    removed.include_symlinks(),
+                    added.include_symlinks(),
+                    remaining.include_symlinks(),
+                )
             })
-            .or_else(|| describe_emptied_directory(directories, withdrawn, remaining.size)),
+            .or_else(|| {
+                describe_missing_directory(directories, new_directories, withdrawn, remaining)
+            })
+            .or_else(|| describe_emptied_directory(directories, withdrawn, remaining)),
     };
     reason.map_or(Ok(()), |reason| {
         Err(ExcessiveDeletion {
-            file_count: removed.count,
-            size: ByteSize(removed.size),
+            file_count: total.count,
+            size: ByteSize(total.size),
             reason,
         })
     })
+}
+
+fn describe_lost_mount(
+    withdrawn: &[&(CatalogPath, Entry)],
+    mount_points: &BTreeSet<CatalogPath>,
+) -> Option<String> {
+    let mut parents = withdrawn.iter().flat_map(|(path, _)| path.iter_ancestors());
+    let path = parents.find(|parent| mount_points.contains(parent))?;
+    Some(format!("and {path} is no longer a mount point"))
 }
 
 /// Added files offset removed ones, so one snapshot may replace another.
@@ -110,7 +157,7 @@ fn describe_shrinkage(
 fn describe_emptied_directory(
     directories: &[SourceDirectory],
     withdrawn: &[&(CatalogPath, Entry)],
-    prefix_size: u64,
+    prefix: FileTotals,
 ) -> Option<String> {
     let private_directories = (directories
         .iter()
@@ -139,28 +186,36 @@ fn describe_emptied_directory(
         for child in children {
             remaining.add_content(&child.content);
         }
-        if remaining.count == 0
-            && (removed.count >= MIN_FILE_COUNT_IF_ONE_REMAINS
-                || removed.size >= MIN_SIZE_IF_NONE_REMAINS.as_u64())
-        {
-            description = Some(format!("and {path} is now an empty directory"));
-        } else if remaining.count == 1
-            && (removed.count >= MIN_FILE_COUNT
-                || (removed.size >= MIN_SIZE.as_u64() && removed.size / 9 > remaining.size))
-        {
-            description = Some(format!("and leave only one file in {path}"));
-        } else if (remaining.count == 2 && removed.count >= 2 * MIN_FILE_COUNT)
-            || (removed.is_large_directory(prefix_size) && removed.size / 9 > remaining.size)
-        {
-            let (count, size) = (remaining.count, ByteSize(remaining.size));
-            // Ancestors may match too, but the deepest match is the mount point.
-            description.get_or_insert(format!("and leave only {count} files ({size}) in {path}"));
+        let without_symlinks = [removed, remaining, prefix];
+        for [removed, remaining, prefix] in [
+            without_symlinks,
+            without_symlinks.map(FileTotals::include_symlinks),
+        ] {
+            if remaining.count == 0
+                && (removed.count >= MIN_FILE_COUNT_IF_ONE_REMAINS
+                    || removed.size >= MIN_SIZE_IF_NONE_REMAINS.as_u64())
+            {
+                description = Some(format!("and {path} is now an empty directory"));
+            } else if remaining.count == 1
+                && (removed.count >= MIN_FILE_COUNT
+                    || (removed.size >= MIN_SIZE.as_u64() && removed.size / 9 > remaining.size))
+            {
+                description = Some(format!("and leave only one file in {path}"));
+            } else if (remaining.count == 2 && removed.count >= 2 * MIN_FILE_COUNT)
+                || (removed.is_large_directory(prefix) && removed.size / 9 > remaining.size)
+            {
+                let (count, size) = (remaining.count, ByteSize(remaining.size));
+                // Ancestors may match too, but the deepest match is the mount point.
+                description
+                    .get_or_insert(format!("and leave only {count} files ({size}) in {path}"));
+            }
         }
         if let Some([_, in_parent]) = path
             .split_last()
             .and_then(|(parent, _)| totals.get_mut(&parent))
         {
             in_parent.count += remaining.count;
+            in_parent.symlink_count += remaining.symlink_count;
             in_parent.size = in_parent.size.saturating_add(remaining.size);
         }
     }
@@ -168,12 +223,12 @@ fn describe_emptied_directory(
 }
 
 /// An automounter removes the mount point too. A directory that was moved, that a new sibling
-/// replaces, or that is one of a dated series, is not missing.
+/// replaces, or that is one of a dated series and at most two thirds of the prefix, is not missing.
 fn describe_missing_directory(
     directories: &[SourceDirectory],
     new_directories: &HashSet<CatalogPath>,
     withdrawn: &[&(CatalogPath, Entry)],
-    prefix_size: u64,
+    prefix: FileTotals,
 ) -> Option<String> {
     // For each directory of the source, the total size of the trees of its new subdirectories.
     let mut new_sizes: HashMap<_, u64> = (directories.iter())
@@ -206,10 +261,21 @@ fn describe_missing_directory(
         }
     }
     let remaining_series: HashSet<_> = new_sizes.keys().filter_map(get_series_key).collect();
+    // Such a parent is the mount point, which `describe_emptied_directory` names.
+    let empty_directories: HashSet<_> = (directories.iter())
+        .filter_map(|directory| {
+            directory
+                .children
+                .is_empty()
+                .then_some(&directory.catalog_path)
+        })
+        .collect();
     let ((_, path), _) = missing.iter().find(|((parent, path), removed)| {
-        removed.is_large_directory(prefix_size)
+        removed.is_large_directory(prefix)
+            && !empty_directories.contains(parent)
             && new_sizes[parent] < removed.size / 2
-            && get_series_key(path).is_none_or(|key| !remaining_series.contains(&key))
+            && (removed.size / 2 > prefix.size
+                || get_series_key(path).is_none_or(|key| !remaining_series.contains(&key)))
     })?;
     Some(format!("and the directory {path} is missing"))
 }
@@ -240,6 +306,14 @@ fn get_series_key(path: &CatalogPath) -> Option<(CatalogPath, Vec<u8>)> {
 mod tests {
     use super::*;
 
+    fn create_totals((count, size): (u64, u64)) -> FileTotals {
+        FileTotals {
+            count,
+            size,
+            symlink_count: 0,
+        }
+    }
+
     #[test]
     fn large_directory_is_judged_by_size_and_by_share_of_the_prefix() {
         const GIB: u64 = 1 << 30;
@@ -252,7 +326,8 @@ mod tests {
             (9, GIB, GIB, false),
             (90, 63 << 20, 1, false),
         ] {
-            let is_large = FileTotals { count, size }.is_large_directory(prefix_size);
+            let is_large = create_totals((count, size))
+                .is_large_directory(create_totals((100_000, prefix_size)));
             assert_eq!(is_large, expected, "{count} {size} {prefix_size}");
         }
     }
@@ -270,8 +345,7 @@ mod tests {
             ((1, 4 * GIB), (0, 0), (20, 1 << 20), true),
             ((1, 4 * GIB), (0, 0), (20, GIB), false),
         ] {
-            let totals =
-                [removed, added, remaining].map(|(count, size)| FileTotals { count, size });
+            let totals = [removed, added, remaining].map(create_totals);
             let reason = describe_shrinkage(totals[0], totals[1], totals[2]);
             assert_eq!(
                 reason.is_some(),

@@ -3,14 +3,14 @@
 use std::{
     collections::HashMap,
     fs::{self, File},
-    io::{self, Write},
+    io,
     ops::Range,
     os::unix::{ffi::OsStrExt, fs::FileExt},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use aws_lc_rs::digest;
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use indicatif::ProgressBar;
@@ -20,6 +20,7 @@ use splitkey_catalog::state::{Content, FileAttributes};
 use splitkey_store::{BlobHash, BlobRef};
 
 use super::{
+    cache_file::{find_cache_path, write_cache_file},
     create_progress_bar,
     source::{SourceDirectory, SourceEntry},
 };
@@ -78,16 +79,7 @@ fn read_cache(path: &Path) -> Option<Vec<CacheRecord>> {
 impl Hasher {
     /// Loads the cache of the canonical path `root`, unless it is damaged or `ignores_cache` is set.
     pub fn open(root: &Path, ignores_cache: bool) -> Self {
-        let cache_home = std::env::var_os("XDG_CACHE_HOME")
-            .map(PathBuf::from)
-            .filter(|path| path.is_absolute());
-        let file_name = format!(
-            "splitkey/hashes-v1-{}",
-            blake3::hash(root.as_os_str().as_bytes())
-        );
-        let cache_path = cache_home
-            .or_else(|| Some(std::env::home_dir()?.join(".cache")))
-            .map(|home| home.join(file_name));
+        let cache_path = find_cache_path("hashes-v1", root.as_os_str().as_bytes());
         let records = cache_path
             .as_deref()
             .filter(|_| !ignores_cache)
@@ -99,7 +91,8 @@ impl Hasher {
         }
     }
 
-    /// Sets the hash of every file in `directories`. Hard links to one file are read once.
+    /// Sets the hash of every file in `directories`. It reads each path: on some file systems,
+    /// different files have the same device, inode number and times.
     pub fn hash_files(&mut self, directories: &mut [SourceDirectory]) -> Result<()> {
         let (mut records, mut uncached): (Vec<CacheRecord>, Vec<_>) = directories
             .par_iter_mut()
@@ -139,16 +132,15 @@ impl Hasher {
             )
             .collect();
         let hit_count = records.len();
-        // Inode order groups hard links and approximates the order on disk.
+        // Inode order keeps hard links in the page cache, and approximates the order on disk.
         uncached.par_sort_unstable();
-        let inodes = Vec::from_iter(uncached.chunk_by(|left, right| left.0 == right.0));
         let progress =
-            create_progress_bar("hashing", inodes.iter().map(|links| links[0].0.size).sum());
+            create_progress_bar("hashing", uncached.iter().map(|file| file.0.size).sum());
         let (mut last_checkpoint, mut outcome) = (Instant::now(), Ok(()));
-        for round in inodes.chunks(FILES_PER_ROUND) {
+        for round in uncached.chunks(FILES_PER_ROUND) {
             let newest_stable_time = get_unix_time() as i64 - TIMESTAMP_TICK_SECONDS - 1;
-            let hashes = Vec::from_par_iter(round.par_iter().with_max_len(16).map(|links| {
-                let (version, directory_index, child_index) = links[0];
+            let hashes = Vec::from_par_iter(round.par_iter().with_max_len(16).map(|file| {
+                let (version, directory_index, child_index) = *file;
                 let directory = &directories[directory_index];
                 let file = directory.get_file(&directory.children[child_index]);
                 file.read_unchanged(|file| {
@@ -162,23 +154,21 @@ impl Hasher {
                     Ok((hash?, sha256.transpose()?))
                 })
             }));
-            for (links, hash) in round.iter().zip(hashes) {
+            for (&(version, directory_index, child_index), hash) in round.iter().zip(hashes) {
                 let Ok((hash, sha256)) = hash.map_err(|error| outcome = Err(error)) else {
                     continue;
                 };
-                for &(version, directory_index, child_index) in *links {
-                    let directory = &mut directories[directory_index];
-                    let child = &mut directory.children[child_index];
-                    child.sha256 = sha256.map(Box::new);
-                    child.content = Content::File(BlobRef {
-                        hash,
-                        size: version.size,
-                    });
-                    if version.status_changed[0] <= newest_stable_time {
-                        let record =
-                            [&compute_cache_key(&directory.disk_path, child)[..], &hash.0].concat();
-                        records.extend(CacheRecord::try_from(record));
-                    }
+                let directory = &mut directories[directory_index];
+                let child = &mut directory.children[child_index];
+                child.sha256 = sha256.map(Box::new);
+                child.content = Content::File(BlobRef {
+                    hash,
+                    size: version.size,
+                });
+                if version.status_changed[0] <= newest_stable_time {
+                    let record =
+                        [&compute_cache_key(&directory.disk_path, child)[..], &hash.0].concat();
+                    records.extend(CacheRecord::try_from(record));
                 }
             }
             if outcome.is_err() {
@@ -198,26 +188,15 @@ impl Hasher {
     fn save_cache(&mut self, records: Vec<CacheRecord>) {
         self.records = records;
         self.records.par_sort_unstable();
-        if let Err(error) = self.write_cache() {
+        let records = self.records.as_flattened();
+        let checksum = blake3::hash(records);
+        if let Err(error) =
+            write_cache_file(self.cache_path.as_deref(), &[checksum.as_bytes(), records])
+        {
             print_diagnostic!(
                 "warning: the next publish will read every file again: cannot save the hash cache: {error:#}"
             );
         }
-    }
-
-    fn write_cache(&self) -> Result<()> {
-        let path = self
-            .cache_path
-            .as_ref()
-            .context("neither XDG_CACHE_HOME nor HOME is set")?;
-        let directory = path.parent().unwrap_or(path);
-        fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        let records = self.records.as_flattened();
-        file.write_all(blake3::hash(records).as_bytes())?;
-        file.write_all(records)?;
-        file.persist(path)?;
-        Ok(())
     }
 }
 
@@ -314,6 +293,8 @@ fn hash_range(
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use super::*;
 
     #[test]

@@ -3,18 +3,19 @@
 use splitkey_admin_api::publishing::GetHolds;
 use splitkey_catalog::state::{CatalogPath, Change};
 
-use super::{Planner, PublishError, Result};
+use super::{Planner, PublishError, Result, planner::refuse_unchanged_symlink};
 
 impl Planner<'_> {
     /// Fails on a misspelt `prefix`: one that is absent from `generation`, by default the current one.
     pub async fn plan_hold(self, prefix: &CatalogPath, generation: Option<u64>) -> Result<Change> {
         (self.session.call_if_supported(GetHolds {}).await?)
             .ok_or(PublishError::NotUpgraded("release 0.2.0 has no holds"))?;
-        self.find_entries(
-            generation.unwrap_or(self.generation),
-            std::slice::from_ref(prefix),
-        )
-        .await?;
+        let prefixes = std::slice::from_ref(prefix);
+        let held = (self.find_entries(generation.unwrap_or(self.generation), prefixes)).await?;
+        let current = self.session.get_entries(self.generation, prefixes).await?;
+        for ((_, entry), current) in held.iter().zip(current) {
+            refuse_unchanged_symlink(prefix, entry, current.as_ref())?;
+        }
         Ok(Change::SetHeld(prefix.clone(), true))
     }
 

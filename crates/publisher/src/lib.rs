@@ -11,12 +11,16 @@ macro_rules! print_diagnostic {
     };
 }
 
+mod archives;
+mod cache_file;
 mod deletion_limit;
 mod download;
 mod error;
 mod exclude;
 mod hashing;
 mod hold;
+mod immutability;
+mod mount_points;
 mod plan;
 mod planner;
 mod publication;
@@ -35,10 +39,12 @@ use std::{
 };
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
+pub use deletion_limit::DeletionLimit;
 pub use error::{PublishError, Result};
 pub use exclude::PatternSet;
 pub use hashing::Hasher;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+pub use mount_points::MountPoints;
 pub use plan::{Deletion, Plan};
 pub use planner::Planner;
 pub use publication::{CommitOptions, PublishRequest, ReplacementOptions, publish_plan};

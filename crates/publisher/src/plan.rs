@@ -15,7 +15,9 @@ use splitkey_store::BlobRef;
 
 use super::{
     Planner, PublishError, Result, Scanner,
-    deletion_limit::{FileTotals, check_deletion},
+    archives::Archives,
+    deletion_limit::{DeletionLimit, FileTotals, check_deletion},
+    format_unix_time,
     hashing::collect_attributes,
     planner::PathEntry,
     skipped::{SkipReason, report_paths},
@@ -30,8 +32,17 @@ const LOCK_FILE_PREFIXES: [&[u8]; 2] = [b"Archive-Update-in-Progress", b"Archive
 pub enum Deletion {
     Never,
     Immediate,
-    /// At this Unix time, unless a path has an expiry time already.
-    Scheduled(NonZeroU32),
+    /// This long after the commit, unless a path has an expiry time already.
+    Delayed(Duration),
+}
+
+impl Deletion {
+    pub fn from_delay(delay: Duration) -> Self {
+        match delay.is_zero() {
+            true => Self::Immediate,
+            false => Self::Delayed(delay),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -39,13 +50,18 @@ pub struct Plan {
     pub changes: Vec<Change>,
     /// Where to read the blobs that `changes` add, each once.
     pub(super) sources: Vec<(BlobRef, SourceFile)>,
+    /// The paths that get an expiry time, which is computed only after the upload.
+    pub(super) expiring: Vec<(CatalogPath, Content)>,
+    pub(super) expiry_delay: Duration,
+    /// Replaces the description in the `PublishRequest`.
+    pub description: Option<String>,
 }
 
 impl FromIterator<Change> for Plan {
     fn from_iter<I: IntoIterator<Item = Change>>(changes: I) -> Self {
         Self {
             changes: changes.into_iter().collect(),
-            sources: Vec::new(),
+            ..Self::default()
         }
     }
 }
@@ -61,16 +77,10 @@ impl Plan {
     ) {
         for (path, entry) in omitted {
             match deletion {
-                Deletion::Scheduled(time) if !is_lock_file(&path) => {
+                Deletion::Delayed(delay) if !is_lock_file(&path) => {
+                    self.expiry_delay = delay;
                     if entry.expires_at.is_none() {
-                        let expires_at = Some(time);
-                        self.changes.push(Change::Put(
-                            path,
-                            Entry {
-                                expires_at,
-                                ..entry
-                            },
-                        ));
+                        self.expiring.push((path, entry.content));
                     }
                 }
                 _ => removed.push((path, entry)),
@@ -79,18 +89,26 @@ impl Plan {
         removed.sort_by(|left, right| left.0.cmp(&right.0));
         self.changes.splice(0..0, convert_to_removals(removed));
     }
+
+    /// Returns the changes that make the omitted paths expire, for a commit at Unix time `now`.
+    pub(super) fn create_expiry_changes(&self, now: u64) -> Vec<Change> {
+        let time = (now + 1).saturating_add(self.expiry_delay.as_secs_f64().ceil() as u64);
+        let expires_at = NonZeroU32::new(u32::try_from(time).unwrap_or(u32::MAX));
+        (self.expiring.iter().cloned())
+            .map(|(path, content)| {
+                Change::Put(
+                    path,
+                    Entry {
+                        content,
+                        expires_at,
+                    },
+                )
+            })
+            .collect()
+    }
 }
 
 impl Planner<'_> {
-    pub fn schedule_deletion(self, delay: Duration) -> Deletion {
-        if delay.is_zero() {
-            return Deletion::Immediate;
-        }
-        let time = (self.get_latest_time() + 1).saturating_add(delay.as_secs());
-        let time = u32::try_from(time).ok().and_then(NonZeroU32::new);
-        Deletion::Scheduled(time.unwrap_or(NonZeroU32::MAX))
-    }
-
     /// Compares whole directories by hash first, so the traffic follows the number of
     /// directories and the size of the changed ones.
     pub async fn plan_publish(
@@ -98,7 +116,7 @@ impl Planner<'_> {
         directories: &[SourceDirectory],
         scanner: &Scanner<'_>,
         deletion: Deletion,
-        max_deleted_count: Option<u64>,
+        limit: &DeletionLimit,
     ) -> Result<Plan> {
         let Self {
             session,
@@ -223,11 +241,18 @@ impl Planner<'_> {
         let omitted = self
             .add_descendants(published.into_iter().collect())
             .await?;
+        let archives = self.list_archives().await?;
         let OmittedPaths {
             absent,
             confidential,
             exempt,
-        } = classify_omitted(omitted, directories, scanner, deletion);
+            protected,
+        } = classify_omitted(omitted, directories, scanner, deletion, &archives);
+        plan.changes.extend(
+            protected
+                .into_iter()
+                .map(|(path, entry)| Change::Put(path, entry.content.into())),
+        );
         let root = &directories[0];
         if root.children.is_empty()
             && (root.skipped_children.iter()).any(|(_, reason)| reason.is_confidential())
@@ -238,17 +263,21 @@ impl Planner<'_> {
             return Err(PublishError::InvalidRequest(message.into()));
         }
         let mut removed = self.add_descendants(replaced_directories).await?;
+        check_replaceable(&removed, scanner)?;
         removed.extend(confidential);
         // Paths that have an expiry time were withdrawn by an earlier publish.
-        let withdrawn = (absent.iter().chain(&removed))
-            .chain(exempt.iter().filter(|_| max_deleted_count.is_some()))
-            .filter(|(_, entry)| entry.expires_at.is_none());
+        let (withdrawn, mut explained): (Vec<_>, Vec<_>) = (absent.iter())
+            .filter(|(_, entry)| entry.expires_at.is_none() || deletion == Deletion::Immediate)
+            .chain(&removed)
+            .partition(|(_, entry)| entry.expires_at.is_none());
+        explained.extend(&exempt);
         check_deletion(
             directories,
             &new_directories,
-            &Vec::from_iter(withdrawn),
+            &withdrawn,
+            &explained,
             added,
-            max_deleted_count,
+            limit,
         )?;
         removed.extend(exempt);
         plan.add_deletions(removed, absent, deletion);
@@ -329,15 +358,32 @@ struct OmittedPaths {
     confidential: Vec<PathEntry>,
     /// Withdrawn at once, however many they are: no failed mount or transfer explains them.
     exempt: Vec<PathEntry>,
+    /// Excluded since an earlier publish set them to expire. They lose their expiry times.
+    protected: Vec<PathEntry>,
+}
+
+/// Fails, as rsync does, if a directory that a file or a symlink replaces has an excluded path.
+fn check_replaceable(replaced: &[PathEntry], scanner: &Scanner) -> Result<()> {
+    let excluded = replaced.iter().find(|(path, entry)| {
+        scanner.classify_name(path, entry.content == Content::Directory)
+            == Some(SkipReason::Excluded)
+    });
+    excluded.map_or(Ok(()), |(path, _)| {
+        Err(PublishError::InvalidRequest(format!(
+            "{path} is excluded, but the source has a file or a symlink in place of it or of a \
+             parent; nothing was changed. `splitkey remove {path}` withdraws it"
+        )))
+    })
 }
 
 /// `omitted` lists parents first. Excluded paths are protected from deletion, as in rsync, with
-/// their descendants and parents.
+/// their descendants and parents. An excluded archive is left to its own publisher.
 fn classify_omitted(
     omitted: Vec<PathEntry>,
     directories: &[SourceDirectory],
     scanner: &Scanner,
     deletion: Deletion,
+    archives: &Archives,
 ) -> OmittedPaths {
     let mut classified = OmittedPaths::default();
     if omitted.is_empty() {
@@ -347,14 +393,25 @@ fn classify_omitted(
         .flat_map(|directory| directory.skipped_children.iter().cloned())
         .collect();
     let (mut kept_paths, mut withdrawn_paths) = (Vec::new(), Vec::new());
+    let mut expiry_times = HashMap::new();
     for (path, entry) in omitted {
         let is_directory = entry.content == Content::Directory;
         let parent_reason =
             (path.split_last()).and_then(|(parent, _)| reasons.get(&parent).copied());
-        let reason = parent_reason
+        let is_own = || !archives.is_nested(&path, scanner.prefix);
+        let inherited_reason = parent_reason
             .or_else(|| reasons.get(&path).copied())
-            .filter(|reason| *reason != SkipReason::Unsupported || deletion == Deletion::Never)
-            .or_else(|| scanner.classify_name(&path, is_directory));
+            .filter(|reason| {
+                !matches!(reason, SkipReason::Unsupported { .. }) || deletion == Deletion::Never
+            });
+        let reason = match (inherited_reason, scanner.classify_name(&path, is_directory)) {
+            (Some(inherited), Some(own))
+                if own.is_confidential() && !inherited.is_confidential() && is_own() =>
+            {
+                Some(own)
+            }
+            (inherited, own) => inherited.or(own),
+        };
         let Some(reason) = reason else {
             classified.absent.push((path, entry));
             continue;
@@ -372,14 +429,27 @@ fn classify_omitted(
             SkipReason::Private | SkipReason::Secret { .. } => {
                 classified.exempt.push((path, entry))
             }
-            SkipReason::Excluded | SkipReason::Unsupported => {}
+            SkipReason::Excluded | SkipReason::Unsupported { .. } => match entry.expires_at {
+                Some(_) if deletion != Deletion::Never && is_own() => {
+                    classified.protected.push((path, entry))
+                }
+                Some(time) => {
+                    expiry_times.insert(path, time);
+                }
+                None => {}
+            },
         }
     }
     report_paths(withdrawn_paths.iter(), |path| {
         format!("{path} has been public, and this publish withdraws it")
     });
     report_paths(kept_paths.iter(), |path| {
-        format!("{path} is skipped or excluded, but stays public; `splitkey remove` withdraws it")
+        let end = (expiry_times.get(path)).map_or_else(String::new, |time| {
+            format!(" until {}", format_unix_time(time.get().into()))
+        });
+        format!(
+            "{path} is skipped or excluded, but stays public{end}; `splitkey remove` withdraws it"
+        )
     });
     let parents: HashSet<_> = kept_paths
         .iter()

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::{GetProvenances, Scope, get_unix_time};
-use splitkey_catalog::state::{CatalogPath, Content, Entry};
+use splitkey_catalog::state::{CatalogPath, Content, Entry, Escaped};
 
 use super::{
     PublishError, Result, Session,
@@ -10,6 +10,25 @@ use super::{
 };
 
 pub(super) type PathEntry = (CatalogPath, Entry);
+
+/// Fails if a command would leave the symlink `prefix` as `entry`, which it already is. Commands do
+/// not follow symlinks, so it would not affect the paths that clients reach through `prefix`.
+pub(super) fn refuse_unchanged_symlink(
+    prefix: &CatalogPath,
+    entry: &Entry,
+    current: Option<&Entry>,
+) -> Result<()> {
+    match &entry.content {
+        Content::Symlink(target) if current == Some(entry) => {
+            Err(PublishError::InvalidRequest(format!(
+                "{prefix} is a symlink to {}, which this command does not follow; name its target or a \
+             directory that contains both",
+                Escaped(target)
+            )))
+        }
+        _ => Ok(()),
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Planner<'a> {

@@ -3,6 +3,7 @@
 use std::{
     collections::HashSet,
     io::Write,
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
 
@@ -12,11 +13,12 @@ use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
     publishing::{
-        Abandon, Abort, BeginScoped, CheckSpace, Commit, FindMissing, GetCapabilities,
+        Abandon, Abort, BeginScoped, Call, CheckSpace, Commit, FindMissing, GetCapabilities,
         GetGeneration, Prefetch, Replicate, Stage, get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{CatalogPath, Change, PublicationId, Rejection};
+use splitkey_link::rpc;
 use splitkey_store::BlobRef;
 
 use super::{
@@ -68,6 +70,20 @@ pub struct PublishRequest {
     pub prefetch_timeout: Option<Duration>,
 }
 
+impl PublishRequest {
+    /// Returns the part of each `--replace-immutable` path that is within `prefix`.
+    fn iter_replaceable_prefixes(&self) -> impl Iterator<Item = &CatalogPath> {
+        self.replacement
+            .replace_immutable
+            .iter()
+            .filter_map(|path| {
+                let prefix = self.prefix.as_ref()?;
+                // A path sorts after its ancestors.
+                path.overlaps(prefix).then(|| path.max(prefix))
+            })
+    }
+}
+
 /// Commits the plan that `build_plan` makes for the current generation and prints a summary. When
 /// an overlapping publish commits first, the plan is built again, from the source as it is then.
 pub async fn publish_plan(
@@ -81,8 +97,8 @@ pub async fn publish_plan(
         options,
         request,
         opened_ids: Vec::new(),
-        uploaded_count: 0,
-        uploaded_size: 0,
+        uploaded_count: 0.into(),
+        uploaded_size: 0.into(),
     };
     let start = Instant::now();
     let mut delays = CONFLICT_BACKOFF.build().zip(1..);
@@ -111,8 +127,8 @@ struct Publication<'a> {
     request: PublishRequest,
     /// Attempts that lost a conflict stay open, so that their uploads remain reserved.
     opened_ids: Vec<PublicationId>,
-    uploaded_count: usize,
-    uploaded_size: u64,
+    uploaded_count: AtomicUsize,
+    uploaded_size: AtomicU64,
 }
 
 impl Publication<'_> {
@@ -137,20 +153,25 @@ impl Publication<'_> {
         }
         let attempt = async {
             let mut plan = build_plan(planner).await?;
-            let replaceable_prefixes = self.request.replacement.replace_immutable.iter().cloned();
+            let replaceable_prefixes = self.request.iter_replaceable_prefixes().cloned();
             (plan.changes).splice(0..0, replaceable_prefixes.map(Change::AllowReplacement));
+            if let Some(description) = plan.description.take() {
+                self.request.description = description;
+            }
             if self.options.dry_run {
+                plan.changes
+                    .extend(plan.create_expiry_changes(planner.get_latest_time()));
                 return print_changes(&plan.changes).map_err(PublishError::from_local);
             }
-            let new_generation = self.commit_plan(planner, &plan).await?;
+            let new_generation = self.commit_plan(planner, &mut plan).await?;
             self.opened_ids.pop();
             // A closed standard output must not change the exit code.
             let _ = writeln!(
                 std::io::stdout(),
                 "generation {new_generation} confirmed: {}; uploaded {} blobs ({})",
                 summarize_changes(&plan.changes),
-                self.uploaded_count,
-                ByteSize(self.uploaded_size),
+                self.uploaded_count.load(Ordering::Relaxed),
+                ByteSize(self.uploaded_size.load(Ordering::Relaxed)),
             );
             Ok(())
         };
@@ -183,7 +204,7 @@ impl Publication<'_> {
         }
     }
 
-    async fn commit_plan(&mut self, planner: Planner<'_>, plan: &Plan) -> Result<u64> {
+    async fn commit_plan(&mut self, planner: Planner<'_>, plan: &mut Plan) -> Result<u64> {
         let session = self.session;
         let id = PublicationId {
             base_generation: planner.generation,
@@ -210,16 +231,7 @@ impl Publication<'_> {
             }
         };
         let steps = async {
-            let batches = split_changes(&plan.changes);
-            for (batch_index, &batch) in batches.iter().enumerate() {
-                session
-                    .call(Stage {
-                        id,
-                        batch_index,
-                        changes: batch.into(),
-                    })
-                    .await?;
-            }
+            let mut batch_count = self.stage_changes(id, 0, &plan.changes).await?;
             if !plan.sources.is_empty() {
                 let upload_start = Instant::now();
                 self.upload_missing(&plan.sources).await?;
@@ -240,7 +252,13 @@ impl Publication<'_> {
                     report.requested_segment_count
                 );
             }
-            self.commit(id, batches.len()).await
+            if !plan.expiring.is_empty() {
+                let origin_time = session.call(GetCapabilities {}).await?.time;
+                let changes = plan.create_expiry_changes(origin_time.max(get_unix_time()));
+                batch_count = self.stage_changes(id, batch_count, &changes).await?;
+                plan.changes.extend(changes);
+            }
+            self.commit(id, batch_count, &plan.sources).await
         };
         tokio::select! {
             result = steps => result,
@@ -248,7 +266,29 @@ impl Publication<'_> {
         }
     }
 
-    async fn upload_missing(&mut self, sources: &[(BlobRef, SourceFile)]) -> Result<()> {
+    /// Stages `changes` after the first `batch_count` batches, and returns the new count.
+    async fn stage_changes(
+        &self,
+        id: PublicationId,
+        batch_count: usize,
+        changes: &[Change],
+    ) -> Result<usize> {
+        let batches = split_changes(changes);
+        for (&batch, batch_index) in batches.iter().zip(batch_count..) {
+            let changes = batch.into();
+            self.session
+                .call(Stage {
+                    id,
+                    batch_index,
+                    changes,
+                })
+                .await?;
+        }
+        Ok(batch_count + batches.len())
+    }
+
+    /// Returns the number of blobs that it has uploaded.
+    async fn upload_missing(&self, sources: &[(BlobRef, SourceFile)]) -> Result<usize> {
         let session = self.session;
         let blobs = Vec::from_iter(sources.iter().map(|(blob, _)| *blob));
         let missing: HashSet<_> = session
@@ -270,28 +310,44 @@ impl Publication<'_> {
                 })
             })
             .await?;
-        self.uploaded_count += missing.len();
-        self.uploaded_size += size;
-        Ok(())
+        self.uploaded_count
+            .fetch_add(missing.len(), Ordering::Relaxed);
+        self.uploaded_size.fetch_add(size, Ordering::Relaxed);
+        Ok(missing.len())
     }
 
-    async fn commit(&self, id: PublicationId, batch_count: usize) -> Result<u64> {
-        let description = self.request.description.clone();
-        let cause = match self
-            .session
-            .call(Commit {
-                id,
-                batch_count,
-                description,
-            })
-            .await
-        {
-            Err(
-                error @ (PublishError::Rpc(_)
-                | PublishError::Unavailable { .. }
-                | PublishError::Rejected(Rejection::GenerationNotRetained(_))),
-            ) => Box::new(error),
-            verdict => return verdict,
+    async fn commit(
+        &self,
+        id: PublicationId,
+        batch_count: usize,
+        sources: &[(BlobRef, SourceFile)],
+    ) -> Result<u64> {
+        let (session, description) = (self.session, self.request.description.clone());
+        let request = &Commit {
+            id,
+            batch_count,
+            description,
+        };
+        let was_refused = &AtomicBool::new(false);
+        let commit = session.run_transfer_with_failover(|origin, activity| async move {
+            // The only origin that had a blob of an interrupted publish may have failed.
+            if was_refused.load(Ordering::Relaxed) && self.upload_missing(sources).await? > 0 {
+                activity.record_progress();
+            }
+            let reply = session
+                .client
+                .invoke(Call::<Commit>::default(), origin, request)
+                .await;
+            was_refused.store(
+                matches!(reply, Err(rpc::Error::Status { .. })),
+                Ordering::Relaxed,
+            );
+            Ok(reply?)
+        });
+        let cause = match commit.await {
+            Err(error) => Box::new(error),
+            Ok(Err(rejection @ Rejection::GenerationNotRetained(_))) => Box::new(rejection.into()),
+            Ok(verdict) => return Ok(verdict?),
         };
         // The commit may be in the log. Whichever of it and the abort is first decides.
         match self.session.call(Abort { id }).await {

@@ -1,9 +1,15 @@
 //! Computes the changes that restore an earlier generation.
 
+use std::collections::BTreeSet;
+
 use splitkey_admin_api::publishing::{GetAttributes, GetProvenances, Scope};
 use splitkey_catalog::state::{CatalogPath, Change, Content};
 
-use super::{Deletion, PatternSet, Plan, Planner, PublishError, Result, skipped::is_secret};
+use super::{
+    Deletion, PatternSet, Plan, Planner, PublishError, Result,
+    planner::refuse_unchanged_symlink,
+    skipped::{is_secret, report_paths},
+};
 
 impl Planner<'_> {
     /// Without `prefix`, it restores the whole site, unless that would revert another archive.
@@ -23,9 +29,7 @@ impl Planner<'_> {
             let message = format!("generation {target_generation} is not retained");
             return Err(PublishError::InvalidRequest(message));
         }
-        if prefix.is_none() {
-            self.check_single_archive(target_generation).await?;
-        }
+        let is_prefix_implied = prefix.is_none();
         let prefix = prefix.cloned().unwrap_or_default();
         let prefixes = std::slice::from_ref(&prefix);
         let (old_root, new_root) = tokio::try_join!(
@@ -37,6 +41,9 @@ impl Planner<'_> {
                 "{prefix} is not in generation {target_generation}; `splitkey remove` withdraws it"
             );
             return Err(PublishError::InvalidRequest(message));
+        }
+        for (old, new) in old_root.iter().flatten().zip(&new_root) {
+            refuse_unchanged_symlink(&prefix, old, new.as_ref())?;
         }
         let is_directory =
             (old_root.iter().flatten()).any(|entry| entry.content == Content::Directory);
@@ -60,33 +67,24 @@ impl Planner<'_> {
         };
         let attributes = session.call_in_batches(&paths, request).await?;
         let (mut plan, mut replaced, mut omitted) = (Plan::default(), Vec::new(), Vec::new());
-        let mut skipped_secret = None::<CatalogPath>;
+        let mut skipped_secrets = BTreeSet::new();
+        let now = self.get_latest_time();
         for (((path, target), current), attributes) in
             differences.into_iter().zip(current_entries).zip(attributes)
         {
-            let Some(target) = target else {
+            let Some(mut target) = target else {
                 omitted.extend(current.map(|current| (path, current)));
                 continue;
             };
-            // Descendants follow their parent.
-            if skipped_secret
-                .as_ref()
-                .is_some_and(|secret| secret.contains(&path))
-            {
+            // The leader would remove the path again at once.
+            target
+                .expires_at
+                .take_if(|time| u64::from(time.get()) <= now + 1);
+            if current.as_ref() == Some(&target) {
                 continue;
             }
-            let relative_path = prefix.strip_from(path.as_bytes()).unwrap_or_default();
-            if current.is_none()
-                && is_secret(
-                    relative_path,
-                    target.content == Content::Directory,
-                    included_secrets,
-                )
-            {
-                print_diagnostic!(
-                    "warning: skipped {path}: only --include-secret restores a well-known secret"
-                );
-                skipped_secret = Some(path);
+            if let Some(secret) = find_secret(&path, &target.content, &prefix, included_secrets) {
+                skipped_secrets.insert(secret);
                 continue;
             }
             if let Some(current) = current
@@ -97,41 +95,73 @@ impl Planner<'_> {
             }
             plan.changes.push(Change::PutFile(path, target, attributes));
         }
-        plan.add_deletions(
-            self.add_descendants(replaced).await?,
-            self.add_descendants(omitted).await?,
-            deletion,
-        );
+        report_paths(skipped_secrets.iter(), |path| {
+            format!("skipped {path}: only --include-secret restores a well-known secret")
+        });
+        let (mut removed, omitted): (Vec<_>, _) =
+            (self.add_descendants(omitted).await?.into_iter()).partition(|(path, entry)| {
+                find_secret(path, &entry.content, &prefix, included_secrets).is_some()
+            });
+        removed.extend(self.add_descendants(replaced).await?);
+        plan.add_deletions(removed, omitted, deletion);
+        if is_prefix_implied {
+            self.check_single_archive(target_generation, &plan).await?;
+        }
         Ok(plan)
     }
 
-    /// Fails if `target_generation` or a later one has published an archive, and a later one has
-    /// changed something outside that archive.
-    async fn check_single_archive(self, target_generation: u64) -> Result<()> {
-        let provenances = self
-            .session
-            .call(GetProvenances {
-                first_generation: target_generation,
-            })
-            .await?;
-        let archives = provenances
-            .values()
-            .filter(|provenance| provenance.is_archive);
-        for archive in archives.filter_map(|provenance| provenance.prefix.as_ref()) {
-            for (generation, later) in provenances.range(target_generation + 1..) {
-                if let Some(other) = later
-                    .prefix
-                    .as_ref()
-                    .filter(|other| !other.overlaps(archive))
-                {
-                    return Err(PublishError::InvalidRequest(format!(
-                        "the site has several archives: besides {archive}, this would revert \
-                         generation {generation} at {other}; name one with --prefix, or the whole \
-                         site with --prefix /"
-                    )));
-                }
-            }
-        }
-        Ok(())
+    /// Fails if `plan` changes paths of several archives, paths inside and outside of one, or paths
+    /// outside the archive that `target_generation` has published.
+    async fn check_single_archive(self, target_generation: u64, plan: &Plan) -> Result<()> {
+        let archives = self.list_archives().await?;
+        let request = GetProvenances {
+            first_generation: target_generation,
+        };
+        let published = (self.session.call(request).await?.remove(&target_generation))
+            .and_then(|provenance| provenance.prefix.filter(|_| provenance.is_archive));
+        let paths = (plan.changes.iter().filter_map(Change::get_path))
+            .chain(plan.expiring.iter().map(|(path, _)| path));
+        let outside_published = published.as_ref().and_then(|archive| {
+            Some((archive, paths.clone().find(|path| !path.overlaps(archive))?))
+        });
+        let conflict = outside_published.or_else(|| {
+            let archive = paths
+                .clone()
+                .filter_map(|path| archives.find_containing(path))
+                .max()?;
+            // The first publish of an archive creates its parents.
+            let is_outside = |path: &&CatalogPath| {
+                !path.contains(archive) && archives.find_containing(path) != Some(archive)
+            };
+            Some((archive, paths.clone().find(is_outside)?))
+        });
+        conflict.map_or(Ok(()), |(archive, path)| {
+            Err(PublishError::InvalidRequest(format!(
+                "the site has several archives: besides {archive}, this would revert {path}; name \
+                 one with --prefix, or the whole site with --prefix /"
+            )))
+        })
     }
+}
+
+/// Returns the outermost well-known secret that is `path` or a parent of it. A pattern sees the
+/// paths below `prefix` relative to it, and `prefix` and its parents relative to the site's root.
+fn find_secret(
+    path: &CatalogPath,
+    content: &Content,
+    prefix: &CatalogPath,
+    included_secrets: &PatternSet,
+) -> Option<CatalogPath> {
+    let candidates = std::iter::once(path.clone()).chain(path.iter_ancestors());
+    let secrets = candidates.filter(|candidate| {
+        let relative_path =
+            (prefix.strip_from(candidate.as_bytes())).filter(|rest| !rest.is_empty());
+        let is_directory = candidate != path || *content == Content::Directory;
+        is_secret(
+            relative_path.unwrap_or(candidate.as_bytes()),
+            is_directory,
+            included_secrets,
+        )
+    });
+    secrets.last()
 }

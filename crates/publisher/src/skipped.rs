@@ -1,6 +1,6 @@
 //! The entries of the source that are not published.
 
-use std::path::Path;
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
 
 use splitkey_catalog::state::CatalogPath;
 
@@ -66,7 +66,9 @@ pub(super) enum SkipReason {
     },
     Excluded,
     /// A special file, or a symlink to no published directory.
-    Unsupported,
+    Unsupported {
+        is_symlink: bool,
+    },
 }
 
 impl SkipReason {
@@ -83,7 +85,7 @@ impl SkipReason {
 
     /// Tells whether any publish withdraws such a path at once if the site has it.
     pub fn is_confidential(self) -> bool {
-        !matches!(self, Self::Excluded | Self::Unsupported)
+        !matches!(self, Self::Excluded | Self::Unsupported { .. })
     }
 }
 
@@ -98,7 +100,21 @@ pub(super) fn report_paths<'a>(
     paths.count()
 }
 
-pub(super) fn report_confidential_paths(directories: &[SourceDirectory]) {
+pub(super) fn report_skipped_paths(directories: &[SourceDirectory]) {
+    for directory in directories {
+        for (path, reason) in &directory.skipped_children {
+            let cause = match reason {
+                SkipReason::Unsupported { is_symlink: true } => {
+                    "the symlink leaves the published directory; see --symlink-to"
+                }
+                SkipReason::Unsupported { .. } => "not a regular file, directory or symlink",
+                _ => continue,
+            };
+            let (_, name) = path.split_last().unwrap_or_default();
+            let disk_path = directory.disk_path.join(OsStr::from_bytes(name));
+            print_diagnostic!("warning: skipped {disk_path:?}: {cause}");
+        }
+    }
     let kinds = [
         (
             &[SkipReason::Private, SkipReason::PrivateAndEmpty][..],

@@ -1,38 +1,44 @@
 //! Reads the directory that is being published.
 
 use std::{
-    ffi::OsStr,
-    fs::{self, DirEntry, File, Metadata},
+    ffi::{OsStr, OsString},
+    fs::File,
     io::Write,
-    os::unix::{
-        ffi::{OsStrExt, OsStringExt},
-        fs::{FileExt, MetadataExt},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::{
+            ffi::{OsStrExt, OsStringExt},
+            fs::FileExt,
+        },
     },
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{
+    AtFlags, CWD, Dir, DirEntry, FileType, Mode, OFlags, Stat, StatxAttributes, StatxFlags, fstat,
+    openat, readlinkat, statat, statx,
+};
 use splitkey_admin_api::pack::CHUNK_SIZE;
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_store::{BlobHash, BlobRef};
 
 use super::{
     PatternSet, SymlinkMapper,
-    skipped::{SkipReason, is_secret, report_confidential_paths},
+    skipped::{SkipReason, is_secret, report_skipped_paths},
 };
 
 /// Where `rsync --delay-updates` keeps files until its transfer ends.
 const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
 
 /// Tells whether a web server that runs as another user could read the file or list the directory.
-fn is_public(metadata: &Metadata) -> bool {
-    let required = match metadata.is_dir() {
+fn is_public(status: &Stat) -> bool {
+    let required = match FileType::from_raw_mode(status.st_mode).is_dir() {
         true => Mode::ROTH | Mode::XOTH,
         false => Mode::ROTH,
     };
-    Mode::from_raw_mode(metadata.mode()).contains(required)
+    Mode::from_raw_mode(status.st_mode).contains(required)
 }
 
 /// Changes whenever a file is written or replaced. Programs can restore the size and the
@@ -47,14 +53,14 @@ pub(super) struct FileVersion {
     pub status_changed: [i64; 2],
 }
 
-impl From<&Metadata> for FileVersion {
-    fn from(metadata: &Metadata) -> Self {
+impl From<&Stat> for FileVersion {
+    fn from(status: &Stat) -> Self {
         Self {
-            device: metadata.dev(),
-            inode: metadata.ino(),
-            size: metadata.size(),
-            modified: [metadata.mtime(), metadata.mtime_nsec()],
-            status_changed: [metadata.ctime(), metadata.ctime_nsec()],
+            device: status.st_dev,
+            inode: status.st_ino,
+            size: status.st_size as u64,
+            modified: [status.st_mtime, status.st_mtime_nsec as _],
+            status_changed: [status.st_ctime, status.st_ctime_nsec as _],
         }
     }
 }
@@ -75,7 +81,7 @@ impl SourceFile {
             rustix::fs::open(&self.path, flags, Mode::empty()).with_context(describe_failure)?,
         );
         let result = read(&file);
-        let version = FileVersion::from(&file.metadata().with_context(describe_failure)?);
+        let version = FileVersion::from(&fstat(&file).with_context(describe_failure)?);
         ensure!(
             version == self.version,
             "{:?} changed while it was read; publish again once it is complete",
@@ -115,6 +121,7 @@ pub(super) struct SourceEntry {
 pub struct SourceDirectory {
     pub(super) catalog_path: CatalogPath,
     pub(super) disk_path: PathBuf,
+    pub(super) is_mount_point: bool,
     /// In name order.
     pub(super) children: Vec<SourceEntry>,
     /// Left out of `children`.
@@ -136,6 +143,11 @@ impl SourceDirectory {
     }
 }
 
+fn open_directory(parent: impl AsFd, path: &Path) -> rustix::io::Result<OwnedFd> {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::DIRECTORY;
+    openat(parent, path, flags, Mode::empty())
+}
+
 /// What the scan makes of one directory entry.
 enum ScannedEntry {
     Published(SourceEntry),
@@ -155,10 +167,16 @@ pub struct Scanner<'a> {
 }
 
 impl Scanner<'_> {
-    /// Lists the directories below the root, parents first, without following symlinks.
+    /// Lists the directories below the root, parents first, without following symlinks. It reads
+    /// each twice and fails on a difference, so the result is the tree between the two passes.
     pub fn scan_source(&self) -> Result<Vec<SourceDirectory>> {
-        let directories = self.scan_directory(self.root.into(), self.prefix.clone())?;
-        report_confidential_paths(&directories);
+        let root = open_directory(CWD, self.root)
+            .with_context(|| format!("cannot read directory {:?}", self.root))?;
+        let directories = self.scan_directory(root, self.root.into(), self.prefix.clone())?;
+        directories
+            .par_iter()
+            .try_for_each(|directory| self.check_unchanged(directory))?;
+        report_skipped_paths(&directories);
         Ok(directories)
     }
 
@@ -176,20 +194,94 @@ impl Scanner<'_> {
         is_excluded.then_some(SkipReason::Excluded)
     }
 
+    /// Opens subdirectories relative to `descriptor`, so that no rename can lead it out of the tree.
     fn scan_directory(
         &self,
+        descriptor: OwnedFd,
         disk_path: PathBuf,
         catalog_path: CatalogPath,
     ) -> Result<Vec<SourceDirectory>> {
-        let entries: Vec<DirEntry> = fs::read_dir(&disk_path)
+        self.check_public(&descriptor, &disk_path)?;
+        let directory = self.read_directory(&descriptor, disk_path, catalog_path)?;
+        let subdirectories = Vec::from_iter(
+            (directory.children.iter()).filter(|child| child.content == Content::Directory),
+        );
+        let descendants: Vec<_> = subdirectories
+            .into_par_iter()
+            .map(|child| {
+                let name = Path::new(OsStr::from_bytes(&child.name));
+                let disk_path = directory.disk_path.join(name);
+                let descriptor = open_directory(&descriptor, name)
+                    .with_context(|| format!("cannot read directory {disk_path:?}"))?;
+                self.scan_directory(
+                    descriptor,
+                    disk_path,
+                    directory.catalog_path.join(&child.name)?,
+                )
+            })
+            .collect::<Result<_>>()?;
+        self.check_public(&descriptor, &directory.disk_path)?;
+        Ok(std::iter::once(directory)
+            .chain(descendants.into_iter().flatten())
+            .collect())
+    }
+
+    fn check_public(&self, descriptor: &OwnedFd, disk_path: &Path) -> Result<()> {
+        let status =
+            fstat(descriptor).with_context(|| format!("cannot read directory {disk_path:?}"))?;
+        ensure!(
+            self.includes_private || disk_path == self.root || is_public(&status),
+            "{disk_path:?} became private during the scan; publish again"
+        );
+        Ok(())
+    }
+
+    /// Fails if a published child of `directory` was added, removed or changed since the scan.
+    fn check_unchanged(&self, directory: &SourceDirectory) -> Result<()> {
+        let SourceDirectory {
+            disk_path,
+            catalog_path,
+            ..
+        } = directory;
+        let descriptor = open_directory(CWD, disk_path)
+            .with_context(|| format!("cannot read directory {disk_path:?}"))?;
+        let current = self.read_directory(&descriptor, disk_path.clone(), catalog_path.clone())?;
+        let equal_count = (directory.children.iter().zip(&current.children))
+            .take_while(|(old, new)| {
+                (&old.name, &old.content) == (&new.name, &new.content)
+                    && (old.content.as_blob().is_none() || old.version == new.version)
+            })
+            .count();
+        let differing = [directory, &current].map(|listing| listing.children.get(equal_count));
+        if let Some(child) = differing
+            .into_iter()
+            .flatten()
+            .min_by_key(|child| &child.name)
+        {
+            let path = directory.get_file(child).path;
+            bail!(
+                "{path:?} changed while it was read; publish again once the directory is complete"
+            );
+        }
+        Ok(())
+    }
+
+    fn read_directory(
+        &self,
+        descriptor: &OwnedFd,
+        disk_path: PathBuf,
+        catalog_path: CatalogPath,
+    ) -> Result<SourceDirectory> {
+        let entries: Vec<DirEntry> = Dir::new(descriptor.try_clone()?)
             .and_then(Iterator::collect)
             .with_context(|| format!("cannot read directory {disk_path:?}"))?;
         let scanned: Vec<ScannedEntry> = entries
             .into_par_iter()
             .with_min_len(1024)
             .filter_map(|entry| {
-                self.scan_entry(&entry, &catalog_path)
-                    .with_context(|| format!("cannot read {:?}", entry.path()))
+                let path = disk_path.join(OsStr::from_bytes(entry.file_name().to_bytes()));
+                self.scan_entry(descriptor, &entry, &path, &catalog_path)
+                    .with_context(|| format!("cannot read {path:?}"))
                     .transpose()
             })
             .collect::<Result<_>>()?;
@@ -202,72 +294,74 @@ impl Scanner<'_> {
         }
         skipped_children.sort_unstable();
         children.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-        let subdirectories = Vec::from_iter(
-            children
-                .iter()
-                .filter(|child| child.content == Content::Directory),
-        );
-        let descendants: Vec<_> = subdirectories
-            .into_par_iter()
-            .map(|child| {
-                self.scan_directory(
-                    disk_path.join(OsStr::from_bytes(&child.name)),
-                    catalog_path.join(&child.name)?,
-                )
-            })
-            .collect::<Result<_>>()?;
-        let directory = SourceDirectory {
+        // Linux reports this attribute from version 5.8.
+        let is_mount_point = statx(descriptor, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
+            .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+        Ok(SourceDirectory {
+            is_mount_point,
             catalog_path,
             disk_path,
             children,
             skipped_children,
-        };
-        Ok(std::iter::once(directory)
-            .chain(descendants.into_iter().flatten())
-            .collect())
+        })
     }
 
-    fn scan_entry(&self, entry: &DirEntry, parent: &CatalogPath) -> Result<Option<ScannedEntry>> {
-        let name = entry.file_name().into_vec().into_boxed_slice();
-        let path = parent.join(&name)?;
-        if *name == *RSYNC_STAGING_DIRECTORY {
+    /// `entry` is in the directory `descriptor`, which the site has at `parent`.
+    fn scan_entry(
+        &self,
+        descriptor: &OwnedFd,
+        entry: &DirEntry,
+        disk_path: &Path,
+        parent: &CatalogPath,
+    ) -> Result<Option<ScannedEntry>> {
+        let name = entry.file_name().to_bytes();
+        if matches!(name, b"." | b".." | RSYNC_STAGING_DIRECTORY) {
             return Ok(None);
         }
-        if let Some(reason) = self.classify_name(&path, entry.file_type()?.is_dir()) {
-            return Ok(Some(ScannedEntry::Skipped(path, reason)));
+        let path = parent.join(name)?;
+        let skip_entry = |reason| Ok(Some(ScannedEntry::Skipped(path.clone(), reason)));
+        let read_status = || statat(descriptor, name, AtFlags::SYMLINK_NOFOLLOW);
+        // An excluded entry may vanish or be unreadable, so its status is read only if necessary.
+        let file_type = match entry.file_type() {
+            FileType::Unknown => FileType::from_raw_mode(read_status()?.st_mode),
+            listed_type => listed_type,
+        };
+        if let Some(reason) = self.classify_name(&path, file_type.is_dir()) {
+            return skip_entry(reason);
         }
-        let metadata = entry.metadata()?;
-        if !self.includes_private && !metadata.is_symlink() && !is_public(&metadata) {
-            let reason = SkipReason::classify_private(&entry.path(), metadata.is_dir());
-            return Ok(Some(ScannedEntry::Skipped(path, reason)));
+        let (is_directory, status) = (file_type.is_dir(), read_status()?);
+        let file_type = FileType::from_raw_mode(status.st_mode);
+        ensure!(
+            file_type.is_dir() == is_directory,
+            "its type changed during the scan"
+        );
+        if !self.includes_private && !file_type.is_symlink() && !is_public(&status) {
+            return skip_entry(SkipReason::classify_private(disk_path, is_directory));
         }
-        let content = if metadata.is_file() {
-            Content::File(BlobRef {
+        let version = FileVersion::from(&status);
+        let content = match file_type {
+            FileType::RegularFile => Content::File(BlobRef {
                 hash: BlobHash([0; 32]),
-                size: metadata.size(),
-            })
-        } else if metadata.is_dir() {
-            Content::Directory
-        } else if !metadata.is_symlink() {
-            print_diagnostic!(
-                "warning: skipped {:?}: not a regular file, directory or symlink",
-                entry.path()
-            );
-            return Ok(Some(ScannedEntry::Skipped(path, SkipReason::Unsupported)));
-        } else if let Some(target) = self.symlink_mapper.read_target(&entry.path(), parent)? {
-            Content::Symlink(target.into_os_string().into_vec().into())
-        } else {
-            print_diagnostic!(
-                "warning: skipped {:?}: the symlink leaves the published directory; see --symlink-to",
-                entry.path()
-            );
-            return Ok(Some(ScannedEntry::Skipped(path, SkipReason::Unsupported)));
+                size: version.size,
+            }),
+            FileType::Directory => Content::Directory,
+            FileType::Symlink => {
+                let target = OsString::from_vec(readlinkat(descriptor, name, [])?.into_bytes());
+                match self
+                    .symlink_mapper
+                    .translate_target(disk_path, target.into(), parent)
+                {
+                    Some(target) => Content::Symlink(target.into_os_string().into_vec().into()),
+                    None => return skip_entry(SkipReason::Unsupported { is_symlink: true }),
+                }
+            }
+            _ => return skip_entry(SkipReason::Unsupported { is_symlink: false }),
         };
         Ok(Some(ScannedEntry::Published(SourceEntry {
-            name,
+            name: name.into(),
             content,
             sha256: None,
-            version: (&metadata).into(),
+            version,
         })))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     ffi::OsStr,
-    fs, io,
+    fs,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
     str::FromStr,
@@ -14,7 +14,7 @@ use splitkey_catalog::state::CatalogPath;
 /// A directory of this machine and the prefix at which the site has it.
 #[derive(Clone)]
 pub struct PublishedDirectory {
-    /// Canonical.
+    /// Canonical in a [`SymlinkMapper`].
     directory: PathBuf,
     prefix: CatalogPath,
 }
@@ -24,14 +24,24 @@ impl FromStr for PublishedDirectory {
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let (directory, prefix) = text.rsplit_once('=').context("expected DIRECTORY=PREFIX")?;
+        fs::metadata(directory)?;
         Ok(Self {
-            directory: fs::canonicalize(directory)?,
+            directory: directory.into(),
             prefix: CatalogPath::parse(prefix)?,
         })
     }
 }
 
 impl PublishedDirectory {
+    fn resolve_symlinks(&self) -> anyhow::Result<Self> {
+        let directory = (self.directory.canonicalize())
+            .with_context(|| format!("cannot read directory {:?}", self.directory))?;
+        Ok(Self {
+            directory,
+            prefix: self.prefix.clone(),
+        })
+    }
+
     /// Returns the parents of both, if both have the same name.
     fn get_parent(&self) -> Option<Self> {
         let (prefix, name) = self.prefix.split_last()?;
@@ -50,28 +60,36 @@ pub struct SymlinkMapper {
 impl SymlinkMapper {
     /// `root` is canonical and is being published at `prefix`. Besides it and `others`, its parents
     /// count as published for as long as they have the names of the parents of `prefix`.
-    pub fn new(root: &Path, prefix: &CatalogPath, others: &[PublishedDirectory]) -> Self {
+    pub fn new(
+        root: &Path,
+        prefix: &CatalogPath,
+        others: &[PublishedDirectory],
+    ) -> anyhow::Result<Self> {
         let own = PublishedDirectory {
             directory: root.into(),
             prefix: prefix.clone(),
         };
         let ancestors = std::iter::successors(Some(own), PublishedDirectory::get_parent);
-        let mut directories = Vec::from_iter(ancestors.chain(others.iter().cloned()));
+        let others = others.iter().map(PublishedDirectory::resolve_symlinks);
+        let mut directories = ancestors
+            .map(Ok)
+            .chain(others)
+            .collect::<anyhow::Result<Vec<_>>>()?;
         directories.sort_by_key(|other| std::cmp::Reverse(other.directory.components().count()));
-        Self {
+        Ok(Self {
             root: root.into(),
             directories,
-        }
+        })
     }
 
-    /// Returns the target of the symlink at `path`, relative to its directory `parent` on the site,
+    /// Returns `target` of the symlink at `path`, relative to its directory `parent` on the site,
     /// or `None` if it is in no published directory.
-    pub(super) fn read_target(
+    pub(super) fn translate_target(
         &self,
         path: &Path,
+        target: PathBuf,
         parent: &CatalogPath,
-    ) -> io::Result<Option<PathBuf>> {
-        let target = fs::read_link(path)?;
+    ) -> Option<PathBuf> {
         let resolved = path.canonicalize().ok();
         let depth = path
             .strip_prefix(&self.root)
@@ -87,7 +105,7 @@ impl SymlinkMapper {
             .as_ref()
             .is_some_and(|resolved| self.find_directory(resolved).is_none())
         {
-            return Ok(None);
+            return None;
         }
         // Within the root, a target can leave it only through `..` behind another symlink.
         let mut names =
@@ -95,10 +113,10 @@ impl SymlinkMapper {
         let leaves_indirectly = names.any(|name| name == Component::ParentDir)
             && resolved.is_some_and(|resolved| !resolved.starts_with(&self.root));
         if final_depth.is_some() {
-            return Ok((!leaves_indirectly).then_some(target));
+            return (!leaves_indirectly).then_some(target);
         }
         let absolute_target = path.parent().unwrap_or(path).join(target);
-        Ok(self.map_target(&absolute_target, parent))
+        self.map_target(&absolute_target, parent)
     }
 
     fn find_directory(&self, canonical_path: &Path) -> Option<&PublishedDirectory> {
@@ -118,14 +136,18 @@ impl SymlinkMapper {
             Some((start, rest))
         });
         let splits = Vec::from_iter(splits);
-        // An absolute target may reach the root through symlinks, as the command's argument may.
-        let is_published_root = |start: &Path| {
-            self.directories
-                .iter()
-                .any(|other| other.directory == start)
+        let shortest = splits.last()?;
+        // A root of /pub at the prefix /pub implies that the whole file system is published, but an
+        // alias of the root, such as /var/www/pub, is not on the site.
+        let is_alias = |(start, _): &&(PathBuf, &Path)| {
+            shortest.0.parent().is_none()
+                && start.parent().is_some()
+                && self
+                    .directories
+                    .iter()
+                    .any(|other| other.directory == *start)
         };
-        let (start, rest) =
-            (splits.iter().find(|(start, _)| is_published_root(start))).or(splits.last())?;
+        let (start, rest) = splits.iter().rfind(is_alias).unwrap_or(shortest);
         let path = start.join(rest);
         let published = self.find_directory(&path)?;
         let below = path.strip_prefix(&published.directory).ok()?;

@@ -1,15 +1,20 @@
 //! Bounds on the current time that a minority of wrong clocks cannot move.
 
+mod steady;
+
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use splitkey_admin_api::publishing::get_unix_time;
 use splitkey_catalog::ClusterView;
-use tokio::time::timeout;
+pub(crate) use steady::read_steady_time;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Replicator, peer_api::GetTime};
 
+/// Applies once a majority has answered.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds that are this close need no further replies.
 const AGREEMENT_SECONDS: u64 = 2;
 
@@ -40,8 +45,16 @@ fn compute_bounds(view: &ClusterView, readings: &[(&str, u64)]) -> Option<TimeBo
     })
 }
 
+pub(super) struct ClusterTime {
+    /// For dates, which clients compare with their own clocks.
+    pub wall: TimeBounds,
+    /// For retention and expiry. They also hold if a recent step of this origin's clock was wrong.
+    pub steady: TimeBounds,
+}
+
 /// Reads the voters' clocks. Returns `None` unless a majority answers.
-pub(super) async fn read_time_bounds(replicator: &Replicator) -> Option<TimeBounds> {
+pub(super) async fn read_time_bounds(replicator: &Replicator) -> Option<ClusterTime> {
+    let started_at = Instant::now();
     let view = replicator.get_cluster_view();
     let voters = view.members.iter().filter(|member| member.is_voter);
     let mut replies = FuturesUnordered::from_iter(voters.map(|voter| async {
@@ -50,28 +63,39 @@ pub(super) async fn read_time_bounds(replicator: &Replicator) -> Option<TimeBoun
             get_unix_time()
         } else {
             let client = &replicator.0.control_client;
-            let request = client.invoke(GetTime, endpoint, &());
-            timeout(REPLY_TIMEOUT, request).await.ok()?.ok()?
+            client.invoke(GetTime, endpoint, &()).await.ok()?
         };
         Some((endpoint.name.as_str(), time))
     }));
     let (mut readings, mut bounds) = (Vec::new(), None);
-    while let Some(reading) = replies.next().await {
+    let mut timeout = MAJORITY_TIMEOUT;
+    while let Ok(Some(reading)) = timeout_at(started_at + timeout, replies.next()).await {
         readings.extend(reading);
         bounds = compute_bounds(&view, &readings);
         if bounds.is_some_and(|bounds| bounds.latest.abs_diff(bounds.earliest) <= AGREEMENT_SECONDS)
         {
             break;
         }
+        if bounds.is_some() {
+            timeout = REPLY_TIMEOUT;
+        }
     }
-    bounds
+    let wall = bounds?;
+    readings.retain(|(name, _)| *name != replicator.0.name);
+    readings.push((&replicator.0.name, read_steady_time()));
+    let unstepped = compute_bounds(&view, &readings)?;
+    let steady = TimeBounds {
+        earliest: wall.earliest.min(unstepped.earliest),
+        latest: wall.latest.max(unstepped.latest),
+    };
+    Some(ClusterTime { wall, steady })
 }
 
 impl Replicator {
     /// Returns a Unix time that the clocks of a majority of the voters have reached, or this origin's
     /// own if no majority answers.
     pub async fn read_majority_time(&self) -> u64 {
-        (read_time_bounds(self).await).map_or_else(get_unix_time, |bounds| bounds.earliest)
+        (read_time_bounds(self).await).map_or_else(get_unix_time, |time| time.wall.earliest)
     }
 }
 

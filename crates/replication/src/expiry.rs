@@ -14,7 +14,7 @@ use splitkey_catalog::{
 use super::{
     PublishingConfig, Replicator,
     admin::{self, RequestError},
-    clock::read_time_bounds,
+    clock::{read_steady_time, read_time_bounds},
     retention::{Archives, create_expiry_command},
 };
 
@@ -50,6 +50,8 @@ struct Removal {
 pub(super) async fn expire_periodically(replicator: Replicator) {
     let mut expirer = Expirer::default();
     loop {
+        // A follower must see the steps of its clock too.
+        read_steady_time();
         tokio::time::sleep(CHECK_INTERVAL).await;
         if let Err(error) = expirer.expire_due_items(&replicator).await {
             tracing::info!("expiry is postponed: {error:#}");
@@ -111,7 +113,7 @@ impl Expirer {
             }
         }
         // Without the clocks of a majority, only `max_generations` takes effect.
-        let now = (read_time_bounds(replicator).await).map_or(0, |bounds| bounds.earliest);
+        let now = (read_time_bounds(replicator).await).map_or(0, |time| time.steady.earliest);
         if let Some(command) = create_expiry_command(&state, config, now) {
             catalog.propose(command).await??;
         }

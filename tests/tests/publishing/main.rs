@@ -7,6 +7,7 @@ mod collection;
 mod commands;
 mod durability;
 mod packs;
+mod plans;
 mod quotas;
 mod requests;
 mod segments;

@@ -377,13 +377,20 @@ fn omitted_path_stays_for_its_period() {
     };
     assert_violations(create_history(410), &[]);
     assert_violations(create_history(390), &[Freshness]);
-    for (time, expected) in [(300..350, &[][..]), (400..450, &[Freshness])] {
+    for (faults, expected) in [
+        (vec![(300..350, "origin-1")], &[Freshness][..]),
+        (vec![(300..350, "origin-1"), (320..380, "origin-2")], &[]),
+        (
+            vec![(300..350, "origin-1"), (400..450, "origin-2")],
+            &[Freshness],
+        ),
+    ] {
         let mut history = create_history(390);
-        history.push(Event::Fault {
+        history.extend(faults.into_iter().map(|(time, node)| Event::Fault {
             time,
             kind: "SkewOriginClock".into(),
-            nodes: Vec::new(),
-        });
+            nodes: vec![node.into()],
+        }));
         assert_violations(history, expected);
     }
 }

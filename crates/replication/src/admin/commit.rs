@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, TryStreamExt};
-use splitkey_admin_api::publishing::{Commit, get_unix_time};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use splitkey_admin_api::publishing::Commit;
 use splitkey_catalog::{
     Catalog, Command,
     state::{
@@ -51,30 +51,31 @@ pub(crate) async fn commit_publication(
 ) -> Reply<Commit> {
     let (id, catalog) = (commit.id, &replicator.0.catalog);
     let started_at = Instant::now();
-    let (state, time_bounds) = tokio::join!(catalog.read_barrier(), read_time_bounds(replicator));
-    let (state, clocks_read_at) = (state?, Instant::now());
+    let (state, time) =
+        tokio::try_join!(catalog.read_barrier(), read_time_bounds(replicator).map(Ok))?;
+    let clocks_read_at = Instant::now();
     if let Some(outcome) = state.get_outcome(id) {
         return Ok(outcome?);
     }
+    let time = time.ok_or_else(|| {
+        RequestError::from_transient("cannot read the clocks of a majority of the voters")
+    })?;
     let view = replicator.get_cluster_view();
     let batches = (state.get_reserved_blobs(id)).ok_or(Rejection::UnknownPublication)?;
     futures::stream::iter(batches.to_vec())
         .map(Ok)
         .try_for_each_concurrent(COMMIT_CONCURRENCY, |blobs| {
-            replicator.store_on_majority(&view, blobs)
+            // The origins delete a blob that was taken down after it was staged.
+            let served = blobs
+                .iter()
+                .filter(|blob| !state.get_takedowns().contains(blob));
+            replicator.store_on_majority(&view, served.copied().collect())
         })
         .await?;
 
     // The previous generation's retention counts from this time, so it must not be too early.
-    let get_commit_time = || {
-        time_bounds.map_or_else(get_unix_time, |bounds| {
-            bounds.latest + started_at.elapsed().as_secs()
-        })
-    };
-    let get_max_date = || {
-        let elapsed = clocks_read_at.elapsed().as_secs();
-        time_bounds.map_or_else(get_unix_time, |bounds| bounds.earliest + elapsed) + MAX_DATE_LEAD
-    };
+    let get_commit_time = || time.steady.latest + started_at.elapsed().as_secs();
+    let get_max_date = || time.wall.earliest + clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD;
     let provenance = state.get_publication_provenance(id);
     let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
     let granted_prefix = (granted_prefixes.iter())

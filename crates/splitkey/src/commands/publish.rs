@@ -9,9 +9,9 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    CommitOptions, Deletion, Hasher, PatternSet, Planner, PublishError, PublishRequest,
-    PublishedDirectory, ReplacementOptions, Scanner, SymlinkMapper, build_path_parser,
-    publish_plan,
+    CommitOptions, Deletion, DeletionLimit, Hasher, MountPoints, PatternSet, Planner, PublishError,
+    PublishRequest, PublishedDirectory, ReplacementOptions, Scanner, SymlinkMapper,
+    build_path_parser, publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -80,10 +80,10 @@ pub async fn publish_directory(admin_config: &Path, directory: &Path) -> Result<
 }
 
 impl Arguments {
-    fn get_deletion(&self, planner: Planner) -> Deletion {
+    fn get_deletion(&self) -> Deletion {
         match self.delete_after {
             None if !self.delete => Deletion::Never,
-            delay => planner.schedule_deletion(delay.unwrap_or_default()),
+            delay => Deletion::from_delay(delay.unwrap_or_default()),
         }
     }
 }
@@ -100,35 +100,39 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let exclusions = PatternSet::parse(&arguments.exclude).context("invalid --exclude")?;
     let included_secrets =
         PatternSet::parse(&arguments.include_secret).context("invalid --include-secret")?;
-    let root = directory
-        .canonicalize()
-        .with_context(|| format!("cannot read directory {directory:?}"))?;
-    let session = arguments.connection.connect().await?;
-    let mut hasher = Hasher::open(&root, arguments.checksum);
-    let scanner = Scanner {
-        root: &root,
-        prefix,
-        exclusions: &exclusions,
-        included_secrets: &included_secrets,
-        symlink_mapper: SymlinkMapper::new(&root, prefix, &arguments.symlink_to),
-        includes_private: arguments.include_private,
+    let resolve_root = || {
+        (directory.canonicalize()).with_context(|| format!("cannot read directory {directory:?}"))
     };
-    let named_paths = [mutable, immutable, &replacement.replace_immutable]
-        .into_iter()
-        .flatten();
+    // A wrong DIRECTORY is reported without waiting for the origins.
+    resolve_root()?;
+    let session = arguments.connection.connect().await?;
+    let named_paths = mutable.iter().chain(immutable);
     let request = PublishRequest {
-        description: format!("publish {root:?} at {prefix}"),
         prefix: Some(CatalogPath::find_common_prefix(named_paths.chain([prefix]))),
         is_archive: true,
         replacement,
         prefetch_timeout: arguments.prefetch.then_some(arguments.prefetch_timeout),
+        ..PublishRequest::default()
     };
+    let deletion = arguments.get_deletion();
+    let mut mount_points = MountPoints::open(&std::path::absolute(directory)?, prefix);
     let build_plan = async |planner: Planner<'_>| {
+        planner.check_mutable_paths(mutable, immutable).await?;
+        // Since the previous attempt, a symlink in any of the arguments may have moved.
+        let root = resolve_root().map_err(PublishError::Local)?;
+        let scanner = Scanner {
+            root: &root,
+            prefix,
+            exclusions: &exclusions,
+            included_secrets: &included_secrets,
+            symlink_mapper: SymlinkMapper::new(&root, prefix, &arguments.symlink_to)
+                .map_err(PublishError::Local)?,
+            includes_private: arguments.include_private,
+        };
         let mut directories = scanner.scan_source().map_err(PublishError::Local)?;
-        hasher
+        Hasher::open(&root, arguments.checksum)
             .hash_files(&mut directories)
             .map_err(PublishError::Local)?;
-        let deletion = arguments.get_deletion(planner);
         if deletion != Deletion::Never && !directories.iter().any(|directory| directory.has_files())
         {
             return Err(PublishError::InvalidRequest(format!(
@@ -136,8 +140,12 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
                  everything below {prefix}; use `splitkey remove` if that is intended"
             )));
         }
+        let limit = DeletionLimit {
+            max_file_count: arguments.max_delete,
+            lost_mount_points: mount_points.record_scan(&directories),
+        };
         let mut plan = planner
-            .plan_publish(&directories, &scanner, deletion, arguments.max_delete)
+            .plan_publish(&directories, &scanner, deletion, &limit)
             .await?;
         let set_immutable = |is_immutable| {
             move |path: &CatalogPath| Change::SetImmutable(path.clone(), is_immutable)
@@ -146,7 +154,12 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             .splice(0..0, mutable.iter().map(set_immutable(false)));
         plan.changes
             .extend(immutable.iter().map(set_immutable(true)));
+        plan.description = Some(format!("publish {root:?} at {prefix}"));
         Ok(plan)
     };
-    Ok(publish_plan(&session, &arguments.commit, request, build_plan).await?)
+    publish_plan(&session, &arguments.commit, request, build_plan).await?;
+    if !arguments.commit.dry_run {
+        mount_points.save_paths(deletion != Deletion::Never);
+    }
+    Ok(())
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::Context;
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{
-    CommitOptions, PatternSet, PublishRequest, ReplacementOptions, build_path_parser, publish_plan,
+    CommitOptions, Deletion, PatternSet, PublishRequest, ReplacementOptions, build_path_parser,
+    publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -60,7 +61,7 @@ pub async fn run(
     };
     let session = connection.connect().await?;
     Ok(publish_plan(&session, &commit, request, async |planner| {
-        let deletion = planner.schedule_deletion(delete_after.unwrap_or_default());
+        let deletion = Deletion::from_delay(delete_after.unwrap_or_default());
         let mut plan = planner
             .plan_rollback(generation, prefix.as_ref(), deletion, &included_secrets)
             .await?;

@@ -1,0 +1,30 @@
+//! Files in the publisher's cache directory, which may be deleted at any time.
+
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+
+/// Returns `None` if this user has no cache directory.
+pub(super) fn find_cache_path(kind: &str, key: &[u8]) -> Option<PathBuf> {
+    let cache_home = std::env::var_os("XDG_CACHE_HOME")
+        .map(PathBuf::from)
+        .filter(|path| path.is_absolute())
+        .or_else(|| Some(std::env::home_dir()?.join(".cache")))?;
+    Some(cache_home.join(format!("splitkey/{kind}-{}", blake3::hash(key))))
+}
+
+/// Replaces `path`, a result of [`find_cache_path`], with the concatenation of `parts`.
+pub(super) fn write_cache_file(path: Option<&Path>, parts: &[&[u8]]) -> Result<()> {
+    let path = path.context("neither XDG_CACHE_HOME nor HOME is set")?;
+    let directory = path.parent().unwrap_or(path);
+    fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}

@@ -1,0 +1,9 @@
+# X5: A directory that changed during the scan leaked files
+
+- **Found by:** the publishing tester (a model).
+- **Symptom:** a directory became private, or a symlink to the outside, and its files were published.
+- **Cause:** the scan tested the directory when it read the parent, and opened it by path later.
+- **Fix:** it opens each directory relative to its parent's descriptor with `O_NOFOLLOW`, and tests that descriptor's mode before
+  and after reading its tree.
+- **Cost:** one descriptor for each level of a scan in progress.
+- **Test:** `publishing/directory_changed_during_scan_leaks_files.py`.
