@@ -8,8 +8,7 @@ Its revocations of the real origins were obeyed too.
 **Cause:** An edge kept the origins of its configuration for its whole run, whatever the cluster announced. So did a DNS server,
 until a reload.
 
-**Fix:** Both poll every origin for the members, which it states only after a read barrier. They drop an origin that its own
-cluster no longer lists, or that a cluster with half of the known origins omits, and retire its links at once. Only a remaining
+**Fix:** Both poll every origin for the members, which it states only after a read barrier. They drop an origin that a cluster with half of the known origins omits, and retire its links at once. Only a remaining
 origin can bring it back.
 
 **Rejected or left:** A cluster identity was rejected: a rehearsal and a real restore are the same command, and edges must follow
@@ -22,3 +21,8 @@ site is restored only on origins that were removed earlier, edges and DNS server
 
 **Test:** tests/regressions/cases/w7.txt, whose scripts fail on 0.3.0. The rule's unit tests are in
 crates/link/src/origin_membership.rs.
+
+**A first version was wrong.** It also dropped any origin that the reporter had listed before. The credentials tester (a model)
+showed that an edge which was cut off during the removal then believed the rehearsal, and dropped the site for good. Without that
+rule, an edge keeps origins if more than half go at once, as in a forced recovery. With two origins, a rehearsal that the edge hears
+first still displaces the site until the edge restarts.

@@ -1,10 +1,7 @@
 //! How edges and DNS servers learn that an origin has been removed. Its machine keeps a valid
 //! credential, and may later run another cluster, such as the rehearsal of a restore.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use tokio::sync::watch;
 
@@ -36,14 +33,12 @@ impl Rpc for PollOrigins {
 
 #[derive(Default)]
 pub struct MemberReports {
-    /// The members that each origin listed last.
-    last_reports: HashMap<String, BTreeSet<String>>,
     removed_names: BTreeSet<String>,
 }
 
 impl MemberReports {
-    /// An origin that `members` omits is removed if `reporter` listed it before, or if `members` has
-    /// half of the `trusted` origins. A removed origin's own cluster can thus not displace the site.
+    /// An origin that `members` omits is removed if `members` has half of the `trusted` origins. A
+    /// removed origin's own cluster can thus not displace a larger site.
     fn apply_report(&mut self, reporter: &str, members: BTreeSet<String>, trusted: &[Endpoint]) {
         if !members.contains(reporter) || self.removed_names.contains(reporter) {
             return;
@@ -53,9 +48,6 @@ impl MemberReports {
         let omitted_names = Vec::from_iter(names.filter(|name| !members.contains(name)));
         if 2 * omitted_names.len() <= trusted.len() {
             self.removed_names.extend(omitted_names);
-        }
-        if let Some(previous) = self.last_reports.insert(reporter.into(), members.clone()) {
-            self.removed_names.extend(&previous - &members);
         }
     }
 }
@@ -124,12 +116,16 @@ mod tests {
     #[test]
     fn removed_origin_is_dropped_until_a_member_lists_it_again() {
         assert_eq!(apply_reports("abc", &[("a", "ab"), ("c", "c")]), "ab");
-        assert_eq!(apply_reports("abc", &[("a", "abc"), ("a", "a")]), "a");
+        assert_eq!(apply_reports("abc", &[("a", "ab"), ("a", "a")]), "a");
         assert_eq!(apply_reports("abc", &[("a", "ab"), ("b", "abc")]), "abc");
     }
 
     #[test]
     fn cluster_of_a_removed_origin_does_not_displace_the_site() {
         assert_eq!(apply_reports("abc", &[("c", "c"), ("a", "ab")]), "ab");
+        assert_eq!(
+            apply_reports("abc", &[("c", "abc"), ("c", "c"), ("a", "ab")]),
+            "ab"
+        );
     }
 }

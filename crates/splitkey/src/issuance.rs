@@ -8,7 +8,10 @@ use std::{
 use anyhow::Context;
 use splitkey_link::{Authority, CredentialFiles, Grant, PeerIdentity, Role, read_pem};
 
-use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file_durably};
+use crate::{
+    enrollment::ADMIN_CONFIG_FILE,
+    files::{PUBLIC_MODE, SECRET_MODE, write_file_durably},
+};
 
 pub const CA_CERTIFICATE_FILE: &str = "cluster-ca.pem";
 pub const CA_PRIVATE_KEY_FILE: &str = "cluster-ca.key";
@@ -34,6 +37,7 @@ pub fn list_credentials(config_file: &Path) -> Vec<(PathBuf, PeerIdentity)> {
     let paths = entries
         .sort_by_file_name()
         .into_iter()
+        .filter_entry(|entry| entry.depth() == 0 || !is_site_directory(entry.path()))
         .flatten()
         .map(walkdir::DirEntry::into_path);
     paths
@@ -44,6 +48,11 @@ pub fn list_credentials(config_file: &Path) -> Vec<(PathBuf, PeerIdentity)> {
             Some((path, identity))
         })
         .collect()
+}
+
+/// Whether `path` is another site's directory, or a saved copy of this one's.
+fn is_site_directory(path: &Path) -> bool {
+    path.join(CA_PRIVATE_KEY_FILE).exists() && path.join(ADMIN_CONFIG_FILE).exists()
 }
 
 pub fn load_authority(directory: &Path) -> anyhow::Result<Authority> {

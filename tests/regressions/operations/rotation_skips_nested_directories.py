@@ -5,6 +5,7 @@ Expected: "the files in the site's directory and its subdirectories" change, or 
 --control leaves the directory in place.
 """
 
+import shutil
 import sys
 from pathlib import Path
 
@@ -24,11 +25,16 @@ with Cluster() as cluster:
         edge["config"], edge["log"] = str(target / Path(edge["config"]).name), str(cluster.directory / "edge.log")
         cluster.start_node(edge)
         cluster.wait_until_ready(edge)
+    saved_directory = site_directory / "backups" / "before"
+    shutil.copytree(site_directory, saved_directory, ignore=shutil.ignore_patterns("origin-*", "edge*", "backups"))
+    saved_key = (saved_directory / "cluster-ca.key").read_bytes()
     for step in ("trust", "reissue", "finish"):
         if cluster.run_command("rotate-ca", step).returncode:
             report_result(not IS_CONTROL, f"`rotate-ca {step}` was refused")
         for node in cluster.origins + cluster.edges:
             run_checked(cluster, "reload", config=node["config"])
+    if (saved_directory / "cluster-ca.key").read_bytes() != saved_key:
+        report_result(False, "the rotation replaced the CA key in a saved copy of the site's directory")
     cluster.publish_files({"new": create_content("new", 2 * MIB)})
     status, _, body = fetch_when_available(cluster, "/new", timeout=10)
 report_result(

@@ -45,6 +45,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let mut roles = find_roles(&admin, &arguments.admin.config, name).await?;
     roles.retain(has_role);
+    let is_origin = roles.contains(&Role::Origin);
     match roles[..] {
         // An interrupted attempt leaves the name known in only some of its roles.
         _ if arguments.force => roles = FORCED_ROLES.into_iter().filter(has_role).collect(),
@@ -68,7 +69,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     {
         print_outcome!("Its role is {role}. Only --force revokes a name in every role.");
     }
-    if roles == [Role::Origin] {
+    if is_origin || roles == [Role::Origin] {
         print_outcome!(
             "It holds the cluster CA's key and the site's keys. If they may have leaked, run \
              `splitkey rotate-ca` and replace the site's certificates."
