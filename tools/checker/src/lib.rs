@@ -201,7 +201,9 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     let is_immutable = model.is_immutable(&exchange.request.path);
     let cache_control = if is_immutable {
         IMMUTABLE_CACHE_CONTROL
-    } else if response.cache_control.as_deref() == Some(PREVIOUS_CACHE_CONTROL) {
+    } else if exchange.request_time < model.upgrade_time
+        && response.cache_control.as_deref() == Some(PREVIOUS_CACHE_CONTROL)
+    {
         PREVIOUS_CACHE_CONTROL
     } else {
         "no-cache, max-age=0, must-revalidate"

@@ -43,7 +43,7 @@ fn create_edited_read(
         status: 200,
         etag: Some(format!("hash-{version}")),
         last_modified: Some(version.into()),
-        cache_control: Some("no-cache, max-age=0".into()),
+        cache_control: Some("no-cache, max-age=0, must-revalidate".into()),
         content_length: Some(SIZE),
         received_bytes: SIZE,
         body: Body::Version(version),
@@ -83,6 +83,19 @@ fn assert_violations(events: impl IntoIterator<Item = Event>, expected: &[Guaran
     history.extend(events);
     let report = check_history(&history);
     assert!(report.violations.keys().eq(expected), "{report}");
+}
+
+#[test]
+fn previous_cache_control_is_valid_only_before_an_upgrade() {
+    let create_previous_read = |time| {
+        create_edited_read(time, 2, |_, response| {
+            response.cache_control = Some("no-cache, max-age=0".into())
+        })
+    };
+    assert_violations([create_previous_read(250)], &[Validators]);
+    for (time, expected) in [(299, &[][..]), (300, &[Validators])] {
+        assert_violations([create_previous_read(time), Event::Upgrade(300)], expected);
+    }
 }
 
 #[test]
