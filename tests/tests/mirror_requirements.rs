@@ -346,9 +346,14 @@ fn validators_of_a_withdrawn_version_get_the_restored_bytes() -> Result<()> {
 fn compressed_files_have_no_content_encoding() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     cluster.publish_seeded_file("/primary.xml.gz", 1, 40_000)?;
-    let response = cluster
-        .connect(0, Mode::Sha1)?
-        .get("/primary.xml.gz", &[("Accept-Encoding", "gzip")])?;
+    let response = cluster.connect(0, Mode::Sha1)?.get(
+        "/primary.xml.gz",
+        &[
+            ("User-Agent", "curl/8"),
+            ("Accept", "*/*"),
+            ("Accept-Encoding", "gzip"),
+        ],
+    )?;
     assert_whole_file(&response, "/primary.xml.gz", 1, 40_000);
     assert_eq!(response.get_header("content-encoding"), None);
     Ok(())

@@ -25,7 +25,7 @@ pid_file = Path("/run/hosts", socket.gethostname(), f"{instance}.pid")
 def start_service() -> None:
     user = service["User"]
     for parent, key in [("/var/lib", "StateDirectory"), ("/var/log", "LogsDirectory")]:
-        Path(parent, service[key]).mkdir(parents=True)
+        Path(parent, service[key]).mkdir(parents=True, exist_ok=True)
         shutil.chown(Path(parent, service[key]), user, user)
     notifications = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
     socket_path = str(pid_file.with_suffix(".socket"))
