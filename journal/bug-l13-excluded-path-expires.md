@@ -7,3 +7,5 @@
   without `--delete` cleared them, the first stage of a two-stage mirror job would restart every period.
 - **Cost:** two more queries in a publish.
 - **Test:** `publishing/excluded_path_expires_despite_warning.py`; `plans.rs` in the publishing tests.
+- **Twin,** read by the scans tester (a model): the parents of an excluded file kept their expiry times. The file survived, but `ls`
+  announced the removal. They lose them too (`publishing/excluded_path_expires_with_parent.py`).

@@ -21,7 +21,7 @@ const EMPTY_CLASS: &str = r"[^\x00-\xff]";
 
 impl PatternSet {
     /// Follows "PATTERN MATCHING RULES" in rsync(1), with the prefixes `- ` and `+ ` and the
-    /// pattern `!` that its `--exclude` accepts. Fails on a malformed wildcard.
+    /// pattern `!` that its `--exclude` accepts. Fails on a malformed wildcard, and on `{a,b}`.
     pub fn parse(patterns: &[String]) -> Result<Self> {
         let (mut files, mut directories, mut rules) = (Vec::new(), Vec::new(), Vec::new());
         for text in patterns
@@ -110,11 +110,21 @@ fn translate_wildcards(pattern: &str) -> Result<String> {
             b'*' => "[^/]*".into(),
             b'?' => "[^/]".into(),
             b'[' => translate_class(&mut rest)?,
+            // A shell would have expanded it, and rsync would match it literally.
+            b'{' if is_brace_list(rest) => bail!(
+                "braces are not expanded; give one pattern for each alternative, or write [{{] for \
+                 a literal brace"
+            ),
             b'\\' => escape_byte(*rest.split_off_first().context("it ends with a backslash")?),
             _ => escape_byte(byte),
         };
     }
     Ok(expression)
+}
+
+/// `text` starts after a `{`.
+fn is_brace_list(text: &[u8]) -> bool {
+    (text.iter().rposition(|byte| *byte == b'}')).is_some_and(|end| text[..end].contains(&b','))
 }
 
 /// Consumes a character class from `rest`, which starts after its `[`.
@@ -218,7 +228,7 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, "").unwrap();
         }
-        let single_patterns = r"*.iso /*.iso /pool/**.iso /**internal** /private**.key {a,b} a\b \a
+        let single_patterns = r"*.iso /*.iso /pool/**.iso /**internal** /private**.key [{]a,b} a\b \a
             \a* a\\b* \* /a/**/d a/**/d a/*/d **/a/b **/\a \a/*** debug/ debug/*** /debug/***
             debug/***/ debug/**** **/b/*** b/a b/a/ a?b a[/]b a[!x]b ? ?? é [é] [a-c] [!a-c] [^a]
             [c-a] []] [!]] [a-] [-a] [\]] [+-\]] [[] [[:upper:]] [![:alpha:]] [[:digit:]-a] [[:a]
@@ -253,7 +263,7 @@ mod tests {
 
     #[test]
     fn malformed_wildcards_are_refused() {
-        for pattern in ["[a", "[]", "[[:word:]]", r"*\"] {
+        for pattern in ["[a", "[]", "[[:word:]]", r"*\", "/{a,b}", "*.{iso,img}"] {
             assert!(PatternSet::parse(&[pattern.into()]).is_err(), "{pattern}");
         }
     }

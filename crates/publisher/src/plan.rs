@@ -455,8 +455,7 @@ fn classify_omitted(
         .iter()
         .flat_map(CatalogPath::iter_ancestors)
         .collect();
-    classified
-        .absent
-        .retain(|(path, _)| !parents.contains(path));
+    let kept_parents = (classified.absent).extract_if(.., |(path, _)| parents.contains(path));
+    (classified.protected).extend(kept_parents.filter(|(_, entry)| entry.expires_at.is_some()));
     classified
 }

@@ -67,13 +67,17 @@ impl Planner<'_> {
         };
         let attributes = session.call_in_batches(&paths, request).await?;
         let (mut plan, mut replaced, mut omitted) = (Plan::default(), Vec::new(), Vec::new());
-        let mut skipped_secrets = BTreeSet::new();
+        let (mut skipped_secrets, mut differing_secrets) = (BTreeSet::new(), BTreeSet::new());
         let now = self.get_latest_time();
         for (((path, target), current), attributes) in
             differences.into_iter().zip(current_entries).zip(attributes)
         {
             let Some(mut target) = target else {
-                omitted.extend(current.map(|current| (path, current)));
+                if let Some(current) = current {
+                    let secret = find_secret(&path, &current.content, &prefix, included_secrets);
+                    differing_secrets.extend(secret);
+                    omitted.push((path, current));
+                }
                 continue;
             };
             // The leader would remove the path again at once.
@@ -95,6 +99,9 @@ impl Planner<'_> {
             }
             plan.changes.push(Change::PutFile(path, target, attributes));
         }
+        differing_secrets.extend(skipped_secrets.iter().cloned());
+        self.refuse_changed_secrets(target_generation, &Vec::from_iter(differing_secrets))
+            .await?;
         report_paths(skipped_secrets.iter(), |path| {
             format!("skipped {path}: only --include-secret restores a well-known secret")
         });
@@ -108,6 +115,27 @@ impl Planner<'_> {
             self.check_single_archive(target_generation, &plan).await?;
         }
         Ok(plan)
+    }
+
+    /// Fails if both generations have one of `differing_secrets`. Either version may be the leaked one.
+    async fn refuse_changed_secrets(
+        self,
+        target_generation: u64,
+        differing_secrets: &[CatalogPath],
+    ) -> Result<()> {
+        let (old, new) = tokio::try_join!(
+            (self.session).get_entries(target_generation, differing_secrets),
+            (self.session).get_entries(self.generation, differing_secrets)
+        )?;
+        let index = (old.iter().zip(&new)).position(|(old, new)| old.is_some() && new.is_some());
+        index.map_or(Ok(()), |index| {
+            let path = &differing_secrets[index];
+            Err(PublishError::InvalidRequest(format!(
+                "{path} is a well-known secret that has changed since generation \
+                 {target_generation}; restore it with --include-secret, or withdraw it first with \
+                 `splitkey remove {path}`"
+            )))
+        })
     }
 
     /// Fails if `plan` changes paths of several archives, paths inside and outside of one, or paths

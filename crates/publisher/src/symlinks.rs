@@ -2,7 +2,7 @@
 
 use std::{
     ffi::OsStr,
-    fs,
+    fs, io,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
     str::FromStr,
@@ -14,7 +14,6 @@ use splitkey_catalog::state::CatalogPath;
 /// A directory of this machine and the prefix at which the site has it.
 #[derive(Clone)]
 pub struct PublishedDirectory {
-    /// Canonical in a [`SymlinkMapper`].
     directory: PathBuf,
     prefix: CatalogPath,
 }
@@ -33,13 +32,19 @@ impl FromStr for PublishedDirectory {
 }
 
 impl PublishedDirectory {
-    fn resolve_symlinks(&self) -> anyhow::Result<Self> {
-        let directory = (self.directory.canonicalize())
+    fn resolve_directory(&self, resolve: fn(&Path) -> io::Result<PathBuf>) -> anyhow::Result<Self> {
+        let directory = resolve(&self.directory)
             .with_context(|| format!("cannot read directory {:?}", self.directory))?;
         Ok(Self {
             directory,
             prefix: self.prefix.clone(),
         })
+    }
+
+    /// Returns the site's path for `path`, which is in `directory`.
+    fn map_path(&self, path: &Path) -> Option<CatalogPath> {
+        let below = path.strip_prefix(&self.directory).ok()?;
+        self.prefix.join(below.as_os_str().as_bytes()).ok()
     }
 
     /// Returns the parents of both, if both have the same name.
@@ -53,15 +58,19 @@ impl PublishedDirectory {
 /// Origins resolve a symlink in the catalog, so it can only ever lead to what is published.
 pub struct SymlinkMapper {
     root: PathBuf,
-    /// The longest directory first.
+    /// Canonical, the longest first.
     directories: Vec<PublishedDirectory>,
+    /// The directories that the command names through a symlink, as it names them.
+    aliases: Vec<PublishedDirectory>,
 }
 
 impl SymlinkMapper {
-    /// `root` is canonical and is being published at `prefix`. Besides it and `others`, its parents
-    /// count as published for as long as they have the names of the parents of `prefix`.
+    /// `root` is the canonical path of `root_argument`, and is being published at `prefix`. Besides
+    /// it and `others`, its parents count as published for as long as they have the names of the
+    /// parents of `prefix`.
     pub fn new(
         root: &Path,
+        root_argument: &Path,
         prefix: &CatalogPath,
         others: &[PublishedDirectory],
     ) -> anyhow::Result<Self> {
@@ -69,16 +78,26 @@ impl SymlinkMapper {
             directory: root.into(),
             prefix: prefix.clone(),
         };
+        let own_argument = PublishedDirectory {
+            directory: root_argument.into(),
+            ..own.clone()
+        };
+        let mut aliases = (others.iter().chain([&own_argument]))
+            .map(|other| other.resolve_directory(resolve_parent_components))
+            .collect::<anyhow::Result<Vec<_>>>()?;
         let ancestors = std::iter::successors(Some(own), PublishedDirectory::get_parent);
-        let others = others.iter().map(PublishedDirectory::resolve_symlinks);
+        let others = (others.iter()).map(|other| other.resolve_directory(Path::canonicalize));
         let mut directories = ancestors
             .map(Ok)
             .chain(others)
             .collect::<anyhow::Result<Vec<_>>>()?;
         directories.sort_by_key(|other| std::cmp::Reverse(other.directory.components().count()));
+        aliases
+            .retain(|alias| (directories.iter()).all(|other| other.directory != alias.directory));
         Ok(Self {
             root: root.into(),
             directories,
+            aliases,
         })
     }
 
@@ -126,14 +145,17 @@ impl SymlinkMapper {
     /// Resolves `target` up to its last `..`, and further until it is in a published directory.
     /// The rest stays as it is written, because it may be a symlink that moves, such as `latest`.
     fn map_target(&self, target: &Path, parent: &CatalogPath) -> Option<PathBuf> {
+        let target = &resolve_parent_components(target).ok()?;
+        let innermost = (self.aliases.iter().chain(self.find_directory(target)))
+            .filter(|published| target.starts_with(&published.directory))
+            .max_by_key(|published| published.directory.components().count());
+        if let Some(published) = innermost.filter(|other| other.directory.parent().is_some()) {
+            return Some(make_relative(&published.map_path(target)?, parent));
+        }
         let splits = target.ancestors().filter_map(|ancestor| {
-            let rest = target.strip_prefix(ancestor).ok()?;
-            rest.components()
-                .all(|name| name != Component::ParentDir)
-                .then_some(())?;
             let start = ancestor.canonicalize().ok()?;
             self.find_directory(&start)?;
-            Some((start, rest))
+            Some((start, target.strip_prefix(ancestor).ok()?))
         });
         let splits = Vec::from_iter(splits);
         let shortest = splits.last()?;
@@ -149,10 +171,20 @@ impl SymlinkMapper {
         };
         let (start, rest) = splits.iter().rfind(is_alias).unwrap_or(shortest);
         let path = start.join(rest);
-        let published = self.find_directory(&path)?;
-        let below = path.strip_prefix(&published.directory).ok()?;
-        let site_path = published.prefix.join(below.as_os_str().as_bytes()).ok()?;
+        let site_path = self.find_directory(&path)?.map_path(&path)?;
         Some(make_relative(&site_path, parent))
+    }
+}
+
+/// Makes `path` absolute, and canonical up to its last `..`.
+fn resolve_parent_components(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match path.ancestors().find(|ancestor| ancestor.ends_with("..")) {
+        Some(start) => {
+            let rest = path.components().skip(start.components().count());
+            Ok(start.canonicalize()?.components().chain(rest).collect())
+        }
+        None => Ok(path),
     }
 }
 

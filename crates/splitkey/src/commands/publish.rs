@@ -125,7 +125,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             prefix,
             exclusions: &exclusions,
             included_secrets: &included_secrets,
-            symlink_mapper: SymlinkMapper::new(&root, prefix, &arguments.symlink_to)
+            symlink_mapper: SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)
                 .map_err(PublishError::Local)?,
             includes_private: arguments.include_private,
         };
