@@ -106,6 +106,34 @@ async fn unread_responses_count_against_their_credential_on_every_connection() -
 }
 
 #[tokio::test]
+async fn new_connection_of_an_edge_at_its_limit_replaces_the_longest_idle_one() -> Result<()> {
+    let server = Server::start(LIMITS)?;
+    let credentials =
+        (server.authority).issue_parsed_credentials(Role::Edge, "a", Duration::from_hours(1))?;
+    let mut clients = Vec::new();
+    for index in 0..65 {
+        if index == 64 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let client = clients.push_mut(rpc::Client::new(credentials.clone()));
+        let result = (client.call::<()>(&server.endpoint, Role::Origin, "/unknown", &())).await;
+        assert!(
+            matches!(result, Err(rpc::Error::Status { .. })),
+            "{index}: {result:?}"
+        );
+    }
+    let is_connected = |client: &rpc::Client| client.is_connected(&server.endpoint, Role::Origin);
+    tokio::time::timeout(Duration::from_secs(60), async {
+        while is_connected(&clients[0]) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await?;
+    assert!(clients[1..].iter().all(is_connected));
+    Ok(())
+}
+
+#[tokio::test]
 async fn response_that_stays_unread_is_freed_after_the_timeout() -> Result<()> {
     let server = Server::start(Limits {
         timeout: Duration::from_secs(2),

@@ -20,7 +20,7 @@ use crate::{
 impl RpcServer {
     /// Ending the connection ends its handlers, and frees all that they hold.
     pub async fn serve_fill(&self, peer: PeerIdentity, stream: ServerStream) -> anyhow::Result<()> {
-        let (connection, blocked_at) = (self.admit_connection(peer)?, Mutex::default());
+        let (connection, blocked_at) = (self.admit_connection(peer).await?, Mutex::default());
         let serving = serve_connection(stream, &blocked_at, |request| {
             self.start_response(&connection, request)
         });

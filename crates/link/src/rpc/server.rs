@@ -5,7 +5,10 @@ use std::{
     convert::Infallible,
     fmt::Debug,
     pin::{Pin, pin},
-    sync::{Arc, LazyLock, Weak},
+    sync::{
+        Arc, LazyLock, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
@@ -28,8 +31,11 @@ use tower::ServiceExt;
 use super::{Limits, MAX_FRAME_SIZE, Rejection, Routes, WRITE_BUFFER_SIZE};
 use crate::{PeerIdentity, Rate, RateLimiter, Role, ServerStream, fill::message::SegmentHandler};
 
-/// An edge needs a few to each node. Each can buffer one flow-control window of requests.
+/// An edge's process needs a few to each node. Each can buffer one flow-control window of requests.
 const MAX_CONNECTIONS_PER_EDGE: usize = 64;
+/// At that limit, a new connection replaces one without a request for this long. The edge's replaced
+/// processes can hold many.
+const MIN_EVICTION_IDLE_TIME: Duration = Duration::from_secs(1);
 const MAX_REQUESTS_PER_CONNECTION: u32 = 1024;
 
 /// A refusal costs bytes too. Beyond this rate, the peer's connections are not read.
@@ -68,9 +74,37 @@ struct Entry {
 /// What one credential is spending, over all its connections.
 struct Account {
     connections: Arc<Semaphore>,
+    /// One for each open connection.
+    activities: Mutex<Vec<Weak<Activity>>>,
     refusals: Mutex<RateLimiter>,
     /// Indexed like `RpcServer::entries`.
     routes: Vec<(Mutex<RateLimiter>, Arc<Semaphore>)>,
+}
+
+impl Account {
+    /// Ends the connection that has been idle for longest, and returns its permit.
+    async fn evict_connection(&self) -> Option<OwnedSemaphorePermit> {
+        let activities = Vec::from_iter(self.activities.lock().iter().filter_map(Weak::upgrade));
+        let oldest = (activities.into_iter())
+            .filter(|activity| !activity.is_evicted.load(Relaxed))
+            .min_by_key(|activity| *activity.request_time.lock())?;
+        if oldest.request_time.lock().elapsed() < MIN_EVICTION_IDLE_TIME
+            || oldest.is_evicted.swap(true, Relaxed)
+        {
+            return None;
+        }
+        let permit = self.connections.clone().acquire_owned();
+        tokio::time::timeout(4 * CHECK_INTERVAL, permit)
+            .await
+            .ok()?
+            .ok()
+    }
+}
+
+struct Activity {
+    /// When the connection opened, or its latest request arrived.
+    request_time: Mutex<Instant>,
+    is_evicted: AtomicBool,
 }
 
 /// One request, until the last byte of its response has left the HTTP/2 library.
@@ -94,6 +128,7 @@ impl Exchange {
 pub(super) struct Connection {
     pub peer: PeerIdentity,
     account: Arc<Account>,
+    activity: Arc<Activity>,
     exchanges: Mutex<Vec<Weak<Exchange>>>,
     _permit: OwnedSemaphorePermit,
 }
@@ -171,6 +206,7 @@ impl RpcServer {
                     Role::Edge | Role::Steering => MAX_CONNECTIONS_PER_EDGE,
                 })
                 .into(),
+                activities: Mutex::default(),
                 refusals: Mutex::new(RateLimiter::new(REFUSAL_RATE, now)),
                 routes: routes.collect(),
             })
@@ -180,15 +216,28 @@ impl RpcServer {
         entry.or_insert_with(create_account).clone()
     }
 
-    pub(super) fn admit_connection(&self, peer: PeerIdentity) -> anyhow::Result<Connection> {
+    pub(super) async fn admit_connection(&self, peer: PeerIdentity) -> anyhow::Result<Connection> {
         let account = self.get_account(&peer);
-        let Ok(permit) = account.connections.clone().try_acquire_owned() else {
+        let permit = match account.connections.clone().try_acquire_owned() {
+            Ok(permit) => Some(permit),
+            Err(_) => account.evict_connection().await,
+        };
+        let Some(permit) = permit else {
             let (role, name) = (peer.role, &peer.name);
             anyhow::bail!("{role} {name} already has {MAX_CONNECTIONS_PER_EDGE} connections");
         };
+        let activity = Arc::new(Activity {
+            request_time: Mutex::new(Instant::now()),
+            is_evicted: AtomicBool::new(false),
+        });
+        let mut activities = account.activities.lock();
+        activities.retain(|activity| activity.strong_count() > 0);
+        activities.push(Arc::downgrade(&activity));
+        drop(activities);
         Ok(Connection {
             peer,
             account,
+            activity,
             exchanges: Mutex::default(),
             _permit: permit,
         })
@@ -205,7 +254,7 @@ impl RpcServer {
             Role::Origin | Role::Admin | Role::Publisher => 16 << 20,
             Role::Edge | Role::Steering => 256 << 10,
         };
-        let connection = Arc::new(self.admit_connection(peer)?);
+        let connection = Arc::new(self.admit_connection(peer).await?);
         let service = hyper::service::service_fn(|request| {
             self.clone().answer_request(connection.clone(), request)
         });
@@ -220,10 +269,15 @@ impl RpcServer {
             .await
     }
 
-    /// Polls `serving` until it ends, its peer is revoked, or `is_stalled`.
+    /// Polls `serving` until it ends, its peer is revoked, it is evicted, or `is_stalled`.
     pub(super) async fn supervise_connection(
         &self,
-        Connection { peer, account, .. }: &Connection,
+        Connection {
+            peer,
+            account,
+            activity,
+            ..
+        }: &Connection,
         serving: impl Future<Output = impl Debug>,
         is_stalled: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
@@ -243,6 +297,12 @@ impl RpcServer {
                 return Ok(());
             }
             self.check_revocation(peer)?;
+            anyhow::ensure!(
+                !activity.is_evicted.load(Relaxed),
+                "{} {} has {MAX_CONNECTIONS_PER_EDGE} connections, and this one is idle",
+                peer.role,
+                peer.name
+            );
             anyhow::ensure!(
                 !is_stalled(),
                 "a response to {} {} made no progress within its route's timeout",
@@ -268,6 +328,7 @@ impl RpcServer {
         path: &str,
         body_length: u64,
     ) -> Result<(&Limits, OwnedSemaphorePermit), Rejection> {
+        *connection.activity.request_time.lock() = Instant::now();
         let (result, label) = match self.paths.at(path).map(|route| *route.value) {
             Ok(index) => (
                 self.check_limits(connection, index, body_length),
