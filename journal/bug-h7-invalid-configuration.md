@@ -10,8 +10,11 @@ successor's checks took effect only after the handover.
 **Fix:** `ConfigFile::validate`, which `doctor`, `restart` and the start share, calls those checks. SIGINT and SIGTERM end a
 successor during its checks, and an edge's during its standby.
 
-**Rejected or left:** Still open: a successor that is killed or fails after the handover leaves no origin process, because the old
-one cannot take its disk and vote back. Durations of millions of years still pass the checks and panic at the start.
+Durations and cache sizes that panicked at the start are refused. The old process cannot take its disk and vote back, so if a
+successor exits after the handover, it starts the node again as a service manager would.
+
+**Rejected or left:** A second `--take-over` would be refused for lack of a quorum. Under systemd the old process starts nothing,
+because systemd is then stopping the unit in order to start it again. A failure that repeats, such as a lost disk, still leaves no process.
 
 **Cost:** None.
 

@@ -195,5 +195,6 @@ fn start_fill_runtime(config: &EdgeConfig) -> std::io::Result<&'static runtime::
         .thread_name(FILL_THREAD_NAME)
         .enable_all()
         .build()?;
+    splitkey_link::retain_blocking_threads(runtime.handle());
     Ok(Box::leak(Box::new(runtime)))
 }

@@ -25,7 +25,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{net::TcpStream, sync::watch, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Endpoint, OutgoingSocket, PeerIdentity, Role, digest, trust::TrustStore};
+use crate::{
+    Endpoint, OutgoingSocket, PeerIdentity, Role, digest,
+    resolver::{connect_to_any, resolve_address},
+    trust::TrustStore,
+};
 
 pub type ClientStream = tokio_rustls::client::TlsStream<OutgoingSocket>;
 pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
@@ -283,7 +287,7 @@ impl Credentials {
         role: Role,
         protocol: Protocol,
     ) -> io::Result<(ClientStream, PeerIdentity, oneshot::Sender<Infallible>)> {
-        let handshake = async {
+        let run_handshake = |addresses| async move {
             if self.is_revoked(role, &endpoint.name) {
                 return Err(io::Error::new(
                     io::ErrorKind::PermissionDenied,
@@ -292,7 +296,7 @@ impl Credentials {
             }
             let name = ServerName::try_from(role.format_certificate_name(&endpoint.name))
                 .map_err(io::Error::other)?;
-            let socket = TcpStream::connect(&endpoint.address).await?;
+            let socket = connect_to_any(addresses).await?;
             configure_socket(&socket)?;
             select_congestion_control(&socket, protocol);
             let (socket, trust_sender) = OutgoingSocket::new(socket);
@@ -304,21 +308,22 @@ impl Credentials {
             let peer = (self.identify_peer(stream.get_ref().1)).map_err(io::Error::other)?;
             Ok((stream, peer, trust_sender))
         };
-        let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
-        result
-            .unwrap_or_else(|elapsed| Err(elapsed.into()))
-            .map_err(|error| {
-                let kind = match error.get_ref().and_then(|error| error.downcast_ref()) {
-                    Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-                        io::ErrorKind::Unsupported
-                    }
-                    _ => error.kind(),
-                };
-                io::Error::new(
-                    kind,
-                    format!("cannot open {} to {endpoint}: {error}", protocol.alpn()),
-                )
-            })
+        let connect = async {
+            let addresses = resolve_address(&endpoint.address).await?;
+            timeout(HANDSHAKE_TIMEOUT, run_handshake(addresses)).await?
+        };
+        connect.await.map_err(|error| {
+            let kind = match error.get_ref().and_then(|error| error.downcast_ref()) {
+                Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                    io::ErrorKind::Unsupported
+                }
+                _ => error.kind(),
+            };
+            io::Error::new(
+                kind,
+                format!("cannot open {} to {endpoint}: {error}", protocol.alpn()),
+            )
+        })
     }
 
     /// Runs the server's handshake and returns the verified peer.

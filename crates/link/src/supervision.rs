@@ -1,9 +1,12 @@
 //! The panic policy for the tasks that a node cannot work without.
 
-use std::panic::AssertUnwindSafe;
+use std::{convert::Infallible, panic::AssertUnwindSafe, sync::mpsc, time::Duration};
 
 use futures::FutureExt;
-use tokio::task::JoinHandle;
+use tokio::{runtime::Handle, task::JoinHandle};
+
+/// Below the 10 s after which tokio ends an idle blocking thread.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Like `tokio::spawn`, but a panic in `task` aborts the process, so that the service manager
 /// restarts the node. Otherwise the node would lose the task and still report itself ready.
@@ -15,4 +18,20 @@ pub fn spawn_supervised(task: impl Future<Output = ()> + Send + 'static) -> Join
             std::process::abort();
         }
     })
+}
+
+/// Keeps `runtime` working while the process cannot create threads. `spawn_blocking` then panics
+/// if the runtime has no blocking thread, and otherwise queues its task for those that exist.
+pub fn retain_blocking_threads(runtime: &Handle) {
+    // This thread cannot time out, even while the process is paused. It ends with the runtime.
+    let (sender, receiver) = mpsc::channel::<Infallible>();
+    runtime.spawn_blocking(move || receiver.recv());
+    runtime.spawn(async move {
+        let _sender = sender;
+        // Keeps another thread to run the queued tasks.
+        loop {
+            tokio::task::spawn_blocking(|| ());
+            tokio::time::sleep(KEEP_ALIVE_INTERVAL).await;
+        }
+    });
 }

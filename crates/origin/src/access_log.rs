@@ -5,22 +5,23 @@ use std::{
     io::Write,
     net::IpAddr,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
-    time::{Duration, SystemTime},
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, Serializer};
 use splitkey_admin_api::evidence::Outcome;
+use splitkey_link::LogWriter;
 
 use crate::metrics::METRICS;
 
 /// A worker hands its lines to the writer when they reach this size, and on each timer tick.
 const BATCH_LENGTH: usize = 64 * 1024;
 
-/// Batches that may wait for a slow disk (64 MiB). Further batches are dropped and counted.
-const QUEUE_CAPACITY: usize = 1024;
+/// The shortest time between two warnings about a file's write errors.
+const WARNING_INTERVAL: Duration = Duration::from_mins(1);
 
 /// The `[access_log]` table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,29 +43,26 @@ pub enum AccessLogFormat {
     Json,
 }
 
-enum Message {
-    Lines(Vec<u8>),
-    Flush(mpsc::Sender<()>),
-}
-
 struct Destination {
     path: PathBuf,
-    file: Arc<Mutex<File>>,
-    sender: mpsc::SyncSender<Message>,
+    writer: LogWriter,
 }
 
 impl Destination {
     fn open(path: &Path) -> anyhow::Result<Arc<Self>> {
-        let file = Arc::new(Mutex::new(open_file(path)?));
-        let (sender, receiver) = mpsc::sync_channel(QUEUE_CAPACITY);
-        let writer_file = file.clone();
-        std::thread::Builder::new()
-            .name("access-log".into())
-            .spawn(move || write_messages(&receiver, &writer_file))?;
+        let next_warning_time = Mutex::new(Instant::now());
+        let report_drop = move |lines: &[u8], error| {
+            METRICS.dropped_log_bytes.inc_by(lines.len() as u64);
+            if let Some(error) = error
+                && Instant::now() >= *next_warning_time.lock()
+            {
+                *next_warning_time.lock() = Instant::now() + WARNING_INTERVAL;
+                tracing::warn!(%error, "cannot write the access log");
+            }
+        };
         Ok(Arc::new(Self {
             path: path.to_owned(),
-            file,
-            sender,
+            writer: LogWriter::start("access-log", open_file(path)?, Arc::new(report_drop))?,
         }))
     }
 }
@@ -95,7 +93,9 @@ impl AccessLog {
     pub fn reopen(&self) -> anyhow::Result<()> {
         let reopen = |destination: &Option<Arc<Destination>>| {
             if let Some(destination) = destination {
-                *destination.file.lock() = open_file(&destination.path)?;
+                destination
+                    .writer
+                    .replace_file(open_file(&destination.path)?);
             }
             anyhow::Ok(())
         };
@@ -106,10 +106,7 @@ impl AccessLog {
     /// Blocks until the batches that workers have handed over are written.
     pub(crate) fn wait_until_written(&self) {
         for destination in self.starts.iter().chain(&self.outcomes) {
-            let (sender, receiver) = mpsc::channel();
-            if destination.sender.send(Message::Flush(sender)).is_ok() {
-                let _ = receiver.recv();
-            }
+            destination.writer.wait_until_written(Duration::MAX);
         }
     }
 }
@@ -117,25 +114,6 @@ impl AccessLog {
 fn open_file(path: &Path) -> anyhow::Result<File> {
     let file = File::options().create(true).append(true).open(path);
     file.with_context(|| format!("cannot open {path:?}"))
-}
-
-fn write_messages(receiver: &mpsc::Receiver<Message>, file: &Mutex<File>) {
-    let mut is_failing = false;
-    for message in receiver {
-        match message {
-            Message::Flush(sender) => drop(sender),
-            Message::Lines(lines) => {
-                let result = file.lock().write_all(&lines);
-                if let Err(error) = &result {
-                    METRICS.dropped_log_bytes.inc_by(lines.len() as u64);
-                    if !is_failing {
-                        tracing::warn!(%error, "cannot write the access log");
-                    }
-                }
-                is_failing = result.is_err();
-            }
-        }
-    }
 }
 
 /// A response at the time that it starts. An origin cannot know how much of it the client receives.
@@ -321,10 +299,8 @@ impl LineBuffer {
     }
 
     fn flush(&mut self) {
-        let length = self.lines.len();
-        let message = Message::Lines(std::mem::take(&mut self.lines));
-        if length > 0 && self.destination.sender.try_send(message).is_err() {
-            METRICS.dropped_log_bytes.inc_by(length as u64);
+        if !self.lines.is_empty() {
+            (self.destination.writer).queue_lines(std::mem::take(&mut self.lines));
         }
     }
 }

@@ -14,6 +14,7 @@ use splitkey_replication::Replicator;
 use splitkey_store::{BlobStore, create_private_directory};
 use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     access_log::AccessLog,
@@ -47,6 +48,7 @@ pub struct OriginNode {
     sent_blobs: fill::SentBlobs,
     /// A successor that could not be given the pins must delete no blob while this process runs.
     has_transferred_pins: AtomicBool,
+    drain_signal: CancellationToken,
 }
 
 fn open_files<'a>(
@@ -180,6 +182,7 @@ impl OriginNode {
             catalog.subscribe(),
             sent_blobs.clone(),
         ));
+        let drain_signal = CancellationToken::new();
         let routes = operations::require_revocation_list(edge_routes, catalog.clone())
             .merge(catalog.router())
             .merge(descriptor_exchange.start(&catalog))
@@ -189,7 +192,10 @@ impl OriginNode {
                 rpc::Client::new(credentials.clone()),
                 catalog.subscribe_cluster(),
             ))
-            .merge(restart_intent::create_routes())
+            .merge(restart_intent::create_routes(
+                catalog.clone(),
+                drain_signal.clone(),
+            ))
             .merge(reporter.start()?)
             .merge(operations::create_routes(
                 catalog.clone(),
@@ -235,11 +241,17 @@ impl OriginNode {
             replicator,
             sent_blobs,
             has_transferred_pins: AtomicBool::new(false),
+            drain_signal,
         })
     }
 
     /// Succeeds if the origin serves and has regained its vote, so that another may restart.
     pub async fn check_ready(&self) -> anyhow::Result<()> {
+        let now = std::time::SystemTime::now();
+        anyhow::ensure!(
+            (self.certificates.describe().iter()).any(|certificate| certificate.expires_at > now),
+            "every certificate in `tls.certificates` has expired"
+        );
         Ok(self.catalog.check_ready().await?)
     }
 
@@ -256,6 +268,7 @@ impl OriginNode {
 
     /// Refuses new connections and returns when the responses in progress have finished.
     pub async fn drain(&self) {
+        self.drain_signal.cancel();
         // After a handover, the successor has started by now and holds a removal lock of its own.
         if self.has_transferred_pins.load(Relaxed)
             && let Err(error) = self.store.release_removal_lock()

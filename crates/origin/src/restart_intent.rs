@@ -1,4 +1,4 @@
-//! Lets origins that restart at the same time see each other.
+//! Lets a restarting origin see the others that restart, stop or cannot write.
 //!
 //! A successor first announces its restart at its predecessor, and then asks the other origins for
 //! theirs. So of two simultaneous restarts, at least one finds the other.
@@ -9,10 +9,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use splitkey_catalog::Catalog;
 use splitkey_link::{
     Role,
     rpc::{Limits, Route, Routes, Rpc},
 };
+use tokio_util::sync::CancellationToken;
 
 pub struct ExchangeRestartIntent;
 
@@ -29,9 +31,30 @@ impl Rpc for ExchangeRestartIntent {
     type Reply = bool;
 }
 
-pub(crate) fn create_routes() -> Routes {
+/// Asks whether the server will go on acknowledging log entries. Release 0.3.0 lacks it.
+pub struct CheckVoter;
+
+impl Rpc for CheckVoter {
+    const ROUTE: Route = Route {
+        path: "/origin/check-voter",
+        ..ExchangeRestartIntent::ROUTE
+    };
+    const SERVER: Role = Role::Origin;
+    type Request = ();
+    /// The error says why not.
+    type Reply = Result<(), String>;
+}
+
+pub(crate) fn create_routes(catalog: Catalog, drain_signal: CancellationToken) -> Routes {
     let deadline = Arc::new(Mutex::new(None));
-    Routes::default().add_rpc(ExchangeRestartIntent, async move |_, duration| {
+    let routes = Routes::default().add_rpc(CheckVoter, async move |_, ()| {
+        let result = catalog.check_log_writable().await;
+        Ok(match drain_signal.is_cancelled() {
+            true => Err("it is stopping".into()),
+            false => result.map_err(|error| format!("{error:#}")),
+        })
+    });
+    routes.add_rpc(ExchangeRestartIntent, async move |_, duration| {
         let (mut deadline, now) = (deadline.lock(), Instant::now());
         if let Some(duration) = duration {
             *deadline = now.checked_add(duration);

@@ -34,7 +34,11 @@ impl TakedownConfirmation {
         let finding = format!("the same content is at {unnamed_count} paths that were not named");
         let mut answer = String::new();
         if io::stdin().is_terminal() {
-            eprint!("{finding}; take it down at every path? [y/N] ");
+            write!(
+                io::stderr(),
+                "{finding}; take it down at every path? [y/N] "
+            )
+            .map_err(PublishError::from_local)?;
             (io::stdin().read_line(&mut answer)).map_err(PublishError::from_local)?;
         }
         if !matches!(&*answer.trim().to_lowercase(), "y" | "yes") {

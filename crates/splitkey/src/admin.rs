@@ -83,6 +83,7 @@ impl Admin {
         let config: AdminConfig = load_config(config_file)?;
         let credentials = load_credentials(&config.credentials)
             .with_context(|| config_file.display().to_string())?;
+        splitkey_link::resolve_endpoints(&config.origins).await;
         renew_if_due(&config.credentials, &config.origins, &credentials).await;
         Ok(Self {
             origins: config.origins,

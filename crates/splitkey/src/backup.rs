@@ -115,8 +115,10 @@ pub fn warn_about_blobs(state: &CatalogState, blobs: &BTreeSet<BlobRef>, problem
             let blob = entry.as_ref().and_then(|entry| entry.content.as_blob());
             if blob.is_some_and(|blob| blobs.contains(blob)) {
                 match generation == state.generation() {
-                    true => eprintln!("warning: {path} {problem}"),
-                    false => eprintln!("warning: {path} of generation {generation} {problem}"),
+                    true => splitkey_publisher::print_diagnostic!("warning: {path} {problem}"),
+                    false => splitkey_publisher::print_diagnostic!(
+                        "warning: {path} of generation {generation} {problem}"
+                    ),
                 }
             }
             ControlFlow::<()>::Continue(())

@@ -1,11 +1,15 @@
 //! TOML loader shared by all subcommands.
 
 use std::{
+    fmt::Display,
     net::SocketAddr,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, anyhow, ensure};
+use bytesize::ByteSize;
 use serde::de::DeserializeOwned;
 use splitkey_link::{CredentialFiles, Endpoint, validate_name};
 
@@ -70,10 +74,41 @@ pub(crate) fn validate_address(address: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Checks limits that would allow nothing at 0, which means "no limit" for some other keys.
-pub(crate) fn validate_limits(limits: &[(&str, u64)]) -> anyhow::Result<()> {
-    for (key, value) in limits {
-        ensure!(*value > 0, "key `{key}`: expected more than 0");
+/// 1,000 years. Longer durations would overflow the times that they are added to.
+pub(crate) const MAX_DURATION: Duration = Duration::from_hours(1000 * 8766);
+/// For timeouts that would otherwise end every connection.
+pub(crate) const TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_millis(10)..=MAX_DURATION;
+pub(crate) const DURATION_RANGE: RangeInclusive<Duration> = Duration::ZERO..=MAX_DURATION;
+/// For delays that are added to each round trip.
+pub(crate) const DELAY_RANGE: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(1);
+
+/// Checks that the limit `key` allows any work. For some other keys, 0 means "no limit".
+pub(crate) fn validate_limit<T: PartialOrd + Display>(
+    key: &str,
+    value: T,
+    minimum: T,
+) -> anyhow::Result<()> {
+    ensure!(value >= minimum, "key `{key}`: expected at least {minimum}");
+    Ok(())
+}
+
+/// Checks the size of a cache whose index is allocated at the start.
+pub(crate) fn validate_memory_size(key: &str, size: ByteSize) -> anyhow::Result<()> {
+    const MAX_SIZE: ByteSize = ByteSize::tib(16);
+    ensure!(size <= MAX_SIZE, "key `{key}`: expected at most {MAX_SIZE}");
+    Ok(())
+}
+
+/// Checks that each key's duration is in its range.
+pub(crate) fn validate_durations(
+    durations: &[(&str, Duration, RangeInclusive<Duration>)],
+) -> anyhow::Result<()> {
+    for (key, duration, range) in durations {
+        let [minimum, maximum] = [*range.start(), *range.end()].map(humantime::format_duration);
+        ensure!(
+            range.contains(duration),
+            "key `{key}`: expected from {minimum} to {maximum}"
+        );
     }
     Ok(())
 }

@@ -1,6 +1,8 @@
 //! Subcommands and configuration files of the `splitkey` binary.
 
 #![forbid(unsafe_code)]
+// These macros panic if the descriptor is unwritable.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
 /// Like `println!`, but ignores a closed standard output, so that the exit code still reports
 /// what the command did.
@@ -23,6 +25,8 @@ mod issuance;
 mod logging;
 mod renewal;
 mod table;
+
+use std::io::Write;
 
 use anyhow::Context;
 
@@ -52,11 +56,13 @@ pub struct Cli {
 impl Cli {
     /// Sets up the process (log, descriptor limit, runtime) and runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<()> {
-        logging::initialize_logging(self.log_format)?;
+        use commands::Command::{Dns, Edge, Origin, Proxy};
+        let is_server = matches!(self.command, Origin(_) | Edge(_) | Dns(_) | Proxy(_));
+        logging::initialize_logging(self.log_format, is_server)?;
         commands::dev::exit_with_parent()?;
         let descriptor_limit =
             rlimit::increase_nofile_limit(u64::MAX).context("cannot raise RLIMIT_NOFILE")?;
-        if let commands::Command::Origin(_) | commands::Command::Edge(_) = self.command {
+        if let Origin(_) | Edge(_) = self.command {
             // Once a process has threads, each doubling of its descriptor table blocks `accept`
             // for an RCU grace period, about 40 ms.
             let last_descriptor = descriptor_limit.min(DESCRIPTOR_TABLE_SIZE) as i32 - 1;
@@ -69,8 +75,10 @@ impl Cli {
             .thread_name(CONTROL_THREAD_NAME)
             .enable_all()
             .build()?;
+        splitkey_link::retain_blocking_threads(runtime.handle());
         let result = runtime.block_on(self.command.run());
         runtime.shutdown_background();
+        let _ = logging::LogOutput.flush();
         result
     }
 }

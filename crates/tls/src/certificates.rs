@@ -18,7 +18,7 @@ use openssl::{
         AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMethod, SslMode,
         SslOptions, SslRef, SslSessionCacheMode, SslVersion,
     },
-    x509::X509,
+    x509::{X509, X509VerifyResult},
 };
 use serde::{Deserialize, Serialize};
 use splitkey_link::{digest::MANIFEST_ALPN, read_pem};
@@ -46,6 +46,7 @@ pub struct CertificateSummary {
     pub path: PathBuf,
     pub host_names: Vec<String>,
     pub key_type: KeyType,
+    /// The earliest expiry in the chain.
     pub expires_at: SystemTime,
 }
 
@@ -70,19 +71,16 @@ impl SiteCertificates {
     pub fn check_validity(config: &TlsConfig) -> anyhow::Result<()> {
         let now = Asn1Time::days_from_now(0)?;
         for files in &config.certificates {
-            let (leaf, path) = (
-                &Certificate::load(files)?.chain[0],
-                &files.certificate_chain,
-            );
-            let (start, end) = (leaf.not_before(), leaf.not_after());
-            ensure!(
-                end > now,
-                "certificate_chain {path:?} expired at {end}; renew or remove it"
-            );
-            ensure!(
-                start <= now,
-                "certificate_chain {path:?} is not valid until {start}"
-            );
+            let path = &files.certificate_chain;
+            for (index, certificate) in iterate_verified(&Certificate::load(files)?.chain) {
+                let (start, end) = (certificate.not_before(), certificate.not_after());
+                let subject = match index {
+                    0 => format!("certificate_chain {path:?}"),
+                    _ => format!("certificate {} in certificate_chain {path:?}", index + 1),
+                };
+                ensure!(end > now, "{subject} expired at {end}; renew or remove it");
+                ensure!(start <= now, "{subject} is not valid until {start}");
+            }
         }
         Ok(())
     }
@@ -140,8 +138,12 @@ impl Certificate {
         let host_names = (leaf.subject_alt_names().iter().flatten())
             .filter_map(|name| Some(name.dnsname()?.to_ascii_lowercase()))
             .collect();
-        let expiry = Asn1Time::from_unix(0)?.diff(leaf.not_after())?;
-        let expiry_seconds = i64::from(expiry.days) * 86_400 + i64::from(expiry.secs);
+        let mut expiry_seconds = i64::MAX;
+        for (_, certificate) in iterate_verified(&chain) {
+            let expiry = Asn1Time::from_unix(0)?.diff(certificate.not_after())?;
+            expiry_seconds =
+                expiry_seconds.min(i64::from(expiry.days) * 86_400 + i64::from(expiry.secs));
+        }
         let summary = CertificateSummary {
             path: chain_path.clone(),
             host_names,
@@ -154,6 +156,14 @@ impl Certificate {
             summary,
         })
     }
+}
+
+/// Returns the certificates whose dates clients check, with their indices. Clients use their own
+/// copy of a root.
+fn iterate_verified(chain: &[X509]) -> impl Iterator<Item = (usize, &X509)> {
+    (chain.iter().enumerate()).filter(|(index, certificate)| {
+        *index == 0 || certificate.issued(certificate) != X509VerifyResult::OK
+    })
 }
 
 /// Returns the certificate names that match `host_name`, most specific first.

@@ -3,7 +3,7 @@
 Trigger: three origins, default settings. One follower's disk refuses writes (RLIMIT_FSIZE, so EFBIG); the site serves and
 publishes, and every /ready is 200. The operator runs `splitkey restart` on the leader.
 
-Expected: the restart is refused with no effect, or the site keeps serving.
+Expected: the restart is refused, and the site keeps serving.
 Got: it proceeds and never finishes, and every request to every origin gets 503 for as long as that disk refuses writes.
 
 --control leaves out the disk fault.
@@ -31,6 +31,6 @@ with PipedLogCluster(3, 1) as cluster:
     log_line(f"restart: exit {result.returncode}: {result.output}")
     statuses = collections.Counter(cluster.fetch_path("/hello.txt")[0] for _ in range(12))
     report_result(
-        statuses[200] > 0,
+        statuses[200] > 0 and ("restart refused" in result.output) != IS_CONTROL,
         f"restart exited {result.returncode}; statuses of GET /hello.txt {dict(statuses)}; roles {cluster.get_roles()}",
     )

@@ -73,11 +73,13 @@ fn expired_certificates_are_an_outage() -> Result<()> {
             parameters.self_signed(&key)?.pem(),
         )?;
     }
-    cluster.origins[0].restart()?;
+    cluster.origins[0].kill()?;
+    cluster.origins[0].start()?;
     assert_eq!(
         wait_for_problems(&cluster, &["certificate_expired"])?["severity"],
         "outage"
     );
+    assert!(!cluster.origins[0].is_ready());
     let texts = [
         "Clients cannot download",
         "RSA certificate for localhost expired",

@@ -63,6 +63,7 @@ impl Catalog {
             .thread_name("catalog")
             .enable_all()
             .build()?;
+        splitkey_link::retain_blocking_threads(runtime.handle());
         let (stop_request, stopped) = (CancellationToken::new(), CancellationToken::new());
         let catalog = Self {
             node: node.clone(),

@@ -44,6 +44,7 @@ mod tasks;
 pub mod admin;
 mod catalog;
 mod handle;
+mod restart_check;
 mod restore;
 
 #[cfg(test)]
@@ -55,6 +56,7 @@ pub use self::{
     config::ConsensusConfig,
     errors::{ProposeError, Unavailable},
     handle::{BarrierHandle, BarrierSchedule},
+    restart_check::fetch_awaited_origins,
     restore::restore_catalog,
     view::{ClusterView, OriginMember},
 };

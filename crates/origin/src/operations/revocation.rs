@@ -37,6 +37,15 @@ pub struct Revocations {
     stored_keys: Arc<BTreeSet<String>>,
 }
 
+/// A damaged key could name another node, so each has a checksum.
+fn format_line(key: &str) -> String {
+    format!("{key} {:.16}\n", blake3::hash(key.as_bytes()).to_hex())
+}
+
+fn format_list(keys: &BTreeSet<String>) -> String {
+    keys.iter().map(|key| format_line(key)).collect()
+}
+
 impl Revocations {
     pub fn start(
         data_directory: &Path,
@@ -48,8 +57,17 @@ impl Revocations {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let mut keys =
-            BTreeSet::<String>::from_iter(String::from_utf8_lossy(&text).lines().map(Into::into));
+        let stored_text = String::from_utf8_lossy(&text).into_owned();
+        let mut keys = BTreeSet::new();
+        for line in stored_text.lines() {
+            // Release 0.3.0 wrote no checksum.
+            let key = line.split_once(' ').map_or(line, |(key, _)| key);
+            if line == key || format_line(key).trim_end() == line {
+                keys.insert(key.to_owned());
+            } else {
+                tracing::warn!("ignoring the damaged line {line:?} of {}", path.display());
+            }
+        }
         credentials.add_revocations(keys.iter().cloned());
         let revocations = Self {
             credentials: credentials.clone(),
@@ -57,15 +75,16 @@ impl Revocations {
             stored_keys: Arc::new(keys.clone()),
         };
         let mut states = catalog.subscribe();
+        let mut is_stored = stored_text == format_list(&keys);
         splitkey_link::spawn_supervised(async move {
             while states.changed().await.is_ok() {
                 let state = states.borrow_and_update().clone();
-                if state.get_revoked_edges().is_subset(&keys) {
+                if is_stored && state.get_revoked_edges().is_subset(&keys) {
                     continue;
                 }
                 keys.extend(state.get_revoked_edges().iter().cloned());
                 credentials.add_revocations(keys.iter().cloned());
-                let text = String::from_iter(keys.iter().map(|key| format!("{key}\n")));
+                let text = format_list(&keys);
                 let temporary_path = path.with_extension("new");
                 let store = async {
                     tokio::fs::write(&temporary_path, text).await?;
@@ -75,9 +94,9 @@ impl Revocations {
                         .await?;
                     tokio::fs::rename(&temporary_path, &path).await
                 };
-                if let Err(error) = store.await {
-                    tracing::warn!("cannot write {}: {error}", path.display());
-                }
+                let report_error =
+                    |error: &_| tracing::warn!("cannot write {}: {error}", path.display());
+                is_stored = store.await.inspect_err(report_error).is_ok();
             }
         });
         Ok(revocations)

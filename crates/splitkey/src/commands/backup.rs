@@ -56,7 +56,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                      site lacks; name another directory, or delete `catalog` to give up that content"
                 );
             }
-            eprintln!("warning: replacing the damaged catalog");
+            splitkey_publisher::print_diagnostic!("warning: replacing the damaged catalog");
             None
         }
         result => result?,
@@ -184,7 +184,10 @@ async fn find_lost_blobs(admin: &Admin, blobs: &[BlobRef]) -> BTreeSet<BlobRef> 
 fn find_damaged_blobs(store: &BlobStore) -> io::Result<BTreeSet<BlobRef>> {
     let verify_blob = |blob| {
         let error = store.verify_blob(blob).err()?;
-        eprintln!("warning: replacing {:?}: {error}", store.get_path(blob));
+        splitkey_publisher::print_diagnostic!(
+            "warning: replacing {:?}: {error}",
+            store.get_path(blob)
+        );
         Some(blob)
     };
     let blobs = store.list().collect::<io::Result<Vec<_>>>()?;

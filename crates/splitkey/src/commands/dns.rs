@@ -1,6 +1,6 @@
 //! `splitkey dns`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use splitkey_dns::{DnsConfig, DnsServer};
@@ -41,6 +41,10 @@ impl Daemon for DnsServer {
             metrics_address: config.metrics_address,
             drain_timeout: Duration::ZERO,
         }
+    }
+
+    fn list_dns_addresses(config: &DnsConfig) -> &[SocketAddr] {
+        &config.listen_addresses
     }
 
     fn check_files(config: &DnsConfig, _: &Credentials) -> anyhow::Result<()> {

@@ -8,7 +8,9 @@ use splitkey_link::{Credentials, Listeners, Placement, Role, validate_name};
 
 use crate::{
     config::{
-        ConfigFile, get_credential_paths_mut, validate_address, validate_limits, validate_origins,
+        ConfigFile, DELAY_RANGE, DURATION_RANGE, TIMEOUT_RANGE, get_credential_paths_mut,
+        validate_address, validate_durations, validate_limit, validate_memory_size,
+        validate_origins,
     },
     daemon::{CommonKeys, Daemon, HandoverOrder, preflight},
 };
@@ -30,7 +32,32 @@ impl ConfigFile for EdgeConfig {
         };
         placement.validate()?;
         self.cache.validate()?;
-        validate_limits(&[("relay.max_connections", self.relay.max_connections as u64)])?;
+        let relay = &self.relay;
+        validate_limit("relay.max_connections", relay.max_connections, 1)?;
+        validate_memory_size("cache.memory_size", self.cache.memory_size)?;
+        validate_durations(&[
+            ("drain_delay", self.drain_delay, DURATION_RANGE),
+            ("drain_timeout", self.drain_timeout, DURATION_RANGE),
+            ("fill.hedge_delay", self.fill.hedge_delay, DURATION_RANGE),
+            ("relay.batch_delay", relay.batch_delay, DELAY_RANGE),
+            (
+                "relay.failover_timeout",
+                relay.failover_timeout,
+                TIMEOUT_RANGE,
+            ),
+            (
+                "relay.handshake_timeout",
+                relay.handshake_timeout,
+                TIMEOUT_RANGE,
+            ),
+            ("relay.link_timeout", relay.link_timeout, TIMEOUT_RANGE),
+            ("relay.send_timeout", relay.send_timeout, TIMEOUT_RANGE),
+            (
+                "relay.silence_timeout",
+                relay.silence_timeout,
+                TIMEOUT_RANGE,
+            ),
+        ])?;
         validate_origins(&self.origins)
     }
 }

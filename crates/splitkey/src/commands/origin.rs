@@ -3,13 +3,17 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Context;
+use bytesize::ByteSize;
 use splitkey_catalog::ConsensusConfig;
 use splitkey_link::{Authority, Credentials, Listeners, Role, read_pem};
 use splitkey_origin::{config::OriginConfig, node::OriginNode};
 use splitkey_tls::SiteCertificates;
 
 use crate::{
-    config::{ConfigFile, get_credential_paths_mut, validate_limits, validate_origins},
+    config::{
+        ConfigFile, DELAY_RANGE, DURATION_RANGE, TIMEOUT_RANGE, get_credential_paths_mut,
+        validate_durations, validate_limit, validate_memory_size, validate_origins,
+    },
     daemon::{CommonKeys, Daemon, HandoverOrder, preflight, quorum},
 };
 
@@ -35,21 +39,60 @@ impl ConfigFile for OriginConfig {
         splitkey_http::Site::new(&self.http)?;
         let Self {
             admission,
+            http,
             publishing,
             ..
         } = self;
-        validate_limits(&[
-            ("admission.connection_memory", admission.connection_memory.0),
+        // One client gets less than the whole of an admission budget.
+        validate_limit(
+            "admission.connection_memory",
+            admission.connection_memory,
+            ByteSize::mib(1),
+        )?;
+        validate_limit(
+            "admission.handshakes_per_second",
+            admission.handshakes_per_second,
+            2,
+        )?;
+        validate_limit("admission.max_connections", admission.max_connections, 2)?;
+        validate_limit("publishing.max_generations", publishing.max_generations, 1)?;
+        validate_limit(
+            "publishing.max_staged_paths",
+            publishing.max_staged_paths,
+            1,
+        )?;
+        validate_memory_size("tagging.memory_cache_size", self.tagging.memory_cache_size)?;
+        validate_durations(&[
+            ("drain_timeout", self.drain_timeout, DURATION_RANGE),
+            ("input_interval", self.input_interval, DELAY_RANGE),
             (
-                "admission.handshakes_per_second",
-                admission.handshakes_per_second.into(),
+                "consensus.voter_replacement_timeout",
+                self.consensus.voter_replacement_timeout,
+                DURATION_RANGE,
+            ),
+            ("http.idle_timeout", http.idle_timeout, TIMEOUT_RANGE),
+            ("http.request_timeout", http.request_timeout, TIMEOUT_RANGE),
+            ("http.send_timeout", http.send_timeout, TIMEOUT_RANGE),
+            (
+                "publishing.audit_interval",
+                publishing.audit_interval,
+                DURATION_RANGE,
             ),
             (
-                "admission.max_connections",
-                admission.max_connections.into(),
+                "publishing.minimum_retention",
+                publishing.minimum_retention,
+                DURATION_RANGE,
             ),
-            ("publishing.max_generations", publishing.max_generations),
-            ("publishing.max_staged_paths", publishing.max_staged_paths),
+            (
+                "publishing.publication_timeout",
+                publishing.publication_timeout,
+                DURATION_RANGE,
+            ),
+            (
+                "tagging.outage_reserve",
+                self.tagging.outage_reserve,
+                DURATION_RANGE,
+            ),
         ])?;
         validate_origins(&self.origins)
     }

@@ -174,7 +174,9 @@ fn resolve_takedowns(
             ),
         };
         let (BlobRef { hash, size }, date) = (file.blob, format_unix_time(file.last_modified));
-        eprintln!("In the backup, {path} has the content {hash} {size}, modified {date}.");
+        splitkey_publisher::print_diagnostic!(
+            "In the backup, {path} has the content {hash} {size}, modified {date}."
+        );
         blobs.insert(file.blob);
     }
     if !blobs.is_empty() {
@@ -247,7 +249,10 @@ fn copy_blobs(
                         return Err(error);
                     }
                     Err(error) => {
-                        eprintln!("warning: {:?}: {error}", source.get_path(blob));
+                        splitkey_publisher::print_diagnostic!(
+                            "warning: {:?}: {error}",
+                            source.get_path(blob)
+                        );
                         damaged.push(blob);
                     }
                 }

@@ -52,6 +52,8 @@ pub enum Request {
     },
     /// The reply has the addresses of the listeners, separated by spaces.
     ListAddresses,
+    /// The same for a DNS server's `listen_addresses`. Release 0.3.0 lacks it.
+    ListDnsAddresses,
     /// From a successor that failed before it could take over.
     ReportFailure {
         error: String,

@@ -6,6 +6,7 @@
 
 use std::{
     ffi::OsString,
+    net::SocketAddr,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     process::Stdio,
@@ -19,12 +20,18 @@ use rustix::{
     process::geteuid,
 };
 use splitkey_link::Listeners;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::control::{ControlListener, ControlStream, Reply, Request};
 
 /// From starting a successor until it asks for the sockets.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// From a successor's report of a failed start until its exit.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A successor that is exiting closes its connection before it frees its ports and its disk.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+/// Tells a predecessor that the operator has stopped the node.
+pub const TERMINATION_REPORT: &str = "SIGTERM stopped the new process before it was ready";
 const TAKE_OVER_FLAG: &str = "--take-over";
 const DETACH_FLAG: &str = "--detach";
 
@@ -54,6 +61,25 @@ pub fn run_intermediate() -> anyhow::Result<()> {
     let mut command = std::process::Command::new(program);
     command.args(arguments).arg(TAKE_OVER_FLAG).spawn()?;
     Ok(())
+}
+
+/// Whether `successor` has exited after the handover with `error`, and nothing else starts the node.
+pub async fn needs_replacement(successor: &ControlStream, error: &anyhow::Error) -> bool {
+    let is_supervised =
+        std::env::var_os("NOTIFY_SOCKET").is_some() || crate::commands::dev::is_supervised_by_dev();
+    !is_supervised
+        && error.to_string() != TERMINATION_REPORT
+        && (timeout(EXIT_TIMEOUT, successor.wait_for_close()).await).is_ok()
+}
+
+/// Starts the node as after a crash. This process must have closed its listeners and control socket.
+pub async fn start_replacement() {
+    sleep(REPLACEMENT_DELAY).await;
+    let (program, arguments) = list_arguments();
+    let mut command = tokio::process::Command::new(&program);
+    if let Err(error) = command.args(arguments).stdin(Stdio::null()).spawn() {
+        tracing::error!("cannot run {program:?}: {error}");
+    }
 }
 
 /// Starts a successor, and returns its connection and its name once it asks to take over.
@@ -86,9 +112,13 @@ pub async fn start_successor(
                 (stream, Request::TakeOver { name }) => return Ok((stream, name)),
                 (_, Request::ReportFailure { error }) => bail!(error),
                 (stream, Request::ListAddresses) => {
-                    stream.send_reply(format_addresses(listeners)).await
+                    stream
+                        .send_reply(format_addresses(&listeners.list_addresses()))
+                        .await
                 }
-                (stream, Request::Reload | Request::Restart) => refuse_request(stream).await,
+                (stream, Request::Reload | Request::Restart | Request::ListDnsAddresses) => {
+                    refuse_request(stream).await
+                }
             }
         }
     };
@@ -103,8 +133,8 @@ pub async fn refuse_request(stream: ControlStream) {
 }
 
 /// Returns the reply to [`Request::ListAddresses`].
-pub fn format_addresses(listeners: &Listeners) -> Reply {
-    Ok(Vec::from_iter(listeners.list_addresses().iter().map(ToString::to_string)).join(" "))
+pub fn format_addresses(addresses: &[SocketAddr]) -> Reply {
+    Ok(Vec::from_iter(addresses.iter().map(ToString::to_string)).join(" "))
 }
 
 /// The sockets that pass from a process to its successor.

@@ -8,7 +8,13 @@ mod process;
 pub mod quorum;
 mod socket_address;
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    backtrace::{Backtrace, BacktraceStatus},
+    io::Write,
+    net::SocketAddr,
+    path::PathBuf,
+    time::Duration,
+};
 
 use sd_notify::NotifyState;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Listeners, Role};
@@ -24,7 +30,7 @@ pub use self::{
     control::{Request, send_request},
     handover::HandoverOrder,
 };
-use crate::config::ConfigFile;
+use crate::{config::ConfigFile, logging::LogOutput};
 
 /// A successor that is not ready by then exits, and its predecessor carries on.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -69,6 +75,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
             "metrics_address",
             Self::get_common_keys(config).metrics_address,
         )]
+    }
+
+    /// Returns the addresses at which the node itself binds both TCP and UDP.
+    fn list_dns_addresses(_config: &Self::Config) -> &[SocketAddr] {
+        &[]
     }
 
     /// Fails if replacing the running process now would harm the site.
@@ -154,10 +165,15 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
     let (process, control) = started?;
     process.listeners.activate();
 
+    let (termination_signal, stop_signal) = (CancellationToken::new(), CancellationToken::new());
     let report_start = async {
         match predecessor {
             Some(predecessor) => {
-                let result = process.wait_until_ready(REJOIN_TIMEOUT).await;
+                let result = tokio::select! {
+                    biased;
+                    result = process.wait_until_ready(REJOIN_TIMEOUT) => result,
+                    () = termination_signal.cancelled() => Err(anyhow::anyhow!(handover::TERMINATION_REPORT)),
+                };
                 let (id, version) = (std::process::id(), env!("CARGO_PKG_VERSION"));
                 let message = format!("process {id} (version {version}) has taken over");
                 predecessor
@@ -168,7 +184,6 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
         }
         std::future::pending().await
     };
-    let (termination_signal, stop_signal) = (CancellationToken::new(), CancellationToken::new());
     let wait_for_termination = async {
         terminations.recv().await;
         termination_signal.cancel();
@@ -177,7 +192,10 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
     };
     // After a successor's crash, the service manager starts nothing until this process has exited.
     let wait_for_abandonment = async {
-        let successor = process.serve_commands(control, &mut hangups).await;
+        let (successor, needs_replacement) = process.serve_commands(control, &mut hangups).await;
+        if needs_replacement {
+            (termination_signal.run_until_cancelled(handover::start_replacement())).await;
+        }
         stop_signal.cancel();
         tokio::join!(successor.wait_for_close(), termination_signal.cancelled());
     };
@@ -233,12 +251,18 @@ impl ConfigFile for toml::Table {
 /// itself healthy. On the control runtime, a panic ends only its task, unless that was started with
 /// `spawn_supervised`.
 fn abort_on_data_path_panic() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
+    std::panic::set_hook(Box::new(|information| {
+        // The default hook would never return while standard error is stalled.
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        let name = thread.name().unwrap_or("<unnamed>");
+        let mut message = format!("thread '{name}' {information}\n");
+        if backtrace.status() == BacktraceStatus::Captured {
+            message += &format!("{backtrace}\n");
+        }
+        let _ = (LogOutput.write_all(message.as_bytes())).and_then(|()| LogOutput.flush());
         if !matches!(
-            std::thread::current().name(),
-            Some(crate::CONTROL_THREAD_NAME | splitkey_edge::node::FILL_THREAD_NAME)
+            name,
+            crate::CONTROL_THREAD_NAME | splitkey_edge::node::FILL_THREAD_NAME
         ) {
             std::process::abort();
         }

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{SocketAddr, TcpListener},
+    net::{SocketAddr, TcpListener, UdpSocket},
     path::Path,
     time::Duration,
 };
@@ -21,7 +21,7 @@ pub async fn check_listen_addresses(
     config_file: &Path,
     addresses: &[(&str, SocketAddr)],
 ) -> anyhow::Result<()> {
-    let own_addresses = list_own_addresses(config_file).await?;
+    let own_addresses = list_own_addresses(config_file, Request::ListAddresses).await?;
     // Kept open, so that two keys with overlapping addresses conflict.
     let mut listeners = Vec::new();
     for (index, (key, address)) in addresses.iter().enumerate() {
@@ -43,12 +43,37 @@ pub async fn check_listen_addresses(
     Ok(())
 }
 
-/// Returns `None` for a process of release 0.2.0, which closes the connection.
-async fn list_own_addresses(config_file: &Path) -> anyhow::Result<Option<Vec<SocketAddr>>> {
+/// Checks that each address is free for TCP and UDP, or that the DNS server which runs with
+/// `config_file` has its port.
+pub async fn check_dns_addresses(
+    config_file: &Path,
+    addresses: &[SocketAddr],
+) -> anyhow::Result<()> {
+    for address in addresses {
+        let Err(error) = TcpListener::bind(address).and_then(|_| UdpSocket::bind(address)) else {
+            continue;
+        };
+        let is_own = error.kind() == io::ErrorKind::AddrInUse
+            && (list_own_addresses(config_file, Request::ListDnsAddresses).await?)
+                .is_none_or(|own| own.iter().any(|own| own.port() == address.port()));
+        if !is_own {
+            return Err(error).context(format!(
+                "key `listen_addresses`: cannot listen on {address}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns `None` for a process of a release that lacks `request`, which closes the connection.
+async fn list_own_addresses(
+    config_file: &Path,
+    request: Request,
+) -> anyhow::Result<Option<Vec<SocketAddr>>> {
     let Ok(stream) = ControlStream::connect(config_file) else {
         return Ok(Some(Vec::new()));
     };
-    stream.send(&Request::ListAddresses, &[]).await?;
+    stream.send(&request, &[]).await?;
     let reply = (timeout(REPLY_TIMEOUT, stream.receive_reply()).await)
         .with_context(|| format!("the running node did not answer within {REPLY_TIMEOUT:?}"))?;
     Ok(reply

@@ -28,6 +28,7 @@ use crate::{config::load_config, renewal};
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Added to a successor's own timeout, which it cannot enforce while it is blocked.
 const REPORT_MARGIN: Duration = Duration::from_secs(15);
+const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Process<D: Daemon> {
     pub node: Arc<D>,
@@ -135,13 +136,13 @@ impl<D: Daemon> Process<D> {
     }
 
     /// Renews the credential and handles SIGHUP and the control socket, until a successor has taken
-    /// over. Returns the connection to it.
+    /// over. Returns the connection to it, and whether it [needs a replacement](handover::needs_replacement).
     pub async fn serve_commands(
         &self,
         control: ControlListener,
         hangups: &mut Signal,
-    ) -> ControlStream {
-        let mut config = self.config.clone();
+    ) -> (ControlStream, bool) {
+        let (mut config, mut needs_replacement) = (self.config.clone(), false);
         loop {
             let keys = D::get_common_keys(&config);
             let (stream, request) = tokio::select! {
@@ -151,16 +152,20 @@ impl<D: Daemon> Process<D> {
             };
             let (requester, successor) = match request {
                 Request::Reload => {
-                    let reply = self.reload(&mut config);
+                    let reply = self.reload(&mut config).await;
                     if let Some(stream) = stream {
                         stream.send_reply(reply).await;
                     }
                     continue;
                 }
-                Request::ListAddresses => {
+                Request::ListAddresses | Request::ListDnsAddresses => {
+                    let addresses = match request {
+                        Request::ListAddresses => &self.listeners.list_addresses(),
+                        _ => D::list_dns_addresses(&self.config),
+                    };
                     if let Some(stream) = stream {
                         stream
-                            .send_reply(handover::format_addresses(&self.listeners))
+                            .send_reply(handover::format_addresses(addresses))
                             .await;
                     }
                     continue;
@@ -184,7 +189,17 @@ impl<D: Daemon> Process<D> {
             };
             let (reply, successor) = match successor {
                 Ok((successor, name)) => {
-                    let (result, has_released) = self.hand_over(&control, &successor, &name).await;
+                    let (mut result, has_released) =
+                        self.hand_over(&control, &successor, &name).await;
+                    if let Err(error) = &result
+                        && has_released
+                        && handover::needs_replacement(&successor, error).await
+                    {
+                        needs_replacement = true;
+                        result = Err(anyhow::anyhow!(
+                            "{error:#}; the node is being started again, so check its /ready and its log"
+                        ));
+                    }
                     (create_reply(result), has_released.then_some(successor))
                 }
                 Err(error) => (create_reply(Err(error)), None),
@@ -197,7 +212,7 @@ impl<D: Daemon> Process<D> {
                 requester.send_reply(reply).await;
             }
             if let Some(successor) = successor {
-                return successor;
+                return (successor, needs_replacement);
             }
         }
     }
@@ -289,8 +304,8 @@ impl<D: Daemon> Process<D> {
     }
 
     /// Updates `config` if it succeeds.
-    fn reload(&self, config: &mut D::Config) -> Reply {
-        let result = self.node.reopen_logs().and(self.reload_config(config));
+    async fn reload(&self, config: &mut D::Config) -> Reply {
+        let result = (self.reopen_logs().await).and_then(|()| self.reload_config(config));
         monitoring::LAST_RELOAD_SUCCESSFUL.set(result.is_ok().into());
         let reply = create_reply(result);
         match &reply {
@@ -298,6 +313,15 @@ impl<D: Daemon> Process<D> {
             Err(error) => tracing::error!("reload failed: {error}"),
         }
         reply
+    }
+
+    /// A stalled log disk must not block this task, which also handles signals.
+    async fn reopen_logs(&self) -> anyhow::Result<()> {
+        let node = self.node.clone();
+        let task = tokio::task::spawn_blocking(move || node.reopen_logs());
+        (timeout(REOPEN_TIMEOUT, task).await).with_context(|| {
+            format!("cannot reopen the logs within {REOPEN_TIMEOUT:?}; check their disk")
+        })??
     }
 
     fn reload_config(&self, current_config: &mut D::Config) -> anyhow::Result<String> {

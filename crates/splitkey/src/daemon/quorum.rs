@@ -1,13 +1,13 @@
 //! Whether the origins keep their quorum while one of them restarts.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use splitkey_admin_api::report::GetReport;
-use splitkey_catalog::ClusterView;
+use splitkey_catalog::{ClusterView, fetch_awaited_origins};
 use splitkey_link::{Credentials, Endpoint, rpc};
-use splitkey_origin::restart_intent::ExchangeRestartIntent;
+use splitkey_origin::restart_intent::{CheckVoter, ExchangeRestartIntent};
 use tokio::time::{Instant, sleep, timeout};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -15,22 +15,21 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
 /// Each delay is a random part of it, so that one of several simultaneous restarts proceeds.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
-/// Outlasts a survey, which makes three requests in sequence.
-const INTENT_DURATION: Duration = REPORT_TIMEOUT.saturating_mul(4);
+/// Outlasts a survey, which makes up to five requests in sequence.
+const INTENT_DURATION: Duration = REPORT_TIMEOUT.saturating_mul(6);
 
-/// Returns whether `origin` is about to restart. `duration` announces that it will within that time.
-async fn exchange_restart_intent(
+/// Returns `None` if the release that `origin` runs lacks the route.
+async fn invoke_if_supported<R: rpc::Rpc>(
     client: &rpc::Client,
+    route: R,
     origin: &Endpoint,
-    duration: Option<Duration>,
-) -> anyhow::Result<bool> {
-    let call = client.invoke(ExchangeRestartIntent, origin, &duration);
-    match (timeout(REPORT_TIMEOUT, call).await)
+    request: &R::Request,
+) -> anyhow::Result<Option<R::Reply>> {
+    match (timeout(REPORT_TIMEOUT, client.invoke(route, origin, request)).await)
         .with_context(|| format!("no reply within {REPORT_TIMEOUT:?}"))?
     {
-        // Release 0.2.0 lacks the route.
-        Err(rpc::Error::Status { status, .. }) if status == 404 => Ok(false),
-        result => Ok(result?),
+        Err(rpc::Error::Status { status, .. }) if status == 404 => Ok(None),
+        result => Ok(Some(result?)),
     }
 }
 
@@ -47,20 +46,21 @@ pub async fn check_quorum_without_self(
     origins: &[Endpoint],
     credentials: &Credentials,
 ) -> anyhow::Result<()> {
+    splitkey_link::resolve_endpoints(origins).await;
     let deadline = Instant::now() + RETRY_PERIOD;
     let (client, own_name) = (
         rpc::Client::new(credentials.clone()),
         credentials.identity().name,
     );
+    // It fails with release 0.2.0, and at an origin that cannot reach its own address.
     let announce_restart = async |duration| {
-        if let Some(predecessor) = origins.iter().find(|origin| origin.name == *own_name) {
-            // An origin that cannot reach its own address must still be able to restart.
-            let _ = exchange_restart_intent(&client, predecessor, Some(duration)).await;
-        }
+        let predecessor = origins.iter().find(|origin| origin.name == *own_name)?;
+        let request = Some(duration);
+        (invoke_if_supported(&client, ExchangeRestartIntent, predecessor, &request).await).ok()?
     };
     loop {
-        announce_restart(INTENT_DURATION).await;
-        let Err(error) = survey_origins(origins, credentials).await else {
+        let is_announced = announce_restart(INTENT_DURATION).await.is_some();
+        let Err(error) = survey_origins(origins, credentials, is_announced).await else {
             return Ok(());
         };
         announce_restart(Duration::ZERO).await;
@@ -69,7 +69,11 @@ pub async fn check_quorum_without_self(
     }
 }
 
-async fn survey_origins(origins: &[Endpoint], credentials: &Credentials) -> anyhow::Result<()> {
+async fn survey_origins(
+    origins: &[Endpoint],
+    credentials: &Credentials,
+    is_announced: bool,
+) -> anyhow::Result<()> {
     let (client, own_name) = (
         &rpc::Client::new(credentials.clone()),
         credentials.identity().name,
@@ -82,7 +86,8 @@ async fn survey_origins(origins: &[Endpoint], credentials: &Credentials) -> anyh
     )?;
     let is_voter = |name: &String| view.voter_sets.iter().any(|voters| voters.contains(name));
     // Two voters lose their quorum at any restart, and regain it by themselves if every origin runs.
-    let needs_every_origin = !view.is_quorum(|name| name != &*own_name);
+    // So may any number, if another origin restarts because it cannot see this restart.
+    let needs_every_origin = !is_announced || !view.is_quorum(|name| name != &*own_name);
     let mut checks: FuturesUnordered<_> = (view.members.iter())
         .filter(|member| member.endpoint.name != *own_name)
         .map(async |member| {
@@ -91,9 +96,14 @@ async fn survey_origins(origins: &[Endpoint], credentials: &Credentials) -> anyh
             let check = async {
                 let origin = configured.unwrap_or(&member.endpoint);
                 // In the other order, the two answers could come from before and after a handover.
-                let is_restarting = exchange_restart_intent(client, origin, None).await?;
-                ensure!(!is_restarting, "it is restarting too");
-                fetch_view(client, origin).await?;
+                let intent =
+                    invoke_if_supported(client, ExchangeRestartIntent, origin, &None).await?;
+                ensure!(intent != Some(true), "it is restarting too");
+                let (_, vote) = tokio::try_join!(
+                    fetch_view(client, origin),
+                    invoke_if_supported(client, CheckVoter, origin, &())
+                )?;
+                vote.transpose().map_err(anyhow::Error::msg)?;
                 ensure!(
                     member.is_voter || !is_voter(name),
                     "it has not regained its vote"
@@ -109,15 +119,43 @@ async fn survey_origins(origins: &[Endpoint], credentials: &Credentials) -> anyh
             Ok(name) => healthy_names.push(name),
             Err(error) => problems.push(format!("{error:#}")),
         }
-        if view.is_quorum(|name| healthy_names.contains(&name)) {
+        if !needs_every_origin && view.is_quorum(|name| healthy_names.contains(&name)) {
             return Ok(());
         }
     }
+    let risk = match is_announced {
+        true => "the origins would lose their quorum, and every request would fail",
+        false => {
+            "the running process cannot announce its restart to the other origins, so all must be healthy"
+        }
+    };
     ensure!(
         needs_every_origin && problems.is_empty(),
-        "restart refused: the origins would lose their quorum, and every request would fail; \
-         first repair or remove {}",
+        "restart refused: {risk}; first repair or remove {}",
         problems.join("; ")
     );
+    check_awaited_origins(origins, &view, credentials).await.context(
+        "restart refused: the origins may need a recovery, which waits for every origin that any of \
+         them lists under `origins`; first start or unlist the one that does not answer",
+    )
+}
+
+/// Checks that each origin answers that a recovery would wait for, if this one lists `origins`.
+async fn check_awaited_origins(
+    origins: &[Endpoint],
+    view: &ClusterView,
+    credentials: &Credentials,
+) -> anyhow::Result<()> {
+    let mut asked_names = BTreeSet::from([credentials.identity().name.to_string()]);
+    let members = view.members.iter().map(|member| &member.endpoint);
+    let mut unasked = Vec::from_iter(origins.iter().chain(members).cloned());
+    while !unasked.is_empty() {
+        unasked.retain(|origin| asked_names.insert(origin.name.clone()));
+        let requests = unasked.iter().map(async |origin| {
+            (fetch_awaited_origins(credentials, origin, REPORT_TIMEOUT).await)
+                .with_context(|| origin.name.clone())
+        });
+        unasked = try_join_all(requests).await?.concat();
+    }
     Ok(())
 }

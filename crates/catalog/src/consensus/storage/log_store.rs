@@ -191,6 +191,13 @@ impl LogStore {
         has_changed
     }
 
+    /// Appends a record that changes nothing, so that [`Self::flush`] tests the disk.
+    pub fn repeat_metadata(&self) {
+        let mut log = self.0.lock();
+        let record = Record::Metadata(log.content.metadata);
+        log.append_record(record);
+    }
+
     pub fn append_entry(&self, entry: Entry) {
         self.0.lock().append_record(Record::Entry(entry));
     }

@@ -77,6 +77,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config: AnyConfig = load_config(file)?;
     let credentials =
         load_credentials(&config.credentials).with_context(|| file.display().to_string())?;
+    splitkey_link::resolve_endpoints(&config.origins).await;
     let identity = credentials.identity();
     let mut findings = Findings::default();
     let mut certificates = Vec::new();
@@ -167,7 +168,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 async fn check_start<D: Daemon>(file: &Path, credentials: &Credentials) -> anyhow::Result<()> {
     let config: D::Config = load_config(file)?;
     D::check_files(&config, credentials)?;
-    match preflight::check_listen_addresses(file, &D::list_listen_addresses(&config)).await {
+    let check_addresses = async {
+        preflight::check_listen_addresses(file, &D::list_listen_addresses(&config)).await?;
+        preflight::check_dns_addresses(file, D::list_dns_addresses(&config)).await
+    };
+    match check_addresses.await {
         // The service has a capability for low ports that this shell may lack.
         Err(error)
             if error.downcast_ref().map(io::Error::kind)
