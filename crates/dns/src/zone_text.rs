@@ -3,7 +3,7 @@
 
 use anyhow::{Context, bail, ensure};
 use hickory_server::proto::{
-    rr::{Name, Record},
+    rr::{Name, RData, Record, rdata::HTTPS},
     serialize::{binary::BinEncodable, txt::Parser},
 };
 
@@ -78,7 +78,13 @@ pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Resu
         }
         plain_text += &(fields.join(" ") + "\n");
     }
-    for record in &records {
+    for record in &mut records {
+        // The library applies the origin to the names in other types of records.
+        if let RData::SVCB(binding) | RData::HTTPS(HTTPS(binding)) = &mut record.data
+            && !binding.target_name.is_fqdn()
+        {
+            binding.target_name = binding.target_name.clone().append_domain(apex)?;
+        }
         ensure!(
             u16::from(record.dns_class) == 1,
             "expected class IN, got {}",

@@ -13,21 +13,11 @@ pub(super) const CHUNKED_BODY_END: &str = "\r\n0\r\n\r\n";
 const USER_AGENT_PREFIXES: [&str; 4] = ["Python-urllib/", "python-requests/", "pip/", "Java/"];
 /// Clients that compare the length themselves, although their fields can have the order of one that
 /// does not. `Python/` is aiohttp.
-const LENGTH_CHECKING_AGENTS: [&str; 15] = [
-    "conda/",
-    "python-urllib3/2",
-    "python-httpx/",
-    "Python/",
-    "aria2/",
-    "Wget/",
-    "curl/",
-    "rclone/",
-    "npm/",
-    "pnpm/",
-    "yarn/",
-    "axios/",
-    "node",
-    "Ruby",
+const LENGTH_CHECKING_AGENTS: [&str; 4] =
+    ["conda/", "python-urllib3/2", "python-httpx/", "Python/"];
+/// The same for clients whose fields can only resemble that order. Python programs borrow these names.
+const RESEMBLING_AGENTS: [&str; 11] = [
+    "aria2/", "Wget/", "curl/", "rclone/", "npm/", "pnpm/", "yarn/", "axios/", "node", "Ruby",
     "bundler/",
 ];
 /// Fields that only an intermediary adds.
@@ -60,11 +50,19 @@ pub(super) fn has_intermediary_field(headers: &[Header]) -> bool {
 pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: bool) -> Framing {
     // A cache needs the length to answer ranges. It moves `Host` or `Connection`, so a request in a
     // library's own order has its proxy's field from the program itself.
+    let has_agent = |prefixes: &[&str]| {
+        (prefixes.iter()).any(|prefix| user_agent.starts_with(prefix.as_bytes()))
+    };
+    // Without the length, `aria2c --continue` keeps its partial file and starts another.
+    let is_aria2 = headers.iter().any(|header| {
+        header.name == "Want-Digest" || header.value.ends_with(b"application/metalink+xml")
+    });
+    // `http.client` adds this field itself, before those of the program.
+    let has_default_encoding = headers.iter().take(2).any(is_identity);
+    let is_other_client = is_aria2 || (has_agent(&RESEMBLING_AGENTS) && !has_default_encoding);
     let may_ignore_truncation = has_library_order(headers, user_agent)
-        || (!is_proxied && resembles_library(headers, user_agent));
-    let checks_length =
-        (LENGTH_CHECKING_AGENTS.iter()).any(|prefix| user_agent.starts_with(prefix.as_bytes()));
-    if may_ignore_truncation && !checks_length {
+        || (!is_proxied && !is_other_client && resembles_library(headers, user_agent));
+    if may_ignore_truncation && !has_agent(&LENGTH_CHECKING_AGENTS) {
         Framing::Chunked
     } else {
         Framing::Length

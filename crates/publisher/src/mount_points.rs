@@ -51,6 +51,12 @@ impl MountPoints {
         &self.previous - &self.current
     }
 
+    /// Keeps the earlier mount points whose files the site may still have in `kept_paths`.
+    pub fn retain_overlapping(&mut self, kept_paths: &[CatalogPath]) {
+        let is_kept = |mount: &&CatalogPath| kept_paths.iter().any(|path| path.overlaps(mount));
+        (self.current).extend(self.previous.iter().filter(is_kept).cloned());
+    }
+
     /// Call it after the commit. Without `has_deleted`, the site still has a lost mount's files.
     pub fn save_paths(mut self, has_deleted: bool) {
         if !has_deleted {

@@ -1,7 +1,7 @@
 //! Computes the changes that turn one generation into the requested tree.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     num::NonZeroU32,
     time::Duration,
 };
@@ -53,6 +53,8 @@ pub struct Plan {
     /// The paths that get an expiry time, which is computed only after the upload.
     pub(super) expiring: Vec<(CatalogPath, Content)>,
     pub(super) expiry_delay: Duration,
+    /// The outermost published paths that stay as they are because they are excluded or skipped.
+    pub kept_paths: Vec<CatalogPath>,
     /// Replaces the description in the `PublishRequest`.
     pub description: Option<String>,
 }
@@ -246,13 +248,9 @@ impl Planner<'_> {
             absent,
             confidential,
             exempt,
-            protected,
+            kept_paths,
         } = classify_omitted(omitted, directories, scanner, deletion, &archives);
-        plan.changes.extend(
-            protected
-                .into_iter()
-                .map(|(path, entry)| Change::Put(path, entry.content.into())),
-        );
+        plan.kept_paths = kept_paths;
         let root = &directories[0];
         if root.children.is_empty()
             && (root.skipped_children.iter()).any(|(_, reason)| reason.is_confidential())
@@ -358,8 +356,8 @@ struct OmittedPaths {
     confidential: Vec<PathEntry>,
     /// Withdrawn at once, however many they are: no failed mount or transfer explains them.
     exempt: Vec<PathEntry>,
-    /// Excluded since an earlier publish set them to expire. They lose their expiry times.
-    protected: Vec<PathEntry>,
+    /// See [`Plan::kept_paths`].
+    kept_paths: Vec<CatalogPath>,
 }
 
 /// Fails, as rsync does, if a directory that a file or a symlink replaces has an excluded path.
@@ -393,7 +391,7 @@ fn classify_omitted(
         .flat_map(|directory| directory.skipped_children.iter().cloned())
         .collect();
     let (mut kept_paths, mut withdrawn_paths) = (Vec::new(), Vec::new());
-    let mut expiry_times = HashMap::new();
+    let mut expiry_times = BTreeMap::new();
     for (path, entry) in omitted {
         let is_directory = entry.content == Content::Directory;
         let parent_reason =
@@ -410,7 +408,12 @@ fn classify_omitted(
             {
                 Some(own)
             }
-            (inherited, own) => inherited.or(own),
+            (inherited, own) => match inherited.or(own) {
+                Some(SkipReason::Secret { is_excluded: true }) if !is_own() => {
+                    Some(SkipReason::Excluded)
+                }
+                reason => reason,
+            },
         };
         let Some(reason) = reason else {
             classified.absent.push((path, entry));
@@ -429,33 +432,37 @@ fn classify_omitted(
             SkipReason::Private | SkipReason::Secret { .. } => {
                 classified.exempt.push((path, entry))
             }
-            SkipReason::Excluded | SkipReason::Unsupported { .. } => match entry.expires_at {
-                Some(_) if deletion != Deletion::Never && is_own() => {
-                    classified.protected.push((path, entry))
-                }
-                Some(time) => {
+            SkipReason::Excluded | SkipReason::Unsupported { .. } => {
+                if let Some(time) = entry.expires_at {
                     expiry_times.insert(path, time);
                 }
-                None => {}
-            },
+            }
         }
     }
     report_paths(withdrawn_paths.iter(), |path| {
         format!("{path} has been public, and this publish withdraws it")
     });
-    report_paths(kept_paths.iter(), |path| {
-        let end = (expiry_times.get(path)).map_or_else(String::new, |time| {
-            format!(" until {}", format_unix_time(time.get().into()))
-        });
+    let permanent_paths = (kept_paths.iter()).filter(|path| !expiry_times.contains_key(*path));
+    report_paths(permanent_paths, |path| {
+        format!("{path} is skipped or excluded, but stays public; `splitkey remove` withdraws it")
+    });
+    // The time may be that of another job, whose period this one must not restart.
+    let own_expiring_paths =
+        (expiry_times.keys()).filter(|path| !archives.is_nested(path, scanner.prefix));
+    report_paths(own_expiring_paths, |path| {
         format!(
-            "{path} is skipped or excluded, but stays public{end}; `splitkey remove` withdraws it"
+            "{path} is skipped or excluded, and an earlier command set it to expire at {}; \
+             publishing it again keeps it",
+            format_unix_time(expiry_times[path].get().into())
         )
     });
     let parents: HashSet<_> = kept_paths
         .iter()
         .flat_map(CatalogPath::iter_ancestors)
         .collect();
-    let kept_parents = (classified.absent).extract_if(.., |(path, _)| parents.contains(path));
-    (classified.protected).extend(kept_parents.filter(|(_, entry)| entry.expires_at.is_some()));
+    classified
+        .absent
+        .retain(|(path, _)| !parents.contains(path));
+    classified.kept_paths = kept_paths;
     classified
 }

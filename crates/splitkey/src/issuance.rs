@@ -50,9 +50,11 @@ pub fn list_credentials(config_file: &Path) -> Vec<(PathBuf, PeerIdentity)> {
         .collect()
 }
 
-/// Whether `path` is another site's directory, or a saved copy of this one's.
+/// Whether `path` is another site's directory, or a saved copy of this one's. An origin's
+/// directory has the CA's key too.
 fn is_site_directory(path: &Path) -> bool {
-    path.join(CA_PRIVATE_KEY_FILE).exists() && path.join(ADMIN_CONFIG_FILE).exists()
+    let has_file = |name| path.join(name).exists();
+    has_file(CA_PRIVATE_KEY_FILE) && has_file(ADMIN_CONFIG_FILE) && !has_file("origin.toml")
 }
 
 pub fn load_authority(directory: &Path) -> anyhow::Result<Authority> {

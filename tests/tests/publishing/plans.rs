@@ -18,7 +18,8 @@ fn parse_generation(output: &str) -> &str {
 }
 
 #[test]
-fn excluded_directory_loses_its_secrets_and_expiry_times_unless_it_is_an_archive() -> Result<()> {
+fn excluded_directory_keeps_its_expiry_times_and_loses_its_secrets_unless_it_is_an_archive()
+-> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     let outer = Source::create(
         &cluster,
@@ -36,7 +37,7 @@ fn excluded_directory_loses_its_secrets_and_expiry_times_unless_it_is_an_archive
     assert_eq!(fetch_text(&cluster, "/own/.git/config")?, "404");
     assert!(has_expiry_time(&cluster, "own/old")?);
     outer.publish("--exclude own --exclude inner --delete")?;
-    assert!(!has_expiry_time(&cluster, "own/old")?);
+    assert!(has_expiry_time(&cluster, "own/old")?);
     assert!(has_expiry_time(&cluster, "inner/old")?);
     assert_eq!(fetch_text(&cluster, "/inner/.git/config")?, "4");
     Ok(())

@@ -6,7 +6,7 @@ mod pattern;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, ensure};
-use regex::RegexSet;
+use regex::{RegexSet, RegexSetBuilder};
 use serde::Deserialize;
 use splitkey_catalog::state::{
     CatalogState, MAX_DATE_LEAD, SettingsUpdate, UrlAction, UrlRule, UrlRules,
@@ -49,6 +49,9 @@ pub struct Settings {
     patterns: RegexSet,
     url_rules: UrlRules,
 }
+
+/// Fits all settings that earlier releases have stored. They matched bytes, within 10 MiB.
+const MAX_AUTOMATON_SIZE: usize = 512 << 20;
 
 /// Where a redirect leads.
 pub(super) enum Destination {
@@ -101,7 +104,10 @@ impl Settings {
             globs.len() <= MAX_PATTERN_COUNT,
             "more than {MAX_PATTERN_COUNT} locations have a `pattern`"
         );
-        settings.patterns = RegexSet::new(globs).context("key `pattern`")?;
+        settings.patterns = (RegexSetBuilder::new(globs)
+            .size_limit(MAX_AUTOMATON_SIZE)
+            .build())
+        .context("key `pattern`")?;
         ensure!(
             field_lengths.values().sum::<usize>() <= MAX_FIELDS_LENGTH,
             "the longest values of all headers exceed 8 KiB together"

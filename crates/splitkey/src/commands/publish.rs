@@ -1,6 +1,7 @@
 //! `splitkey publish`
 
 use std::{
+    collections::HashMap,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -116,6 +117,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     };
     let deletion = arguments.get_deletion();
     let mut mount_points = MountPoints::open(&std::path::absolute(directory)?, prefix);
+    let mut hashers = HashMap::new();
     let build_plan = async |planner: Planner<'_>| {
         planner.check_mutable_paths(mutable, immutable).await?;
         // Since the previous attempt, a symlink in any of the arguments may have moved.
@@ -130,7 +132,8 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             includes_private: arguments.include_private,
         };
         let mut directories = scanner.scan_source().map_err(PublishError::Local)?;
-        Hasher::open(&root, arguments.checksum)
+        (hashers.entry(root.clone()))
+            .or_insert_with(|| Hasher::open(&root, arguments.checksum))
             .hash_files(&mut directories)
             .map_err(PublishError::Local)?;
         if deletion != Deletion::Never && !directories.iter().any(|directory| directory.has_files())
@@ -147,6 +150,10 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         let mut plan = planner
             .plan_publish(&directories, &scanner, deletion, &limit)
             .await?;
+        // --max-delete confirms that a mount is gone.
+        if arguments.max_delete.is_none() {
+            mount_points.retain_overlapping(&plan.kept_paths);
+        }
         let set_immutable = |is_immutable| {
             move |path: &CatalogPath| Change::SetImmutable(path.clone(), is_immutable)
         };

@@ -8,7 +8,7 @@ use splitkey_admin_api::{
     credentials::{ProbeQuorum, RevokeCredential},
     status::collect_status,
 };
-use splitkey_link::{PeerIdentity, Role, validate_name};
+use splitkey_link::{Role, validate_name};
 
 use crate::{
     admin::{Admin, AdminArguments},
@@ -94,12 +94,11 @@ async fn find_roles(admin: &Admin, config_file: &Path, name: &str) -> anyhow::Re
     let mut enrolled_keys =
         Vec::from_iter((enrolled.iter()).map(|(_, identity)| identity.format_revocation_key()));
     for role in Role::ALL {
-        let previous = PreviousEnrollment::load(config_file, role, name)?;
-        enrolled_keys.extend(
-            previous
-                .find_record()
-                .map(PeerIdentity::format_revocation_key),
-        );
+        // A damaged record still shows that the name was enrolled in its role.
+        let previous = PreviousEnrollment::load(config_file, role, name).ok();
+        if previous.is_none_or(|previous| previous.find_record().is_some()) {
+            enrolled_keys.push(role.format_revocation_key(name));
+        }
     }
     let is_known = |role: &Role| {
         let key = role.format_revocation_key(name);

@@ -1,0 +1,32 @@
+"""UPG-1, AVL-1, HTTP-7: after the upgrade from 0.3.0, a site with many `pattern` locations answers 500 to every request.
+
+Trigger: release 0.3.0 has accepted 1,000 patterns, the documented limit, with 8 `?` and 2 other wildcards each.
+Expected: the upgraded origin serves the site, or `restart` refuses. Got: `restart` exits 0 and `/ready` is 200, but every
+request gets 500, because the patterns' expression over characters exceeds the regex crate's size limit.
+`--control` has 100 such patterns.
+"""
+
+import os
+
+from client_support import IS_CONTROL, apply_settings, run_program
+from harness import BINARY, Cluster, report_result, require_condition
+
+PATTERN_COUNT = 100 if IS_CONTROL else 1000
+
+with Cluster(binary=os.environ["SPLITKEY_0_3"]) as cluster:
+    origin, edge = cluster.origins[0], cluster.edges[0]
+
+    def get_response():
+        url = f"https://localhost:{edge['port']}/hello.txt"
+        options = ["--silent", "--retry", "3", "--retry-all-errors", "--write-out", "%{http_code}"]
+        return run_program("curl", *options, "--cacert", cluster.ca_certificate, url).output.splitlines()[-2:]
+
+    location = '[[location]]\npattern = "/archive-{}/????-??-??/**/*.iso"\nheaders.Content-Disposition = "attachment"\n'
+    apply_settings(cluster, "".join(map(location.format, range(PATTERN_COUNT))))
+    require_condition(get_response() == ["hello", "200"], "release 0.3.0 does not serve the file")
+    cluster.program.unlink()
+    cluster.program.symlink_to(BINARY)
+    exit_code = cluster.restart_node(origin).returncode
+    cluster.wait_until_ready(origin)
+    response = get_response()
+report_result(response == ["hello", "200"], f"restart exited {exit_code}, the origin is ready, and answers {response}")
