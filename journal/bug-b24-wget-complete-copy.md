@@ -5,3 +5,4 @@
 - **Fix.** A range that starts at the content's length shows that the copy is complete, so a matching date gets 304.
 - **Open.** A listing of more than one slice (60 KiB) still gets 412, because its length is unknown when the status is selected. A 304 could keep a truncated listing, which is worse.
 - **Test.** `tests/regressions/cases/b24.txt`; `wget_revalidates_only_a_complete_listing`.
+- **Test of the open case.** `tests/regressions/clients/wget_timestamping_fails_at_long_listing.py`, expected to fail.

@@ -10,3 +10,5 @@
 
 Dates do not advance, so `curl -z` can keep such a redirect's file. Advancing them would void every validator of the site, which an upgrade must
 keep (`data_directories_and_credentials_of_the_second_release_open_whole`). If release 0.3.0 has replaced the settings, no record of the earlier ones exists.
+
+`tests/regressions/clients/redirect_removed_before_upgrade_keeps_date.py` shows it, and is expected to fail.
