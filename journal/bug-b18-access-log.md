@@ -8,6 +8,9 @@
 
 **Fix:** The queue counts bytes. The writer truncates a partial line.
 
+**Rejected or left:** Still open, and not attempted: a crash loses the last 2 s of the invoice counter, as the manual states. To prevent
+it, an origin would have to sync an allowance before it releases bytes, so a slow disk would delay downloads and each crash would overcharge.
+
 **Cost:** None.
 
 **Test:** tests/regressions/cases/b18.txt, and the test in `crates/link/src/log_writer.rs`.

@@ -25,6 +25,29 @@ impl Rpc for GetHealth {
     type Reply = HealthReport;
 }
 
+/// Tells whether the last minute's refusals continue. Release 0.3.0 lacks it.
+pub struct GetLatestRequests;
+
+impl GetLatestRequests {
+    pub const PERIOD: Duration = Duration::from_secs(10);
+}
+
+impl Rpc for GetLatestRequests {
+    const ROUTE: Route = Route {
+        path: "/admin/latest-requests",
+        ..GetHealth::ROUTE
+    };
+    type Request = ();
+    /// The counts of the last [`Self::PERIOD`].
+    type Reply = RequestSample;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RequestSample {
+    pub counts: RequestCounts,
+    pub edges: BTreeMap<String, EdgeRefusals>,
+}
+
 /// The catalog's values are those last applied, so they need no quorum.
 #[derive(Default, Serialize, Deserialize)]
 pub struct HealthReport {

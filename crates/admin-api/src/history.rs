@@ -13,6 +13,9 @@ use crate::evidence::HistoryPoint;
 pub const MINUTE_SECONDS: u64 = 60;
 pub(crate) const HOUR_SECONDS: u64 = 3600;
 
+/// An origin's count of delivered bytes is used if it saw this part of the most edge-seconds that any saw.
+const MIN_RELATIVE_COVERAGE: f64 = 0.95;
+
 pub struct GetRateHistory;
 
 impl Rpc for GetRateHistory {
@@ -61,11 +64,12 @@ impl RateHistory {
         }
     }
 
-    /// Overwrites minutes of `origin` with those that it has reported itself.
+    /// Adds the minutes that `origin` has reported without their sampled seconds, as release 0.2.0 does.
     pub(crate) fn set_points(&mut self, origin: &str, points: &[HistoryPoint]) {
-        let entries = points.iter();
-        (self.0.entry(origin.into()).or_default())
-            .extend(entries.map(|point| (point.unix_time, (MINUTE_SECONDS as f64, *point))));
+        let minutes = self.0.entry(origin.into()).or_default();
+        for point in points {
+            (minutes.entry(point.unix_time)).or_insert((MINUTE_SECONDS as f64, *point));
+        }
     }
 
     /// Oldest first.
@@ -76,21 +80,50 @@ impl RateHistory {
 
     /// Returns the site's points, oldest first.
     pub(crate) fn sum_origins(&self) -> Vec<HistoryPoint> {
-        let mut sums = BTreeMap::<u64, HistoryPoint>::new();
-        for (time, (_, point)) in self.0.values().flatten() {
-            let sum = sums.entry(*time).or_default();
-            sum.unix_time = *time;
-            sum.origin_sent_bytes_per_second += point.origin_sent_bytes_per_second;
-            sum.responses_per_second += point.responses_per_second;
-            sum.cut_responses_per_second += point.cut_responses_per_second;
-            sum.refusals_per_second += point.refusals_per_second;
-            // Every origin counts these for the whole fleet.
-            sum.delivered_bytes_per_second =
-                (sum.delivered_bytes_per_second).max(point.delivered_bytes_per_second);
-            sum.up_edge_count = sum.up_edge_count.max(point.up_edge_count);
+        let mut minutes = BTreeMap::<u64, Vec<(f64, HistoryPoint)>>::new();
+        for (time, (seconds, point)) in self.0.values().flatten() {
+            // The sample after a pause covers earlier minutes too.
+            let seconds = seconds.min(MINUTE_SECONDS as f64);
+            minutes.entry(*time).or_default().push((seconds, *point));
         }
-        sums.into_values().collect()
+        let newest_time = minutes.keys().last().copied();
+        let sum_minute = |(time, samples): (u64, Vec<(f64, HistoryPoint)>)| {
+            let length = match Some(time) == newest_time {
+                true => {
+                    (samples.iter().map(|(seconds, _)| *seconds)).fold(f64::MIN_POSITIVE, f64::max)
+                }
+                false => MINUTE_SECONDS as f64,
+            };
+            HistoryPoint {
+                unix_time: time,
+                ..sum_samples(&samples, length)
+            }
+        };
+        minutes.into_iter().map(sum_minute).collect()
     }
+}
+
+/// Returns the site's means over `length_seconds`, from each origin's sampled seconds and means.
+fn sum_samples(samples: &[(f64, HistoryPoint)], length_seconds: f64) -> HistoryPoint {
+    let get_coverage = |(seconds, point): &(f64, HistoryPoint)| seconds * point.up_edge_count;
+    let best_coverage = samples.iter().map(get_coverage).fold(0.0, f64::max);
+    let (mut sum, mut observer_count) = (HistoryPoint::default(), 0.0);
+    for sample @ (seconds, point) in samples {
+        let weight = seconds / length_seconds;
+        sum.origin_sent_bytes_per_second += weight * point.origin_sent_bytes_per_second;
+        sum.responses_per_second += weight * point.responses_per_second;
+        sum.cut_responses_per_second += weight * point.cut_responses_per_second;
+        sum.refusals_per_second += weight * point.refusals_per_second;
+        // Every origin counts these two for the whole fleet. They may assign a heartbeat to different
+        // minutes, so the maximum of the bytes would count it twice.
+        sum.up_edge_count = sum.up_edge_count.max(point.up_edge_count);
+        if get_coverage(sample) >= MIN_RELATIVE_COVERAGE * best_coverage {
+            sum.delivered_bytes_per_second += weight * point.delivered_bytes_per_second;
+            observer_count += 1.0;
+        }
+    }
+    sum.delivered_bytes_per_second /= observer_count;
+    sum
 }
 
 fn list_means(point: &mut HistoryPoint) -> [&mut f64; 6] {
@@ -128,6 +161,32 @@ mod tests {
     }
 
     #[test]
+    fn minutes_add_up_to_the_bytes_and_responses_that_were_counted() {
+        let mut history = RateHistory::default();
+        // Origin a ends after 15 s, and b and c assign one download to different minutes.
+        for (origin, unix_time, seconds, bytes, responses) in [
+            ("a", 15, 15.0, 600.0, 60.0),
+            ("b", 59, 60.0, 1200.0, 120.0),
+            ("c", 59, 60.0, 600.0, 0.0),
+            ("b", 119, 60.0, 0.0, 0.0),
+            ("c", 119, 60.0, 600.0, 0.0),
+        ] {
+            let point = HistoryPoint {
+                unix_time,
+                delivered_bytes_per_second: bytes / seconds,
+                responses_per_second: responses / seconds,
+                up_edge_count: 1.0,
+                ..HistoryPoint::default()
+            };
+            history.add_sample(origin, seconds, point);
+        }
+        let points = history.sum_origins().into_iter();
+        let rates =
+            points.map(|point| (point.delivered_bytes_per_second, point.responses_per_second));
+        assert_eq!(Vec::from_iter(rates), [(15.0, 3.0), (5.0, 0.0)]);
+    }
+
+    #[test]
     fn each_origin_counts_once_with_its_newest_copy() {
         let mut history = RateHistory::default();
         history.add_sample("a", 1.0, create_point(1, 2.0));
@@ -137,7 +196,8 @@ mod tests {
         history.merge_copy(&copy);
         copy.merge_copy(&history);
         for history in [history, copy] {
-            assert_eq!(history.sum_origins(), [create_point(0, 13.0)]);
+            // 2 + 4 + 10 refusals in 2 s.
+            assert_eq!(history.sum_origins(), [create_point(0, 8.0)]);
         }
     }
 }

@@ -19,8 +19,8 @@ use crate::{
         ByteKind, Counts, DnsState, EdgeEvidence, EvidenceReport, GetEvidence, HistoryPoint,
     },
     health::{
-        CatchUpProgress, EdgeRefusals, GenerationStatus, GetHealth, HealthReport, RequestCounts,
-        UnrepairedBlobs,
+        CatchUpProgress, EdgeRefusals, GenerationStatus, GetHealth, GetLatestRequests,
+        HealthReport, RequestCounts, RequestSample, UnrepairedBlobs,
     },
     history::{GetRateHistory, RateHistory},
     problems::{Problem, ProblemKind, Severity, find_edge_problem, list_problems},
@@ -75,9 +75,16 @@ pub struct SiteStatus {
     pub(crate) read_groups: BTreeMap<String, Vec<String>>,
     #[serde(skip)]
     pub(crate) has_read_group_lease: bool,
+    /// Each reachable origin's counts of the last few seconds. `None` if one does not report them.
+    #[serde(skip)]
+    pub(crate) latest_requests: Option<Vec<RequestSample>>,
 }
 
 impl SiteStatus {
+    pub(crate) fn is_fleet_unknown(&self) -> bool {
+        self.generation.is_none() && self.edges.iter().all(|edge| edge.state == "unknown")
+    }
+
     pub(crate) fn has_problem(&self, kind: ProblemKind) -> bool {
         self.problems.iter().any(|problem| problem.kind == kind)
     }
@@ -200,7 +207,7 @@ pub struct CertificateStatus {
 pub struct EdgeStatus {
     pub name: String,
     pub region: String,
-    /// `up`, `draining` or `down`.
+    /// `up`, `draining` or `down`; `unknown` if no origin has a quorum or any heartbeat.
     pub state: &'static str,
     /// The time of the last heartbeat, if the edge is down.
     #[serde(with = "humantime_serde")]
@@ -237,6 +244,8 @@ pub struct Reply {
     /// `None` if the origin is unreachable or runs release 0.2.0, when `history` is empty too.
     pub health: Option<HealthReport>,
     pub history: RateHistory,
+    /// `None` if the origin is unreachable or runs release 0.3.0.
+    pub latest_requests: Option<RequestSample>,
 }
 
 /// Asks `origins`, and any further members that they name, for their reports.
@@ -244,11 +253,15 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
     // Heartbeat ages are as of the replies, which a silent origin does not delay.
     let time = SystemTime::now();
     let fetch_report = |origin: Endpoint| async move {
-        let (report, evidence, health, history) = tokio::join!(
+        let (report, evidence, health, history, latest_requests) = tokio::join!(
             timeout(REPORT_TIMEOUT, client.invoke(GetReport, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetEvidence, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetHealth, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetRateHistory, &origin, &())),
+            timeout(
+                REPORT_TIMEOUT,
+                client.invoke(GetLatestRequests, &origin, &())
+            ),
         );
         let report = match report {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -260,6 +273,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             report,
             evidence,
             health: health.ok().and_then(Result::ok),
+            latest_requests: latest_requests.ok().and_then(Result::ok),
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
     };
@@ -310,6 +324,8 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         sum.by_origins += counts.by_origins;
         sum.by_edge = sum.by_edge.max(counts.by_edge);
     }
+    // A restarted origin takes no heartbeats until it has a quorum.
+    let is_fleet_unknown = catalog.is_none() && heartbeats.values().all(|edge| !edge.is_live);
     let no_evidence = EdgeEvidence::default();
     let mut sources: Vec<_> = (heartbeats.iter())
         .map(|(name, heartbeat)| EdgeSources {
@@ -325,7 +341,11 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         sources.chunk_by(|first, second| first.heartbeat.region == second.heartbeat.region)
     {
         let start = edges.len();
-        edges.extend(sources.iter().map(|edge| describe_edge(edge, time)));
+        edges.extend(
+            sources
+                .iter()
+                .map(|edge| describe_edge(edge, time, is_fleet_unknown)),
+        );
         regions.push(describe_region(sources, &edges[start..], time));
     }
     let (last_minute, total) = sum_deliveries(evidence.values());
@@ -364,6 +384,9 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         cluster: (iterate_reports().filter(|report| report.catalog.is_ok()))
             .max_by_key(|report| report.cluster.term)
             .map(|report| report.cluster.clone()),
+        latest_requests: (replies.iter().filter(|reply| reply.report.is_ok()))
+            .map(|reply| reply.latest_requests.clone())
+            .collect(),
         lost_files: find_lost_files(replies).unwrap_or_default(),
         recent_requests: iterate_health().map(|health| &health.recent_requests).sum(),
         problems: Vec::new(),
@@ -396,9 +419,14 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
 
 /// Returns `None` if a reachable origin has not reported what it lacks.
 fn find_lost_files(replies: &[Reply]) -> Option<LostFiles> {
-    let reports: Vec<_> = (replies.iter().filter(|reply| reply.report.is_ok()))
-        .map(|reply| Some(&reply.health.as_ref()?.unrepaired))
-        .collect::<Option<_>>()?;
+    // The catalog of an origin without a quorum may not have the file, so that it misses nothing.
+    let get_rank = |reply: &Reply| Some(reply.report.as_ref().ok()?.catalog.is_ok());
+    let best_rank = replies.iter().filter_map(get_rank).max()?;
+    let reports: Vec<_> = (replies
+        .iter()
+        .filter(|reply| get_rank(reply) == Some(best_rank)))
+    .map(|reply| Some(&reply.health.as_ref()?.unrepaired))
+    .collect::<Option<_>>()?;
     let shortest = reports.iter().min_by_key(|report| report.count)?;
     let blobs = Vec::from_iter(
         (shortest.paths.iter())
@@ -514,13 +542,13 @@ fn sum_deliveries<'a>(edges: impl Iterator<Item = &'a EdgeEvidence>) -> (Deliver
     ((&recent).into(), (&total).into())
 }
 
-fn describe_edge(sources: &EdgeSources, time: SystemTime) -> EdgeStatus {
+fn describe_edge(sources: &EdgeSources, time: SystemTime, is_fleet_unknown: bool) -> EdgeStatus {
     let (edge, evidence) = (sources.heartbeat, sources.evidence);
     let cut_finding = evidence.cuts.find_cuts();
     // A DNS server tests the edge when there is a finding, and its result overrides that of few networks.
     let is_untested = matches!(evidence.dns_state, None | Some(DnsState::Unverified));
     EdgeStatus {
-        down_since: (!edge.is_live)
+        down_since: (!edge.is_live && !is_fleet_unknown)
             .then(|| time - Duration::from_secs_f64(edge.heartbeat_age_seconds)),
         recent_refusals: sources.refusals,
         version: evidence.version.clone(),
@@ -533,6 +561,7 @@ fn describe_edge(sources: &EdgeSources, time: SystemTime) -> EdgeStatus {
         name: edge.name.clone(),
         region: edge.region.clone(),
         state: match (edge.is_live, edge.load.is_draining) {
+            _ if is_fleet_unknown => "unknown",
             (false, _) => "down",
             (true, true) => "draining",
             (true, false) => "up",

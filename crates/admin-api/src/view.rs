@@ -102,7 +102,10 @@ impl SiteStatus {
             (
                 "Edges up",
                 create_checked_cell(
-                    format!("{up_count} of {}", self.edges.len()),
+                    match self.is_fleet_unknown() {
+                        true => "unknown".into(),
+                        false => format!("{up_count} of {}", self.edges.len()),
+                    },
                     up_count == 0 || up_count + draining_count < self.edges.len(),
                 ),
                 format!(
@@ -235,6 +238,9 @@ impl OriginStatus {
             (
                 "Content",
                 match (&self.catch_up, self.unrepaired_blobs) {
+                    (Some(progress), _) if progress.missing_blobs == 0 => {
+                        create_cell("not yet checked")
+                    }
                     (Some(progress), _) => {
                         create_checked_cell(format!("{} copied", format_progress(progress)), true)
                     }
@@ -272,7 +278,11 @@ impl RegionStatus {
             (
                 "Up",
                 create_checked_cell(
-                    format!("{} of {}", self.up_count, self.edge_count),
+                    // An edge that is known to be down has a problem.
+                    match self.up_count + self.draining_count + self.problem_count {
+                        0 => "unknown".into(),
+                        _ => format!("{} of {}", self.up_count, self.edge_count),
+                    },
                     self.up_count + self.draining_count < self.edge_count,
                 ),
             ),
@@ -286,7 +296,7 @@ impl RegionStatus {
             ),
             ("Connections", create_cell(self.counters.open_connections)),
             (
-                "Throughput",
+                "Rate now",
                 create_cell(format_rate(self.sent_bytes_per_second)),
             ),
         ];
@@ -348,7 +358,7 @@ impl EdgeStatus {
             ("Version", create_cell(format_option(self.version.as_ref()))),
             ("Connections", create_cell(counters.open_connections)),
             (
-                "Throughput",
+                "Rate now",
                 create_cell(format_rate(self.sent_bytes_per_second as f64)),
             ),
         ];

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use bytesize::ByteSize;
 
-use super::{MIN_REFUSAL_RATIO, Problem, ProblemKind, Severity};
+use super::{MIN_REFUSAL_RATIO, Problem, ProblemKind, Severity, have_refusals_ended, is_outage};
 use crate::{
     evidence::DnsState,
     format::{format_count, format_relative_time},
@@ -12,13 +12,41 @@ use crate::{
 };
 
 pub(super) fn list_problems(status: &SiteStatus) -> impl Iterator<Item = Problem> {
-    let edge_problems = status.edges.iter().filter_map(|edge| {
-        let (kind, message) = find_edge_problem(edge, status.time)?;
-        let fails_clients = kind == ProblemKind::CutsDownloads
-            && edge.dns_state <= Some(DnsState::Unverified)
-            && (edge.cut_finding).is_some_and(|finding| finding.is_widespread());
+    // Each edge counts for itself, so that one cannot claim an outage of the others.
+    let is_site_refusing = (status.edges.iter().filter(|edge| edge.state == "up")).all(|edge| {
+        let refused_count = edge.recent_refusals.by_edge;
+        is_outage(
+            refused_count,
+            refused_count.saturating_add(edge.last_minute.ended_responses),
+        )
+    });
+    let create_problem = move |edge: &EdgeStatus, (kind, message)| {
         let problem = Problem::new(kind, &edge.name, message).with_region(&edge.region);
-        Some(problem.with_severity_if(fails_clients, Severity::Degraded))
+        match kind {
+            ProblemKind::CutsDownloads => {
+                let fails_clients = edge.dns_state <= Some(DnsState::Unverified)
+                    && (edge.cut_finding).is_some_and(|finding| finding.is_widespread());
+                problem.with_severity_if(fails_clients, Severity::Degraded)
+            }
+            ProblemKind::RefusesConnections => {
+                // The count includes the probes that keep such an edge out of DNS.
+                let fails_probes = matches!(
+                    edge.dns_state,
+                    Some(DnsState::ProbeFailed | DnsState::NoUsableOrigin)
+                );
+                let has_ended = have_refusals_ended(status, |sample| {
+                    (sample.edges.get(&edge.name)).map_or(0, |counts| counts.by_edge)
+                });
+                (problem.with_severity_if(fails_probes, Severity::Warning))
+                    .with_severity_if(is_site_refusing && edge.state == "up", Severity::Outage)
+                    .with_end_if(has_ended)
+            }
+            _ => problem,
+        }
+    };
+    let edge_problems = status.edges.iter().flat_map(move |edge| {
+        (list_edge_problems(edge, status.time).into_iter())
+            .map(move |problem| create_problem(edge, problem))
     });
     let regions = status.regions.iter();
     edge_problems.chain(regions.filter_map(|region| check_region(region, status)))
@@ -39,32 +67,38 @@ fn check_region(region: &RegionStatus, status: &SiteStatus) -> Option<Problem> {
     Some((problem.with_region(&region.name)).with_severity_if(lacks_steering, Severity::Degraded))
 }
 
-/// Returns the edge's most serious problem and its description. Draining is none.
+/// Returns the edge's first problem and its description. Draining is none.
 pub fn find_edge_problem(edge: &EdgeStatus, now: SystemTime) -> Option<(ProblemKind, String)> {
+    list_edge_problems(edge, now).into_iter().next()
+}
+
+fn list_edge_problems(edge: &EdgeStatus, now: SystemTime) -> Vec<(ProblemKind, String)> {
     if let Some(time) = edge.down_since {
         let message = format!("down since {}", format_relative_time(time, now));
-        return Some((ProblemKind::Down, message));
+        return vec![(ProblemKind::Down, message)];
     }
+    let mut problems = Vec::new();
     if edge.cuts_downloads {
-        return Some((ProblemKind::CutsDownloads, describe_cuts(edge)));
+        problems.push((ProblemKind::CutsDownloads, describe_cuts(edge)));
     }
-    let refused_count = edge.recent_refusals.by_edge;
-    let (problem, message) = match edge.dns_state {
-        Some(DnsState::ProbeFailed) => (ProblemKind::OutOfDns, "out of DNS; probes fail"),
-        Some(DnsState::NoUsableOrigin) => (ProblemKind::OutOfDns, "out of DNS; probes get 503"),
-        Some(DnsState::Saturated) => (ProblemKind::OutOfDns, "out of DNS; above 90% of a limit"),
-        _ if refused_count as f64 > MIN_REFUSAL_RATIO * edge.last_minute.ended_responses as f64 => {
-            let count = format_count(refused_count, "connection");
-            let message = format!("refused {count} in the last minute");
-            return Some((ProblemKind::RefusesConnections, message));
-        }
-        _ if edge.counters.mac_failures > 0 => (
-            ProblemKind::MacFailures,
-            "clients have reported corrupt records",
-        ),
-        _ => return None,
+    let dns_cause = match edge.dns_state {
+        Some(DnsState::ProbeFailed) => Some("probes fail"),
+        Some(DnsState::NoUsableOrigin) => Some("probes get 503"),
+        Some(DnsState::Saturated) => Some("above 90% of a limit"),
+        _ => None,
     };
-    Some((problem, message.into()))
+    problems.extend(dns_cause.map(|cause| (ProblemKind::OutOfDns, format!("out of DNS; {cause}"))));
+    let refused_count = edge.recent_refusals.by_edge;
+    if refused_count as f64 > MIN_REFUSAL_RATIO * edge.last_minute.ended_responses as f64 {
+        let count = format_count(refused_count, "connection");
+        let message = format!("refused {count} in the last minute");
+        problems.push((ProblemKind::RefusesConnections, message));
+    }
+    if edge.counters.mac_failures > 0 {
+        let message = "clients have reported corrupt records";
+        problems.push((ProblemKind::MacFailures, message.into()));
+    }
+    problems
 }
 
 fn describe_cuts(edge: &EdgeStatus) -> String {

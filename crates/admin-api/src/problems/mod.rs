@@ -7,10 +7,31 @@ mod site;
 use serde::Serialize;
 
 pub use self::{edges::find_edge_problem, origins::CERTIFICATE_WARNING_TIME};
-use crate::status::SiteStatus;
+use crate::{health::RequestSample, status::SiteStatus};
 
 /// From this ratio, refusals are a problem.
 const MIN_REFUSAL_RATIO: f64 = 0.01;
+/// From this ratio and count, refusals are an outage.
+const OUTAGE_REFUSAL_RATIO: f64 = 0.9;
+const OUTAGE_REFUSAL_COUNT: u64 = 20;
+
+/// Returns whether so many attempts were refused that clients cannot download.
+fn is_outage(refused_count: u64, attempt_count: u64) -> bool {
+    refused_count >= OUTAGE_REFUSAL_COUNT
+        && refused_count as f64 >= OUTAGE_REFUSAL_RATIO * attempt_count as f64
+}
+
+/// Returns whether the last few seconds had requests, and `count_refusals` finds too few refusals in
+/// them to be a problem.
+fn have_refusals_ended(
+    status: &SiteStatus,
+    count_refusals: impl Fn(&RequestSample) -> u64,
+) -> bool {
+    let samples = || status.latest_requests.iter().flatten();
+    let request_count: u64 = samples().map(|sample| sample.counts.requests).sum();
+    let refused_count = samples().map(count_refusals).fold(0, u64::saturating_add);
+    (refused_count as f64) < MIN_REFUSAL_RATIO * request_count as f64
+}
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Problem {
@@ -43,6 +64,16 @@ impl Problem {
     fn with_region(self, region: &str) -> Self {
         let region = Some(region.into());
         Self { region, ..self }
+    }
+
+    /// Turns refusals that have ended into a warning.
+    fn with_end_if(mut self, has_ended: bool) -> Self {
+        if has_ended {
+            self.severity = Severity::Warning;
+            self.message += "; that has ended";
+            self.action = "Nothing, unless it recurs. This warning lasts for up to a minute.";
+        }
+        self
     }
 
     fn with_severity_if(mut self, condition: bool, severity: Severity) -> Self {
@@ -204,11 +235,6 @@ pub(crate) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
     let mut problems = site::list_problems(status);
     problems.extend(origins::list_problems(status));
     problems.extend(edges::list_problems(status));
-    // A restarted origin may take no heartbeats until it has a quorum, so these edges may be running.
-    if status.generation.is_none() && status.edges.iter().all(|edge| edge.state == "down") {
-        use ProblemKind::{Down, NoEdge, RegionDown};
-        problems.retain(|problem| !matches!(problem.kind, NoEdge | RegionDown | Down));
-    }
     problems.sort_by_cached_key(|problem| {
         let (message, region) = (problem.message.clone(), problem.region.clone());
         (problem.severity, problem.kind, message, region)

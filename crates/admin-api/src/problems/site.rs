@@ -1,14 +1,14 @@
 //! Problems of the whole site.
 
-use super::{MIN_REFUSAL_RATIO, Problem, ProblemKind, Severity};
+use super::{
+    MIN_REFUSAL_RATIO, OUTAGE_REFUSAL_RATIO, Problem, ProblemKind, Severity, have_refusals_ended,
+    is_outage,
+};
 use crate::{
     format::{format_count, format_names, format_rate, format_ratio, format_reasons},
+    health::RequestCounts,
     status::{MIN_SIGNIFICANT_RATE, ORIGIN_SHARE_LIMIT, OriginStatus, SiteStatus},
 };
-
-/// From this ratio and count, refusals are an outage.
-const OUTAGE_REFUSAL_RATIO: f64 = 0.9;
-const OUTAGE_REFUSAL_COUNT: u64 = 20;
 
 pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
     let checks = [
@@ -93,6 +93,7 @@ fn check_read_groups(status: &SiteStatus) -> impl Iterator<Item = Problem> {
 fn check_edges(status: &SiteStatus) -> Option<Problem> {
     let mut up_edges = status.edges.iter().filter(|edge| edge.state == "up");
     match (up_edges.next(), up_edges.next()) {
+        _ if status.is_fleet_unknown() => None,
         (None, _) => Some(create_problem(ProblemKind::NoEdge, "no edge is up")),
         (Some(edge), None) if status.edges.len() > 1 => Some(create_problem(
             ProblemKind::NoRedundancy,
@@ -136,21 +137,39 @@ fn check_refusals(status: &SiteStatus) -> Option<Problem> {
         format_count(counts.requests, "request"),
         format_reasons(counts)
     );
-    let is_outage =
-        ratio >= OUTAGE_REFUSAL_RATIO && counts.refused_requests >= OUTAGE_REFUSAL_COUNT;
+    let latest_counts: Option<RequestCounts> = (status.latest_requests.as_ref())
+        .map(|samples| samples.iter().map(|sample| &sample.counts).sum());
     let mut problem = create_problem(ProblemKind::Refusals, message);
     let main_reason = (counts.refusals_by_reason.iter()).max_by_key(|(_, count)| **count);
-    problem.action = match main_reason.map_or("", |(reason, _)| reason) {
+    let main_reason = main_reason.map_or("", |(reason, _)| reason);
+    let has_quorum_returned = main_reason == "no_quorum"
+        && (status.origins.iter()).all(|origin| origin.state != "unavailable")
+        && latest_counts
+            .as_ref()
+            .is_some_and(|latest| latest.refused_requests == 0);
+    problem.action = match main_reason {
         "passthrough" => {
             "Clients without a CBC suite have used up their budget. Raise `admission.passthrough_percent` or `admission.passthrough_burst`."
         }
         "uplink" => "Add origins, or raise `admission.uplink_megabits_per_second`.",
         "tag_work" | "handshakes" => "The origins are at their limit. Add origins or cores.",
-        "no_quorum" => "Restore the quorum. This problem ends a minute later.",
-        "blob_unavailable" => "Repair the missing files. This problem ends a minute later.",
+        "no_quorum" => "Restore the quorum, if an origin still lacks it.",
+        "blob_unavailable" => "Repair the missing files.",
         _ => problem.action,
     };
-    (ratio >= MIN_REFUSAL_RATIO).then(|| problem.with_severity_if(is_outage, Severity::Outage))
+    // The last few seconds decide, unless they had no request.
+    let current = (latest_counts.as_ref())
+        .filter(|latest| latest.requests > 0)
+        .unwrap_or(counts);
+    let is_outage = is_outage(counts.refused_requests, counts.requests)
+        && current.refused_requests as f64 >= OUTAGE_REFUSAL_RATIO * current.requests as f64;
+    let has_ended =
+        has_quorum_returned || have_refusals_ended(status, |sample| sample.counts.refused_requests);
+    (ratio >= MIN_REFUSAL_RATIO).then(|| {
+        problem
+            .with_severity_if(is_outage, Severity::Outage)
+            .with_end_if(has_ended)
+    })
 }
 
 fn check_origin_share(status: &SiteStatus) -> Option<Problem> {

@@ -1,21 +1,25 @@
-//! The status's data that must outlive an origin: the edges that it has known, and the last hour's
-//! rates. Both are saved in `data_directory` and copied from the other origins.
+//! The status's data that must outlive an origin: the edges that it has known, the last hour's rates
+//! and the last minute's counts. All are saved in `data_directory`, and the first two copied from the other origins.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, Write},
+    io::Write,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_admin_api::history::RateHistory;
 use splitkey_link::fleet::EdgeStatus;
 use tokio::{sync::Notify, time::timeout};
 
+use super::{requests::RecentRequests, traffic::RecentTraffic};
+
+const STATUS_FILE: &str = "status-1";
+const LAST_MINUTE_FILE: &str = "last-minute-1";
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Each edge's last report and the time of its heartbeat, by name.
@@ -24,27 +28,35 @@ struct KnownEdges(BTreeMap<String, (EdgeStatus, SystemTime)>);
 
 pub(crate) struct Archive {
     pub(super) history: Mutex<RateHistory>,
+    pub(super) traffic: Mutex<RecentTraffic>,
+    pub(super) requests: Mutex<RecentRequests>,
     edges: Mutex<KnownEdges>,
-    /// `None` once a successor may write the file.
-    path: Mutex<Option<PathBuf>>,
+    /// `None` once a successor may write the files.
+    directory: Mutex<Option<PathBuf>>,
     new_edge_signal: Notify,
+}
+
+fn read_file<T: DeserializeOwned + Default>(path: &Path) -> T {
+    let decode_file = || anyhow::Ok(postcard::from_bytes_exact(&fs::read(path)?)?);
+    decode_file().unwrap_or_else(|error| {
+        if path.exists() {
+            tracing::warn!("cannot load {}: {error}", path.display());
+        }
+        T::default()
+    })
 }
 
 impl Archive {
     /// Loads the archive, and from then on saves it periodically.
     pub fn open(data_directory: &Path) -> Arc<Self> {
-        let path = data_directory.join("status-1");
-        let read_file = || anyhow::Ok(postcard::from_bytes_exact(&fs::read(&path)?)?);
-        let (edges, history) = read_file().unwrap_or_else(|error| {
-            if path.exists() {
-                tracing::warn!("cannot load {}: {error}", path.display());
-            }
-            Default::default()
-        });
+        let (edges, history) = read_file(&data_directory.join(STATUS_FILE));
+        let (traffic, requests) = read_file(&data_directory.join(LAST_MINUTE_FILE));
         let archive = Arc::new(Self {
             history: Mutex::new(history),
             edges: Mutex::new(edges),
-            path: Mutex::new(Some(path)),
+            traffic: Mutex::new(traffic),
+            requests: Mutex::new(requests),
+            directory: Mutex::new(Some(data_directory.into())),
             new_edge_signal: Notify::new(),
         });
         let saver = archive.clone();
@@ -60,25 +72,32 @@ impl Archive {
     /// After a call with `is_final`, later calls do nothing.
     pub async fn save_file(self: Arc<Self>, is_final: bool) {
         let _ = tokio::task::spawn_blocking(move || {
-            let mut path = self.path.lock();
-            if let Some(path) = &*path
-                && let Err(error) = self.write_file(path)
+            let mut directory = self.directory.lock();
+            if let Some(directory) = &*directory
+                && let Err(error) = self.write_files(directory)
             {
-                tracing::warn!("cannot update {}: {error}", path.display());
+                tracing::warn!(
+                    "cannot update the status files in {}: {error}",
+                    directory.display()
+                );
             }
-            path.take_if(|_| is_final);
+            directory.take_if(|_| is_final);
         })
         .await;
     }
 
-    fn write_file(&self, path: &Path) -> io::Result<()> {
-        let content = postcard::to_vec(&(&*self.edges.lock(), &*self.history.lock()))
-            .expect("the archive has a postcard encoding");
-        let temporary_path = path.with_extension("new");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&content)?;
-        file.sync_data()?;
-        fs::rename(temporary_path, path)
+    fn write_files(&self, directory: &Path) -> anyhow::Result<()> {
+        let status = postcard::to_vec(&(&*self.edges.lock(), &*self.history.lock()))?;
+        let last_minute = postcard::to_vec(&(&*self.traffic.lock(), &*self.requests.lock()))?;
+        for (name, content) in [(STATUS_FILE, status), (LAST_MINUTE_FILE, last_minute)] {
+            let path = directory.join(name);
+            let temporary_path = path.with_extension("new");
+            let mut file = File::create(&temporary_path)?;
+            file.write_all(&content)?;
+            file.sync_data()?;
+            fs::rename(temporary_path, path)?;
+        }
+        Ok(())
     }
 
     /// Keeps the newest report of each edge. The ages in `edges` are as of `now`.

@@ -9,6 +9,7 @@ mod requests;
 mod revocation;
 mod settings;
 mod traffic;
+mod window;
 
 use http::StatusCode;
 use splitkey_admin_api::credentials::ProbeQuorum;

@@ -7,11 +7,13 @@ use std::{
 };
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use prometheus::{register_int_gauge, register_int_gauge_vec};
 use splitkey_admin_api::{
     evidence::{Counts, EvidenceReport, GetEvidence, HistoryPoint},
-    health::{EdgeRefusals, GenerationStatus, GetHealth, HealthReport, RequestCounts},
+    health::{
+        EdgeRefusals, GenerationStatus, GetHealth, GetLatestRequests, HealthReport, RequestCounts,
+        RequestSample,
+    },
     history::GetRateHistory,
     publishing::get_unix_time,
     report::{CatalogSummary, GetReport, OriginReport},
@@ -26,11 +28,7 @@ use splitkey_replication::Replicator;
 use splitkey_tls::SiteCertificates;
 use tokio::time::{sleep, timeout};
 
-use super::{
-    Archive,
-    requests::{RecentRequests, RequestSample},
-    traffic::RecentTraffic,
-};
+use super::{Archive, window::AVERAGING_PERIOD};
 use crate::{
     admission::{Admission, Refusal},
     evidence::{Evidence, EvidenceMetrics},
@@ -54,26 +52,23 @@ pub struct Reporter {
     pub archive: Arc<Archive>,
 }
 
-#[derive(Default)]
-struct LastMinute {
-    traffic: Mutex<RecentTraffic>,
-    requests: Mutex<RecentRequests>,
-}
-
 impl Reporter {
     /// Starts sampling on the current tokio runtime, and returns the routes of the reports.
     pub fn start(self) -> prometheus::Result<Routes> {
-        let (reporter, last_minute) = (Arc::new(self), Arc::<LastMinute>::default());
-        reporter.clone().start_sampling(last_minute.clone())?;
+        let reporter = Arc::new(self);
+        reporter.clone().start_sampling()?;
         splitkey_link::spawn_supervised(reporter.clone().exchange_periodically());
-        let (health_reporter, health_minute) = (reporter.clone(), last_minute.clone());
+        let (health_reporter, request_archive) = (reporter.clone(), reporter.archive.clone());
         let (evidence_reporter, archive) = (reporter.clone(), reporter.archive.clone());
         Ok((reporter.evidence.create_routes())
             .add_rpc(GetReport, async move |_, ()| {
-                Ok(reporter.create_report(&last_minute).await)
+                Ok(reporter.create_report().await)
             })
             .add_rpc(GetHealth, async move |_, ()| {
-                Ok(health_reporter.create_health_report(&health_minute))
+                Ok(health_reporter.create_health_report())
+            })
+            .add_rpc(GetLatestRequests, async move |_, ()| {
+                Ok((request_archive.requests.lock()).sum_increases(GetLatestRequests::PERIOD))
             })
             .add_rpc(GetEvidence, async move |_, ()| {
                 Ok(evidence_reporter.create_evidence_report())
@@ -83,7 +78,7 @@ impl Reporter {
             }))
     }
 
-    fn start_sampling(self: Arc<Self>, last_minute: Arc<LastMinute>) -> prometheus::Result<()> {
+    fn start_sampling(self: Arc<Self>) -> prometheus::Result<()> {
         let edge_counts = register_int_gauge_vec!(
             "splitkey_origin_edges",
             "Edges that have connected and are not revoked, by whether their heartbeats arrive.",
@@ -103,7 +98,7 @@ impl Reporter {
         )?;
         let mut evidence_metrics = EvidenceMetrics::register()?;
         splitkey_link::spawn_supervised(async move {
-            let mut previous_time = None;
+            let (mut previous_time, mut has_joined) = (None, false);
             loop {
                 let edges = self.list_edges();
                 for (state, is_live) in [("up", true), ("down", false)] {
@@ -117,13 +112,14 @@ impl Reporter {
                 certificate_expiry.set(expiry.unwrap_or_default().as_secs() as i64);
                 let view = self.catalog.subscribe_cluster().borrow().clone();
                 voter_count.set(view.voter_sets.last().map_or(0, BTreeSet::len) as i64);
+                // Until then this origin takes no heartbeats, so its rates would be a false 0.
+                has_joined |= view.leader.is_some() || edges.iter().any(|edge| edge.is_live);
                 let now = Instant::now();
                 let counts = (self.evidence).advance_time(&edges, &mut evidence_metrics, now);
                 self.record_sample(
-                    &last_minute,
                     &edges,
                     &counts,
-                    previous_time.replace(now),
+                    previous_time.replace(now).filter(|_| has_joined),
                     now,
                 );
                 sleep(SAMPLE_INTERVAL).await;
@@ -134,7 +130,6 @@ impl Reporter {
 
     fn record_sample(
         &self,
-        last_minute: &LastMinute,
         edges: &[EdgeStatus],
         counts: &Counts,
         previous_time: Option<Instant>,
@@ -142,7 +137,7 @@ impl Reporter {
     ) {
         // A remembered edge's counter is as old as its last heartbeat.
         let live_edges = edges.iter().filter(|edge| edge.is_live);
-        let (sent_bytes, delivered_bytes) = last_minute.traffic.lock().record_counters(
+        let (sent_bytes, delivered_bytes) = self.archive.traffic.lock().record_counters(
             now,
             METRICS.sent_bytes.iter().map(|counter| counter.get()).sum(),
             (live_edges.clone())
@@ -150,7 +145,7 @@ impl Reporter {
                 .collect(),
         );
         let totals = self.read_request_totals();
-        let refusal_count = last_minute.requests.lock().record_totals(now, totals);
+        let refusal_count = self.archive.requests.lock().record_totals(now, totals);
         let Some(seconds) = previous_time.map(|time| (now - time).as_secs_f64()) else {
             return;
         };
@@ -194,9 +189,9 @@ impl Reporter {
     }
 
     fn list_edges(&self) -> Vec<EdgeStatus> {
-        let state = self.catalog.subscribe().borrow().clone();
-        let edges = self.fleet.get_edges();
-        (self.archive).complete_edges(edges, state.get_revoked_edges(), SystemTime::now())
+        // Unlike the catalog's state, these are known before there is a quorum.
+        let revoked_keys = (self.client.credentials().subscribe_revocations().borrow()).clone();
+        (self.archive).complete_edges(self.fleet.get_edges(), &revoked_keys, SystemTime::now())
     }
 
     async fn exchange_periodically(self: Arc<Self>) {
@@ -238,7 +233,7 @@ impl Reporter {
         Ok(peer.name.clone())
     }
 
-    async fn create_report(&self, last_minute: &LastMinute) -> OriginReport {
+    async fn create_report(&self) -> OriginReport {
         let catalog = self
             .catalog
             .read_barrier()
@@ -254,7 +249,7 @@ impl Reporter {
             catalog,
             edges: self.list_edges(),
             cluster: self.catalog.subscribe_cluster().borrow().clone(),
-            rates: last_minute.traffic.lock().get_rates(),
+            rates: self.archive.traffic.lock().get_rates(),
             certificates: self.certificates.describe(),
             edge_statistics: self.admission.get_edge_statistics(),
         }
@@ -267,7 +262,7 @@ impl Reporter {
         }
     }
 
-    fn create_health_report(&self, last_minute: &LastMinute) -> HealthReport {
+    fn create_health_report(&self) -> HealthReport {
         let state = self.catalog.subscribe().borrow().clone();
         let layout = state.get_read_groups().get_layout();
         let read_groups = layout.groups.iter().map(|(region, members)| {
@@ -275,7 +270,7 @@ impl Reporter {
             (region.clone(), names.collect())
         });
         let demand = self.admission.tag_demand.get_demand();
-        let requests = last_minute.requests.lock().sum_increases();
+        let requests = self.archive.requests.lock().sum_increases(AVERAGING_PERIOD);
         HealthReport {
             latest_generation: GenerationStatus::from_state(&state),
             held_prefixes: state.get_holds().iter().map(ToString::to_string).collect(),

@@ -1,25 +1,21 @@
 //! The last minute's requests and refusals.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Instant,
+    collections::BTreeMap,
+    time::{Duration, Instant},
 };
 
-use splitkey_admin_api::health::{EdgeRefusals, RequestCounts};
+use serde::{Deserialize, Serialize};
+use splitkey_admin_api::health::{EdgeRefusals, RequestSample};
 
-use super::traffic::AVERAGING_PERIOD;
+use super::window::SampleWindow;
 
-#[derive(Debug, Default, PartialEq)]
-pub struct RequestSample {
-    pub counts: RequestCounts,
-    pub edges: BTreeMap<String, EdgeRefusals>,
-}
-
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct RecentRequests {
+    #[serde(skip)]
     totals: RequestSample,
     /// Without zero entries.
-    increases: VecDeque<(Instant, RequestSample)>,
+    increases: SampleWindow<RequestSample>,
 }
 
 impl RecentRequests {
@@ -48,13 +44,12 @@ impl RecentRequests {
                 increase.edges.insert(name.clone(), counts);
             }
         }
-        self.increases.push_back((now, increase));
-        (self.increases).retain(|(time, _)| now - *time < AVERAGING_PERIOD);
+        self.increases.add_sample(now, increase);
         refusal_count
     }
 
-    pub fn sum_increases(&self) -> RequestSample {
-        let samples = self.increases.iter().map(|(_, sample)| sample);
+    pub fn sum_increases(&self, period: Duration) -> RequestSample {
+        let samples = self.increases.iterate_samples(period);
         let mut edges = BTreeMap::<String, EdgeRefusals>::new();
         for (name, counts) in samples.clone().flat_map(|sample| &sample.edges) {
             let sum = edges.entry(name.clone()).or_default();
@@ -68,9 +63,9 @@ impl RecentRequests {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use splitkey_admin_api::health::RequestCounts;
 
-    use super::*;
+    use super::{super::window::AVERAGING_PERIOD, *};
 
     fn create_sample(count: u64, by_edge: u64) -> RequestSample {
         let refusals = EdgeRefusals {
@@ -98,7 +93,11 @@ mod tests {
             (120, create_sample(8, u64::MAX), RequestSample::default()),
         ] {
             recent.record_totals(start + Duration::from_secs(seconds), totals);
-            assert_eq!(recent.sum_increases(), expected, "at {seconds} s");
+            assert_eq!(
+                recent.sum_increases(AVERAGING_PERIOD),
+                expected,
+                "at {seconds} s"
+            );
         }
     }
 }

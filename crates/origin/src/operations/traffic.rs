@@ -1,24 +1,24 @@
 //! Recent rates of the bytes that this origin sends and that the fleet delivers.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, time::Instant};
 
+use serde::{Deserialize, Serialize};
 use splitkey_admin_api::report::TrafficRates;
 
-pub const AVERAGING_PERIOD: Duration = Duration::from_secs(60);
+use super::window::{AVERAGING_PERIOD, SampleWindow};
 
+#[derive(Default, Serialize, Deserialize)]
 struct Interval {
-    end: Instant,
     sent_bytes: f64,
     delivered_bytes: f64,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct RecentTraffic {
-    intervals: VecDeque<Interval>,
+    intervals: SampleWindow<Interval>,
+    #[serde(skip)]
     origin_counter: u64,
+    #[serde(skip)]
     edge_counters: HashMap<String, u64>,
 }
 
@@ -36,13 +36,13 @@ impl RecentTraffic {
             .filter_map(|(name, counter)| counter.checked_sub(*self.edge_counters.get(name)?));
         let sent_bytes = (origin_counter - self.origin_counter) as f64;
         let delivered_bytes = increases.fold(0.0, |sum, increase| sum + increase as f64);
-        self.intervals.push_back(Interval {
-            end: now,
-            sent_bytes,
-            delivered_bytes,
-        });
-        self.intervals
-            .retain(|interval| now - interval.end < AVERAGING_PERIOD);
+        self.intervals.add_sample(
+            now,
+            Interval {
+                sent_bytes,
+                delivered_bytes,
+            },
+        );
         (self.origin_counter, self.edge_counters) = (origin_counter, edge_counters);
         (sent_bytes, delivered_bytes)
     }
@@ -51,7 +51,7 @@ impl RecentTraffic {
     /// start times can be added.
     pub fn get_rates(&self) -> TrafficRates {
         let mut rates = TrafficRates::default();
-        for interval in &self.intervals {
+        for interval in self.intervals.iterate_samples(AVERAGING_PERIOD) {
             rates.sent_bytes_per_second += interval.sent_bytes / AVERAGING_PERIOD.as_secs_f64();
             rates.delivered_bytes_per_second +=
                 interval.delivered_bytes / AVERAGING_PERIOD.as_secs_f64();
@@ -62,6 +62,8 @@ impl RecentTraffic {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

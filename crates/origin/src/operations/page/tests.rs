@@ -135,6 +135,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
             edge_statistics,
         };
         Reply {
+            latest_requests: None,
             origin: create_endpoint(index),
             health: Some(HealthReport::default()),
             history: Default::default(),
