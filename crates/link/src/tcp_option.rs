@@ -29,3 +29,23 @@ pub fn get_unacknowledged_length(socket: impl AsFd) -> io::Result<u32> {
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+#[allow(unsafe_code)]
+pub(crate) fn get_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {
+    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
+    let (descriptor, pointer) = (socket.as_fd().as_raw_fd(), info.as_mut_ptr().cast());
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes through `pointer`, and `tcp_info` has only integers.
+    unsafe {
+        match libc::getsockopt(
+            descriptor,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            pointer,
+            &raw mut size,
+        ) {
+            0 => Ok(info.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}

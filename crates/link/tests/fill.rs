@@ -392,3 +392,28 @@ async fn node_that_refuses_the_protocol_is_asked_over_one_http_connection() -> R
     assert_eq!(CONNECTION_COUNT.load(SeqCst), 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn response_without_a_head_or_without_progress_gets_408() -> Result<()> {
+    let server = Server::start()?;
+    let mut stream = server.open_raw_stream().await?;
+    // Segment 0 of a blob of 10 bytes. The first handler stalls after one byte, and the second before its head.
+    let mut acquisition = Box::pin(server.responses.acquire_many(PERMIT_COUNT));
+    for request_id in 0..2 {
+        let hash = [Behavior::Stall as u8; 32];
+        let message = [&[42, request_id, 1, 0][..], &hash, &[10, 0, 0, 10], &[0; 3]];
+        stream.write_all(&message.concat()).await?;
+        stream.flush().await?;
+        if request_id == 0 {
+            stream.get_mut().0.read_exact(&mut [0; 8 + 1 + 32]).await?;
+            assert!(futures::poll!(&mut acquisition).is_pending());
+        }
+    }
+    tokio::time::pause();
+    // The frames are encrypted, so only their length shows the status and its message.
+    let mut frames = [[0; 8 + 2 + "no response within 120s".len() + 32]; 2];
+    let reading = stream.get_mut().0.read_exact(frames.as_flattened_mut());
+    tokio::time::timeout(10 * SEGMENT_ROUTE.limits.timeout, reading).await??;
+    assert_eq!(frames.map(|frame| frame[4]), [0xff; 2]);
+    Ok(())
+}

@@ -7,7 +7,9 @@ use std::{
     future::poll_fn,
     io,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::AsyncWrite,
     sync::{OwnedSemaphorePermit, mpsc},
-    time::Instant,
+    time::{Instant, timeout},
 };
 use tokio_util::{
     codec::{FramedRead, LengthDelimitedCodec},
@@ -30,7 +32,10 @@ use super::{
     cipher::{FrameCipher, FrameKind, MAX_PAYLOAD_LENGTH},
     message::{Message, PendingResponse, Request, encode_status},
 };
-use crate::{ServerStream, rpc::Rejection};
+use crate::{
+    ServerStream,
+    rpc::{Rejection, create_timeout_rejection},
+};
 
 /// A proof and its first chunk, which then share a write.
 pub(super) const QUEUED_FRAME_COUNT: usize = 2;
@@ -42,11 +47,20 @@ thread_local! {
     static SPARE_OUTPUT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
+/// A request that its route's limits have admitted.
+pub(crate) struct AdmittedRequest {
+    pub response: PendingResponse,
+    /// Limit of the wait for the response's head, and for each piece.
+    pub timeout: Duration,
+    pub permit: OwnedSemaphorePermit,
+}
+
 struct Frame {
     request_id: u32,
     kind: FrameKind,
     payload: Bytes,
     is_last: bool,
+    _permit: Arc<OwnedSemaphorePermit>,
 }
 
 struct Connection {
@@ -60,6 +74,8 @@ struct Connection {
     frames: mpsc::Receiver<Frame>,
     /// Holds no memory while the connection is idle.
     output: Vec<u8>,
+    /// The frames in `output`. They hold the permits that bound what a peer can leave unread.
+    sealed_frames: Vec<Frame>,
     written_length: usize,
 }
 
@@ -67,7 +83,7 @@ struct Connection {
 pub(crate) async fn serve_connection(
     stream: ServerStream,
     blocked_at: &Mutex<Option<Instant>>,
-    admit_request: impl Fn(Request) -> Result<(PendingResponse, OwnedSemaphorePermit), Rejection>,
+    admit_request: impl Fn(Request) -> Result<AdmittedRequest, Rejection>,
 ) -> io::Result<()> {
     let (frame_sender, frames) = mpsc::channel(QUEUED_FRAME_COUNT);
     let mut connection = Connection {
@@ -78,6 +94,7 @@ pub(crate) async fn serve_connection(
         frame_sender,
         frames,
         output: Vec::new(),
+        sealed_frames: Vec::new(),
         written_length: 0,
     };
     poll_fn(|context| {
@@ -103,7 +120,7 @@ impl Connection {
     fn poll_requests(
         &mut self,
         context: &mut Context<'_>,
-        admit_request: impl Fn(Request) -> Result<(PendingResponse, OwnedSemaphorePermit), Rejection>,
+        admit_request: impl Fn(Request) -> Result<AdmittedRequest, Rejection>,
     ) -> Poll<io::Result<()>> {
         while self.output.len() < MAX_OUTPUT_LENGTH {
             // Each message uses tokio's budget, so the caller can pause a flood after at most 128.
@@ -162,6 +179,7 @@ impl Connection {
             if frame.is_last {
                 self.responses.remove(&frame.request_id);
             }
+            self.sealed_frames.push(frame);
         }
         match self.output.is_empty() {
             true => Poll::Pending,
@@ -171,10 +189,15 @@ impl Connection {
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let socket = Pin::new(self.messages.get_mut().get_mut().0);
-        self.written_length +=
-            ready!(socket.poll_write(context, &self.output[self.written_length..]))?;
+        let result = socket.poll_write(context, &self.output[self.written_length..]);
+        // The buffer may have grown for another connection's frames.
+        if result.is_pending() && self.output.capacity() > 4 * self.output.len() {
+            self.output.shrink_to_fit();
+        }
+        self.written_length += ready!(result)?;
         if self.written_length == self.output.len() {
             self.output.clear();
+            self.sealed_frames.clear();
             self.written_length = 0;
             SPARE_OUTPUT.set(std::mem::take(&mut self.output));
         }
@@ -185,25 +208,29 @@ impl Connection {
 /// The queue is fair, so the responses of a connection take turns.
 async fn send_response(
     request_id: u32,
-    (response, _permit): (PendingResponse, OwnedSemaphorePermit),
+    request: AdmittedRequest,
     mut remaining_length: usize,
     frames: mpsc::Sender<Frame>,
 ) {
+    let permit = Arc::new(request.permit);
     let send_frame = |kind, payload, is_last| {
         frames.send(Frame {
             request_id,
             kind,
             payload,
             is_last,
+            _permit: permit.clone(),
         })
     };
-    let status = match response.await {
-        Err(rejection) => rejection,
-        Ok(mut response) => loop {
-            let mut piece = match response.pieces.try_next().await {
-                Ok(Some(piece)) if remaining_length > 0 => piece,
-                Ok(_) => break (StatusCode::OK, String::new()),
-                Err(error) => break (StatusCode::BAD_GATEWAY, error.to_string()),
+    let status = match timeout(request.timeout, request.response).await {
+        Err(_) => create_timeout_rejection(request.timeout),
+        Ok(Err(rejection)) => rejection,
+        Ok(Ok(mut response)) => loop {
+            let mut piece = match timeout(request.timeout, response.pieces.try_next()).await {
+                Ok(Ok(Some(piece))) if remaining_length > 0 => piece,
+                Ok(Ok(_)) => break (StatusCode::OK, String::new()),
+                Ok(Err(error)) => break (StatusCode::BAD_GATEWAY, error.to_string()),
+                Err(_) => break create_timeout_rejection(request.timeout),
             };
             let first_chunk_index = response.first_chunk_index;
             piece.truncate(remaining_length);

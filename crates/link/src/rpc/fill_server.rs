@@ -4,7 +4,6 @@ use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use http::StatusCode;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Rejection, RpcServer, server::Connection};
 use crate::{
@@ -13,7 +12,7 @@ use crate::{
         SEGMENT_ROUTE, SegmentResponse,
         distance::PADDING_ROUTE,
         message::{PendingResponse, Request},
-        server::serve_connection,
+        server::{AdmittedRequest, serve_connection},
     },
 };
 
@@ -35,7 +34,7 @@ impl RpcServer {
         &self,
         connection: &Connection,
         request: Request,
-    ) -> Result<(PendingResponse, OwnedSemaphorePermit), Rejection> {
+    ) -> Result<AdmittedRequest, Rejection> {
         let (path, response): (_, PendingResponse) = match (request, &self.segment_handler) {
             (Request::Segment(request), Some(handle)) => {
                 (SEGMENT_ROUTE.path, handle(connection.peer.clone(), request))
@@ -48,8 +47,12 @@ impl RpcServer {
                 return Err((StatusCode::NO_CONTENT, String::new()));
             }
         };
-        let (_, permit) = self.admit_request(connection, path, 0)?;
-        Ok((response, permit))
+        let (limits, permit) = self.admit_request(connection, path, 0)?;
+        Ok(AdmittedRequest {
+            response,
+            timeout: limits.timeout,
+            permit,
+        })
     }
 }
 

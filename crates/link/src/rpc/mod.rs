@@ -1,6 +1,8 @@
 //! Requests between nodes: HTTP/2 over mutual TLS, with postcard or streamed bodies.
 
 mod fill_server;
+mod frame_meter;
+mod keep_alive;
 mod request_id;
 mod route;
 mod server;
@@ -14,8 +16,9 @@ use axum::{
 };
 use futures::{FutureExt, future::Shared};
 use http::{Request, StatusCode};
+use http_body_util::LengthLimitError;
 use hyper::client::conn::http2::{self, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
@@ -37,6 +40,11 @@ fn get_message_limit(role: Role) -> usize {
         Role::Edge | Role::Steering => 64 << 10,
         Role::Origin | Role::Admin | Role::Publisher => 1 << 30,
     }
+}
+
+pub(crate) fn create_timeout_rejection(timeout: Duration) -> Rejection {
+    let message = format!("no response within {timeout:?}");
+    (StatusCode::REQUEST_TIMEOUT, message)
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -69,9 +77,21 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Postcard<T> {
             .extensions()
             .get::<PeerIdentity>()
             .map_or(Role::Edge, |peer| peer.role);
-        decode_body(request.into_body(), role)
-            .await
-            .map(Self)
+        let result = axum::body::to_bytes(request.into_body(), get_message_limit(role)).await;
+        let bytes = result.map_err(|error| {
+            let error = anyhow::Error::new(error);
+            match error.root_cause().is::<LengthLimitError>() {
+                true => (
+                    StatusCode::PAYLOAD_TOO_LARGE,
+                    "the body exceeds the route's limit".into(),
+                ),
+                false => (
+                    StatusCode::BAD_REQUEST,
+                    Error::from_transport(error).to_string(),
+                ),
+            }
+        })?;
+        (decode_message(&bytes).map(Self))
             .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
     }
 }
@@ -99,7 +119,11 @@ pub async fn decode_body<T: DeserializeOwned>(body: Body, sender: Role) -> Resul
     let bytes = axum::body::to_bytes(body, get_message_limit(sender))
         .await
         .map_err(Error::from_transport)?;
-    postcard::from_bytes_exact(&bytes)
+    decode_message(&bytes)
+}
+
+fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes_exact(bytes)
         .map_err(|error| Error::Transport(format!("malformed message: {error:?}")))
 }
 
@@ -233,7 +257,7 @@ async fn open_connection(
     stream.get_mut().0.enable_read_buffer();
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
     Ok(http2::Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
+        .timer(keep_alive::ProgressTimer::new(stream.get_ref().0)?)
         .keep_alive_interval(Duration::from_secs(2))
         .keep_alive_timeout(Duration::from_secs(5))
         .initial_connection_window_size(64 << 20)

@@ -28,7 +28,10 @@ use prometheus::{IntCounterVec, register_int_counter_vec};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
-use super::{Limits, MAX_FRAME_SIZE, Rejection, Routes, WRITE_BUFFER_SIZE};
+use super::{
+    Limits, MAX_FRAME_SIZE, Rejection, Routes, WRITE_BUFFER_SIZE, create_timeout_rejection,
+    frame_meter::{FrameAccount, FrameMeter},
+};
 use crate::{PeerIdentity, Rate, RateLimiter, Role, ServerStream, fill::message::SegmentHandler};
 
 /// An edge's process needs a few to each node. Each can buffer one flow-control window of requests.
@@ -40,6 +43,9 @@ const MAX_REQUESTS_PER_CONNECTION: u32 = 1024;
 
 /// A refusal costs bytes too. Beyond this rate, the peer's connections are not read.
 const REFUSAL_RATE: Rate = Rate::new(200, 2000);
+/// An untrusted peer's HTTP/2 frames count as refusals, except for the head and one `DATA` frame of each
+/// request. This many may arrive before their requests reach the service.
+const MAX_FRAME_ALLOWANCE: u32 = 4 * MAX_REQUESTS_PER_CONNECTION;
 
 /// The period at which a connection is checked for a revocation and for stalled responses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -77,6 +83,7 @@ struct Account {
     /// One for each open connection.
     activities: Mutex<Vec<Weak<Activity>>>,
     refusals: Mutex<RateLimiter>,
+    frame_allowance: Mutex<u32>,
     /// Indexed like `RpcServer::entries`.
     routes: Vec<(Mutex<RateLimiter>, Arc<Semaphore>)>,
 }
@@ -138,10 +145,33 @@ impl Connection {
         self.account.refusals.lock().record_event(Instant::now());
     }
 
+    fn refund_frames(&self, frame_count: u32) {
+        let mut allowance = self.account.frame_allowance.lock();
+        *allowance = MAX_FRAME_ALLOWANCE.min(*allowance + frame_count);
+    }
+
     fn has_stalled_response(&self) -> bool {
         let mut exchanges = self.exchanges.lock();
         exchanges.retain(|exchange| exchange.strong_count() > 0);
         (exchanges.iter().filter_map(Weak::upgrade)).any(|exchange| exchange.is_stalled())
+    }
+}
+
+impl FrameAccount for Connection {
+    fn charge_frame(&self, is_for_request: bool) {
+        if matches!(self.peer.role, Role::Edge | Role::Steering) {
+            let mut allowance = self.account.frame_allowance.lock();
+            if is_for_request && *allowance > 0 {
+                *allowance -= 1;
+            } else {
+                self.charge_refusal();
+            }
+        }
+    }
+
+    fn is_paused(&self) -> bool {
+        let delay = self.account.refusals.lock().get_delay(Instant::now());
+        !delay.is_zero()
     }
 }
 
@@ -208,6 +238,7 @@ impl RpcServer {
                 .into(),
                 activities: Mutex::default(),
                 refusals: Mutex::new(RateLimiter::new(REFUSAL_RATE, now)),
+                frame_allowance: MAX_FRAME_ALLOWANCE.into(),
                 routes: routes.collect(),
             })
         };
@@ -264,7 +295,7 @@ impl RpcServer {
             .initial_stream_window_size(window / 2)
             .max_frame_size(MAX_FRAME_SIZE)
             .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
-            .serve_connection(TokioIo::new(stream), service);
+            .serve_connection(TokioIo::new(FrameMeter::new(stream, &*connection)), service);
         self.supervise_connection(&connection, serving, || connection.has_stalled_response())
             .await
     }
@@ -272,23 +303,19 @@ impl RpcServer {
     /// Polls `serving` until it ends, its peer is revoked, it is evicted, or `is_stalled`.
     pub(super) async fn supervise_connection(
         &self,
-        Connection {
-            peer,
-            account,
-            activity,
-            ..
-        }: &Connection,
+        connection: &Connection,
         serving: impl Future<Output = impl Debug>,
         is_stalled: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
+        let Connection { peer, activity, .. } = connection;
         let mut serving = pin!(serving);
         loop {
             // A paused connection is polled again after the next check.
             let paced_serving = std::future::poll_fn(|context| {
-                if account.refusals.lock().get_delay(Instant::now()).is_zero() {
-                    serving.as_mut().poll(context)
-                } else {
+                if connection.is_paused() {
                     Poll::Pending
+                } else {
+                    serving.as_mut().poll(context)
                 }
             });
             if let Ok(result) = tokio::time::timeout_at(get_next_check_time(), paced_serving).await
@@ -317,6 +344,7 @@ impl RpcServer {
         connection: Arc<Connection>,
         request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
+        connection.refund_frames(1 + u32::from(!request.body().is_end_stream()));
         let result = self.run_handler(&connection, request).await;
         Ok(result.unwrap_or_else(IntoResponse::into_response))
     }
@@ -391,10 +419,8 @@ impl RpcServer {
         let mut request = request.map(|body| Limited::new(body, limits.max_request_size));
         request.extensions_mut().insert(connection.peer.clone());
         let handling = tokio::time::timeout(limits.timeout, self.router.clone().oneshot(request));
-        let Ok(response) = handling.await.map_err(|_| {
-            let message = format!("no response within {:?}", limits.timeout);
-            (StatusCode::REQUEST_TIMEOUT, message)
-        })?;
+        let Ok(response) =
+            (handling.await).map_err(|_| create_timeout_rejection(limits.timeout))?;
         exchange.record_progress();
         Ok(response.map(|body| Body::new(ResponseBody { body, exchange })))
     }
