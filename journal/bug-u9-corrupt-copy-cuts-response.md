@@ -8,6 +8,6 @@ and the origin then repairs its copy.
 **Cause.** An origin computes tags only from its own copy, and a failed read ends the response.
 
 **Not fixed.** Waiting for the repair inside the read would hold shared tagging threads during a copy between origins. The scheduler would have to
-suspend the stream instead, and there was no time for that. The edges' discarded segments in the same run were not investigated.
+suspend the stream instead, and there was no time for that.
 
 **Tests.** `cases/u9.txt`, expected to fail.

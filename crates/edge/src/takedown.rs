@@ -16,7 +16,9 @@ use tokio::{
 
 use crate::cache::Cache;
 
+/// Each origin is asked once in this time.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
+const POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Takedowns {
@@ -24,42 +26,65 @@ struct Takedowns {
     blobs: BTreeSet<BlobRef>,
 }
 
-impl Takedowns {
-    async fn update_from(&mut self, client: &rpc::Client, origin: &Endpoint) {
-        if let Ok(Some(changes)) = client
-            .invoke(PollTakedownChanges, origin, &self.version)
-            .await
-        {
-            for change in changes {
-                self.version = change.version;
-                self.blobs.extend(change.added_blobs);
+async fn poll_origin(client: rpc::Client, origin: Endpoint, takedowns: watch::Sender<Takedowns>) {
+    let version = takedowns.borrow().version;
+    if let Ok(Some(changes)) = client.invoke(PollTakedownChanges, &origin, &version).await {
+        takedowns.send_if_modified(|takedowns| {
+            // The changes are relative to `version`, and another origin may have answered first.
+            let is_applicable = takedowns.version == version && !changes.is_empty();
+            for change in changes.into_iter().filter(|_| is_applicable) {
+                takedowns.version = change.version;
+                takedowns.blobs.extend(change.added_blobs);
                 for blob in &change.lifted_blobs {
-                    self.blobs.remove(blob);
+                    takedowns.blobs.remove(blob);
                 }
             }
-        } else if let Ok(Some(list)) = client.invoke(PollTakedowns, origin, &self.version).await {
-            (self.version, self.blobs) = (list.version, list.blobs.into_iter().collect());
-        }
+            is_applicable
+        });
+    } else if let Ok(Some(list)) = client.invoke(PollTakedowns, &origin, &version).await {
+        takedowns.send_if_modified(|takedowns| {
+            let is_newer = list.version > takedowns.version;
+            if is_newer {
+                (takedowns.version, takedowns.blobs) =
+                    (list.version, list.blobs.into_iter().collect());
+            }
+            is_newer
+        });
     }
 }
 
 /// Asks each origin in turn, so that an edge also learns of what was taken down while it was off.
+/// No poll waits for another, so origins that are silent or behind delay nothing.
 pub async fn remove_taken_down_blobs(
     cache: Cache,
     credentials: Credentials,
     origins: watch::Receiver<Vec<Endpoint>>,
 ) {
     let client = rpc::Client::new(credentials);
-    let mut takedowns = Takedowns::default();
-    for poll_index in 0.. {
-        sleep(POLL_INTERVAL).await;
-        let origins = origins.borrow().clone();
-        let old_version = takedowns.version;
-        if let Some(origin) = origins.get(poll_index % origins.len().max(1)) {
-            let _ = timeout(POLL_INTERVAL, takedowns.update_from(&client, origin)).await;
+    let (sender, mut takedowns) = watch::channel(Takedowns::default());
+    let polling = async {
+        for poll_index in 0.. {
+            let origin_count = origins.borrow().len().max(1);
+            sleep(POLL_INTERVAL / origin_count as u32).await;
+            if let Some(origin) = origins.borrow().get(poll_index % origin_count) {
+                let poll = poll_origin(client.clone(), origin.clone(), sender.clone());
+                tokio::spawn(timeout(POLL_TIMEOUT, poll));
+            }
         }
-        let new_list =
-            (takedowns.version != old_version).then(|| takedowns.blobs.iter().copied().collect());
-        cache.enforce_takedowns(new_list).await;
-    }
+    };
+    let enforcing = async {
+        loop {
+            let has_changed = timeout(POLL_INTERVAL, takedowns.changed()).await.is_ok();
+            let new_list = has_changed.then(|| {
+                takedowns
+                    .borrow_and_update()
+                    .blobs
+                    .iter()
+                    .copied()
+                    .collect()
+            });
+            let _ = timeout(POLL_INTERVAL, cache.enforce_takedowns(new_list)).await;
+        }
+    };
+    tokio::join!(polling, enforcing);
 }

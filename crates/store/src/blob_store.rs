@@ -520,7 +520,18 @@ impl BlobStore {
         blob: BlobRef,
         range: Range<u64>,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
-        let encoder = Encoder::new(self.clone(), blob, range);
+        self.stream_rotated_range(blob, range, 0)
+    }
+
+    /// Like [`Self::stream_range`]. If `first_offset` is past the start of `range`, it must start a group,
+    /// and `range` must lie in one segment. The data before `first_offset` then comes last.
+    pub fn stream_rotated_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+        first_offset: u64,
+    ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
+        let encoder = Encoder::new(self.clone(), blob, range).rotate_to(first_offset);
         futures::stream::try_unfold(encoder, |mut encoder| async move {
             tokio::task::coop::consume_budget().await;
             if let Ok(chunk) = encoder.encode_next(IoMode::Nonblocking) {

@@ -13,6 +13,8 @@ pub(crate) struct Encoder {
     store: BlobStore,
     blob: BlobRef,
     remaining: Range<u64>,
+    /// The start of a rotated part, which follows `remaining` under the same proof.
+    postponed: Option<Range<u64>>,
     /// The proof of the current part, once its first chunk has been encoded.
     proof: Option<Proof>,
 }
@@ -23,8 +25,18 @@ impl Encoder {
             blob,
             store,
             remaining: range,
+            postponed: None,
             proof: None,
         }
+    }
+
+    /// Makes the data start at `first_offset`, if that is past the start. The range must then be one part.
+    pub fn rotate_to(mut self, first_offset: u64) -> Self {
+        if first_offset > self.remaining.start {
+            self.postponed = Some(self.remaining.start..first_offset);
+            self.remaining.start = first_offset;
+        }
+        self
     }
 
     /// Returns the next chunk, or `None` at the end. The first chunk of a part starts with its proof.
@@ -45,14 +57,18 @@ impl Encoder {
             if let Some(proof) = &self.proof {
                 return read_chunk(&[], proof);
             }
-            let proof = file.read_proof(&part, mode)?;
-            let chunk = read_chunk(&proof.encode(&part), &proof)?;
+            let proved_range = self.postponed.as_ref().unwrap_or(&part).start..part.end;
+            let proof = file.read_proof(&proved_range, mode)?;
+            let chunk = read_chunk(&proof.encode(&proved_range), &proof)?;
             self.proof = Some(proof);
             Ok(chunk)
         })?;
         self.remaining.start = end;
         if end == part.end {
-            self.proof = None;
+            match self.postponed.take() {
+                Some(postponed) => self.remaining = postponed,
+                None => self.proof = None,
+            }
         }
         Ok(Some(chunk.into()))
     }

@@ -173,9 +173,9 @@ impl CatalogState {
         &self.site.takedowns
     }
 
-    /// Increases with each change of the takedowns.
+    /// Increases with each change of the takedowns, and with a loss of history, which may undo some.
     pub fn get_takedown_version(&self) -> u64 {
-        self.site.takedowns_changed_at
+        self.site.takedowns_changed_at.max(self.site.min_date)
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {

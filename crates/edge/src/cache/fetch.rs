@@ -30,6 +30,8 @@ pub(super) struct ChunkRequest {
     /// The delivery holds the chunk. Otherwise the reader looks it up again, so that a reader whose
     /// client has stalled holds no memory outside the tier's limit.
     pub pins_chunk: bool,
+    /// The request neither starts a fill, nor waits for one that has delivered nothing.
+    pub is_cache_only: bool,
 }
 
 impl ChunkRequest {
@@ -51,6 +53,7 @@ struct OpenRequest {
     chunk_index: usize,
     priority: Priority,
     pins_chunk: bool,
+    is_cache_only: bool,
     created_at: Instant,
     sender: oneshot::Sender<DeliveryResult>,
 }
@@ -71,6 +74,8 @@ pub(super) struct FetchState {
     /// Oldest first.
     requests: Vec<OpenRequest>,
     is_for_gateway: bool,
+    /// A source has delivered a chunk.
+    is_arriving: bool,
 }
 
 impl FetchState {
@@ -82,6 +87,15 @@ impl FetchState {
     /// Returns the index in the unit of the chunk that is needed first.
     pub fn get_awaited_index(&self) -> Option<usize> {
         Some(self.find_first_request()?.chunk_index)
+    }
+
+    pub fn fail_cache_only_requests(&mut self) {
+        for request in (self.requests).extract_if(.., |request| request.is_cache_only) {
+            let _ = request.sender.send(Err(FetchError {
+                cause: "the segment is not cached".into(),
+                is_missing: false,
+            }));
+        }
     }
 
     fn find_first_request(&self) -> Option<&OpenRequest> {
@@ -129,9 +143,18 @@ impl Fetch {
 
     /// Returns the layout that starts with the chunk that is needed first.
     pub fn get_layout(&self) -> Layout {
-        Layout {
-            unit: self.unit,
-            first_chunk_index: self.state.lock().get_awaited_index().unwrap_or(0) as u8,
+        let state = self.state.lock();
+        let find_missing_index = || state.chunks.iter().position(Option::is_none);
+        let index = state.get_awaited_index().or_else(find_missing_index);
+        Layout::new(self.unit, index.unwrap_or(0) as u8)
+    }
+
+    /// Adopts the chunks that an earlier fill has left in the memory tier.
+    pub(super) fn adopt_cached_chunks(&self) {
+        for range in Layout::in_order(self.unit).list_chunks() {
+            if let Some(chunk) = (self.memory).peek_chunk(&ChunkKey::new(self.unit, range.start)) {
+                self.add_chunk(range.start, || chunk);
+            }
         }
     }
 
@@ -176,36 +199,50 @@ impl Fetch {
             chunk_index,
             priority: request.priority,
             pins_chunk: request.pins_chunk,
+            is_cache_only: request.is_cache_only,
             created_at: Instant::now(),
             sender,
         });
+        if request.is_cache_only && state.stage != Stage::ReadingDisk && !state.is_arriving {
+            state.fail_cache_only_requests();
+        }
         delivery
     }
 
     /// Adds the chunk at the blob offset `start`, which the caller has verified, to the memory
-    /// tier, and serves the requests for it.
+    /// tier, and serves the requests for it. Returns whether it was the last one missing.
     pub(super) fn publish_chunk(
         &self,
         start: u64,
         data: impl Into<Bytes>,
         proof: &Arc<Proof>,
         source_tier: Tier,
-    ) {
+    ) -> bool {
+        self.state.lock().is_arriving |= source_tier == Tier::Fill;
+        self.add_chunk(start, || {
+            let key = ChunkKey::new(self.unit, start);
+            let chunk = Chunk::new(key, data, proof.clone(), self.segment_id, source_tier);
+            self.memory.insert_chunk(chunk.clone());
+            chunk
+        })
+    }
+
+    fn add_chunk(&self, start: u64, create_chunk: impl FnOnce() -> Arc<Chunk>) -> bool {
         let index = ((start - self.unit.range().start) / CHUNK_SIZE) as usize;
         let mut state = self.state.lock();
         if state.chunks[index].is_some() {
-            return;
+            return false;
         }
-        let key = ChunkKey::new(self.unit, start);
-        let chunk = Chunk::new(key, data, proof.clone(), self.segment_id, source_tier);
-        self.memory.insert_chunk(chunk.clone());
+        let chunk = create_chunk();
         state.chunks[index] = Some(chunk.clone());
+        let chunk_count = state.chunks.iter().flatten().count() as u64;
         let served = (state.requests).extract_if(.., |request| request.chunk_index == index);
         let served = Vec::from_iter(served);
         drop(state);
         for request in served {
             let _ = (request.sender).send(Ok(request.pins_chunk.then(|| chunk.clone())));
         }
+        chunk_count == self.unit.size().div_ceil(CHUNK_SIZE)
     }
 
     pub(super) fn fail_requests(&self, error: &FetchError) {

@@ -18,6 +18,7 @@ pub(super) struct Metrics {
     /// Indexed by [`Tier`].
     pub read_bytes: [IntCounter; 3],
     pub corrupt_segments: IntCounter,
+    pub read_timeouts: IntCounter,
     pub write_errors: IntCounter,
     pub disk_used_bytes: IntGauge,
 }
@@ -36,6 +37,10 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         corrupt_segments: register_int_counter!(
             "splitkey_edge_cache_corrupt_segments_total",
             "Segments on disk that failed verification and were deleted"
+        )?,
+        read_timeouts: register_int_counter!(
+            "splitkey_edge_cache_read_timeouts_total",
+            "Segments that were filled because the disk did not answer"
         )?,
         write_errors: register_int_counter!(
             "splitkey_edge_cache_write_errors_total",

@@ -10,7 +10,7 @@ use super::{
     disk::Write,
     fetch::{ChunkRequest, Delivery, Stage},
     memory::Chunk,
-    metrics::Tier,
+    metrics::{METRICS, Tier},
     scheduler::Priority,
 };
 
@@ -91,8 +91,7 @@ impl Cache {
         let delivery = fetch.add_request(request);
         drop(fetches);
         if is_new && !uses_excerpt && self.0.disk.may_contain(fetch.segment_id()) {
-            let cache = self.clone();
-            (self.0.runtime).spawn_blocking(move || cache.read_from_disk(fetch));
+            self.0.runtime.spawn(self.clone().read_or_fill(fetch));
         } else {
             let is_raised = |stage| matches!(stage, Stage::Queued(old) if request.priority < old);
             if is_new || is_raised(fetch.state.lock().stage) {
@@ -113,6 +112,19 @@ impl Cache {
             lengths.insert(segment_id, length);
         }
         is_allowed
+    }
+
+    async fn read_or_fill(self, fetch: Arc<Fetch>) {
+        let (cache, read_fetch) = (self.clone(), fetch.clone());
+        let read = move || cache.read_from_disk(read_fetch);
+        if !self.0.disk_reads.run_read(read).await {
+            METRICS.read_timeouts.inc();
+            let timeout_count = METRICS.read_timeouts.get();
+            if timeout_count.is_power_of_two() {
+                tracing::warn!(timeout_count, "the cache's disk does not answer");
+            }
+            self.enqueue_fill(fetch);
+        }
     }
 
     /// Reads the requested chunks, and queues a fill if one is missing. Waits for the disk.
@@ -149,6 +161,7 @@ impl Cache {
         if state.stage == Stage::Dequeued {
             return;
         }
+        state.fail_cache_only_requests();
         let priority = state.get_priority().unwrap_or(Priority::Waiter);
         state.stage = Stage::Queued(priority);
         drop(state);
@@ -192,6 +205,7 @@ impl Cache {
     }
 
     async fn run_fill(self, fetch: Arc<Fetch>, priority: Priority, charge: Charge) {
+        fetch.adopt_cached_chunks();
         let result = tokio::select! {
             biased;
             () = fetch.push_signal.notified() => Ok(()),

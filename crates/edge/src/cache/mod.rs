@@ -5,6 +5,7 @@
 //! and fails no client.
 
 mod disk;
+mod disk_reads;
 mod fetch;
 mod memory;
 mod metrics;
@@ -119,6 +120,7 @@ pub struct Cache(Arc<Inner>);
 struct Inner {
     memory: Arc<MemoryTier>,
     disk: Arc<DiskTier>,
+    disk_reads: disk_reads::DiskReads,
     source: Arc<dyn Source>,
     /// Is locked after `scheduler`, and before the state of a fetch.
     fetches: Mutex<HashMap<FillUnit, Arc<Fetch>>>,
@@ -145,6 +147,7 @@ impl Cache {
         Ok(Self(Arc::new(Inner {
             memory: Arc::new(MemoryTier::new(config.memory_size.0)),
             disk: DiskTier::open(directory.into(), config, is_owned)?,
+            disk_reads: disk_reads::DiskReads::new(),
             fetches: Mutex::default(),
             scheduler: Scheduler::new(source.get_hop_budget()).into(),
             source,

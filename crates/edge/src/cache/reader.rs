@@ -37,7 +37,11 @@ const MISSING_BLOB_RETRY_COUNT: u32 = 7;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Requester {
     Client,
-    Peer { is_for_gateway: bool },
+    Peer {
+        is_for_gateway: bool,
+    },
+    /// A peer that asks this edge as a holder. A fill for it could wait for that peer.
+    CacheOnlyPeer,
     Prefetch,
 }
 
@@ -227,6 +231,7 @@ impl Reader {
                     is_for_gateway: true,
                 },
             pins_chunk: false,
+            is_cache_only: self.requester == Requester::CacheOnlyPeer,
         }
     }
 

@@ -19,7 +19,7 @@ pub enum ReceiveError {
 
 impl Fetch {
     /// Verifies and publishes the chunks of `response`, and calls `report_chunk` with the length of
-    /// each. Calls may overlap.
+    /// each. Stops at the chunk that completes the unit. Calls may overlap.
     pub async fn receive_response(
         &self,
         response: SegmentResponse,
@@ -35,8 +35,11 @@ impl Fetch {
             let length = (chunk_range.end - chunk_range.start) as usize;
             let data = read_exact(&mut stream, &mut piece, length).await?;
             proof.verify_data(chunk_range.start, &data)?;
-            self.publish_chunk(chunk_range.start, data, &proof, Tier::Fill);
+            let completes_unit = self.publish_chunk(chunk_range.start, data, &proof, Tier::Fill);
             report_chunk(length);
+            if completes_unit {
+                break;
+            }
         }
         Ok(())
     }

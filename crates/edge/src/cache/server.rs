@@ -9,14 +9,12 @@ use parking_lot::Mutex;
 use splitkey_link::{
     PeerIdentity,
     fill::{Layout, PrefetchSegments, Purpose, SegmentRequest, SegmentResponse},
-    rpc::{Rejection, Routes},
+    rpc::{Rejection, Routes, hold_until_sent},
 };
 use splitkey_store::{RendezvousSeed, Segment};
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{
-    CHUNK_SIZE, Cache, CacheError, memory::ChunkKey, reader::Requester, scheduler::get_charge,
-};
+use super::{Cache, CacheError, memory::ChunkKey, reader::Requester, scheduler::get_charge};
 
 /// Segments of one prefetch request that are in the scheduler's queue at once.
 const PREFETCH_CONCURRENCY: usize = 128;
@@ -74,11 +72,10 @@ async fn serve_segment(
         first_chunk_index: layout.first_chunk_index,
         pieces,
     };
+    let create_miss = || (StatusCode::NOT_FOUND, "the segment is not cached".into());
     match purpose {
         Purpose::FillFromHolder(holder) => cache.record_holder(segment.blob.hash, holder),
-        Purpose::Holder if !cache.wait_for_push(segment).await => {
-            return Err((StatusCode::NOT_FOUND, "the segment is not cached".into()));
-        }
+        Purpose::Holder if !cache.wait_for_push(segment).await => return Err(create_miss()),
         Purpose::Offer => {
             cache.record_holder(segment.blob.hash, RendezvousSeed::from_name(&peer.name));
             return match Box::pin(prefetch_segment(cache, segment)).await {
@@ -98,14 +95,21 @@ async fn serve_segment(
         .or_insert_with(|| Arc::new(Semaphore::new(PEER_BUDGET)))
         .clone();
     let charge = get_charge(layout.unit.size()) as u32;
-    let permit = budget.acquire_many_owned(charge).await;
-    let pieces =
-        encode_unit(cache, layout, Requester::Peer { is_for_gateway }).map_err(move |error| {
-            // The stream owns the permit, so the budget is held until the response ends.
-            let _permit = &permit;
-            io::Error::other(error)
-        });
-    Ok(create_response(pieces.boxed()))
+    let permit = Arc::new(budget.acquire_many_owned(charge).await);
+    let requester = match purpose {
+        Purpose::Holder => Requester::CacheOnlyPeer,
+        _ => Requester::Peer { is_for_gateway },
+    };
+    let mut pieces = encode_unit(cache, layout, requester)
+        .map_ok(move |piece| hold_until_sent(piece, permit.clone()))
+        .map_err(io::Error::other)
+        .boxed();
+    // The index may name a record that is deleted or damaged.
+    if purpose == Purpose::Holder {
+        let first_piece = pieces.try_next().await.map_err(|_| create_miss())?;
+        pieces = stream::iter(first_piece.map(Ok)).chain(pieces).boxed();
+    }
+    Ok(create_response(pieces))
 }
 
 /// Returns the proof of the layout's unit, and then its content.
@@ -115,7 +119,7 @@ fn encode_unit(
     requester: Requester,
 ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send {
     let (blob, Range { start, end }) = (layout.unit.segment().blob, layout.unit.range());
-    let first_offset = start + u64::from(layout.first_chunk_index) * CHUNK_SIZE;
+    let first_offset = layout.get_first_offset();
     let mut unproved_range = Some(start..end);
     stream::iter([first_offset..end, start..first_offset])
         .flat_map(move |range| cache.read_chunks(blob, start..end, range, requester))

@@ -23,12 +23,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint,
-    fill::{HOLDER_STATUS, Purpose, SegmentRequest},
+    fill::{HOLDER_STATUS, Purpose, SEGMENT_ROUTE, SegmentRequest},
     fleet::Member,
     rpc, spawn_supervised,
 };
 use splitkey_store::{BlobHash, RendezvousSeed, SEGMENT_SIZE};
-use tokio::sync::watch;
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
 
 use self::{
     connections::Clients,
@@ -43,8 +46,10 @@ use crate::{
     distance::OriginDistances,
 };
 
-/// Limit of one request. Hedging, not this timeout, bounds the latency of a fill.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request ends after this time without a chunk. Hedging, not this timeout, bounds the latency of a fill.
+/// It outlasts the server's own, since a request may be waiting for an origin's uplink.
+const REQUEST_TIMEOUT: Duration =
+    (SEGMENT_ROUTE.limits.timeout).saturating_add(Duration::from_secs(10));
 /// Connections that have closed are opened again at this interval.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// A holder is needed only from its frame until its fill starts.
@@ -117,7 +122,7 @@ enum RequestError {
     Rpc(#[from] rpc::Error),
     #[error(transparent)]
     Receive(#[from] ReceiveError),
-    #[error("incomplete after {REQUEST_TIMEOUT:?}")]
+    #[error("no chunk for {REQUEST_TIMEOUT:?}")]
     Timeout,
 }
 
@@ -271,7 +276,7 @@ async fn maintain_connections(inner: Weak<Inner>, mut locality: watch::Receiver<
         METRICS.gateways.set(view.count_gateways() as i64);
         upstream.0.clients.open_connections(&view).await;
         drop(upstream);
-        if let Ok(Err(_)) = tokio::time::timeout(RECONNECT_INTERVAL, locality.changed()).await {
+        if let Ok(Err(_)) = timeout(RECONNECT_INTERVAL, locality.changed()).await {
             return;
         }
     }
@@ -355,6 +360,7 @@ impl Fill {
         };
         async move {
             let (node, layout, hedge) = (&attempt.node, fetch.get_layout(), attempt.hedge);
+            let chunk_signal = Notify::new();
             let transfer = async {
                 let request = SegmentRequest {
                     layout,
@@ -368,6 +374,7 @@ impl Fill {
                     .request_segment(&node.endpoint, node.role(), request)
                     .await?;
                 let report_chunk = |length| {
+                    chunk_signal.notify_one();
                     METRICS.received_bytes[node.distance as usize].inc_by(length as u64);
                     (hedging.lock()).handle_chunk(
                         attempt.index,
@@ -377,8 +384,15 @@ impl Fill {
                 };
                 Ok(fetch.receive_response(response, report_chunk).await?)
             };
-            let result = tokio::time::timeout(REQUEST_TIMEOUT, transfer).await;
-            (attempt, result.unwrap_or(Err(RequestError::Timeout)))
+            let wait_for_stall = async {
+                while (timeout(REQUEST_TIMEOUT, chunk_signal.notified()).await).is_ok() {}
+            };
+            let result = tokio::select! {
+                biased;
+                result = transfer => result,
+                () = wait_for_stall => Err(RequestError::Timeout),
+            };
+            (attempt, result)
         }
     }
 }
@@ -444,7 +458,7 @@ impl Source for Upstream {
             let request = SegmentRequest::new(fetch.segment(), Purpose::Offer);
             self.0.runtime.spawn(async move {
                 let offer = client.request_segment(&owner.endpoint, owner.role(), request);
-                let _ = tokio::time::timeout(REQUEST_TIMEOUT, offer).await;
+                let _ = timeout(REQUEST_TIMEOUT, offer).await;
             });
         }
     }

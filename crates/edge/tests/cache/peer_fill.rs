@@ -43,6 +43,7 @@ enum Behavior {
     Trickling,
     StallingAfterFirstChunk,
     SendingAwaitedChunkLast,
+    EndingAfterFirstChunk,
     SlowToRefuseUnknownBlobs,
     /// Has sent every blob to the edge `holder` with its tags.
     NamingHolder,
@@ -192,6 +193,14 @@ async fn create_response(
                 io::Result::Ok(Bytes::from(vec![byte]))
             };
             return respond_in_order(stream::iter(encoded).then(send_slowly).boxed());
+        }
+        Behavior::EndingAfterFirstChunk => {
+            let (range, first_offset) = (layout.unit.range(), layout.get_first_offset());
+            let pieces = store.stream_rotated_range(segment.blob, range, first_offset);
+            return Ok(SegmentResponse {
+                first_chunk_index: layout.first_chunk_index,
+                pieces: pieces.take(1).map(|piece| Ok(piece.unwrap())).boxed(),
+            });
         }
         Behavior::StallingAfterFirstChunk | Behavior::SendingAwaitedChunkLast => {
             let (mut layout, mut delay) = (layout, Duration::from_hours(1));
@@ -555,4 +564,17 @@ async fn reader_outlasts_an_outage_of_all_origins_but_not_a_missing_blob() {
         fleet.start_mock(Role::Origin, "healthy", Behavior::Honest);
     };
     tokio::join!(assert_serves(&edge, b"content"), end_outage);
+}
+
+#[tokio::test]
+async fn interrupted_fills_keep_their_chunks_until_the_segment_is_stored() {
+    let fleet = Fleet::new();
+    let request_count = fleet.start_mock(Role::Origin, "origin", Behavior::EndingAfterFirstChunk);
+    let edge = fleet.start_edge("edge", "region", &FillConfig::default());
+    let content = generate_content(1, 3 * CHUNK_SIZE + 1);
+    fleet.store.insert(&content).unwrap();
+    assert_serves(&edge, &content).await;
+    wait_until(|| edge.get_statistics().fetch_count == 0).await;
+    assert!(edge.get_statistics().disk_used_bytes > 0);
+    assert_eq!(request_count.load(SeqCst), 4);
 }

@@ -274,11 +274,14 @@ async fn files_of_earlier_releases_are_served_taken_down_and_evicted() {
     }
     let cache = fixture.open_cache(1024, 64);
     assert_eq!(fixture.count_fills(&cache, &contents).await, 0);
-    (cache.enforce_takedowns(Some(vec![BlobRef::from_content(&contents[0])]))).await;
-    let pack = fs::read(fixture.get_cache_directory().join("packs/00000001.pack")).unwrap();
-    assert_eq!(pack[16 << 10..][..1000], [0; 1000]);
     let cache = fixture.open_cache(1024, 64);
-    assert_eq!(fixture.count_fills(&cache, &contents[1..]).await, 0);
+    cache.enforce_takedowns(None).await;
+    assert_eq!(fixture.count_fills(&cache, &contents).await, 0);
+    // Any record of such a pack can hold a part of the content, whatever its slot says.
+    (cache.enforce_takedowns(Some(vec![BlobRef::from_content(b"overwritten")]))).await;
+    assert!(!(fixture.get_cache_directory().join("packs/00000001.pack")).exists());
+    let cache = fixture.open_cache(1024, 64);
+    assert_eq!(fixture.count_fills(&cache, &contents[3..]).await, 0);
     let _cache = fixture.open_cache(0, 64);
     wait_until(|| fixture.list_files().is_empty()).await;
 
@@ -665,4 +668,59 @@ async fn content_that_the_disk_cannot_keep_stays_in_memory() {
             expected_fill_count
         );
     }
+}
+
+#[tokio::test]
+async fn takedown_erases_content_whose_slot_is_lost_or_damaged() {
+    for (slot, expected_fill_count) in [([0; 16], 0), ([0xff; 16], 2)] {
+        let fixture = Fixture::new();
+        let contents = fixture.insert_contents(3, 100_000);
+        (fixture.count_fills(&fixture.open_cache(1024, 64), &contents)).await;
+        let [path] = &fixture.list_files()[..] else {
+            panic!("expected one pack");
+        };
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&slot, 16).unwrap();
+        let cache = fixture.open_cache(1024, 64);
+        (cache.enforce_takedowns(Some(vec![BlobRef::from_content(&contents[1])]))).await;
+        let pack = fs::read(path).unwrap_or_default();
+        assert!(!pack.windows(32).any(|window| *window == contents[1][..32]));
+        let others = [contents[0].clone(), contents[2].clone()];
+        assert_eq!(
+            fixture.count_fills(&cache, &others).await,
+            expected_fill_count
+        );
+    }
+}
+
+#[tokio::test]
+async fn failed_erasure_is_repeated() {
+    let fixture = Fixture::new();
+    let contents = fixture.insert_contents(1, 100_000);
+    let cache = fixture.open_cache(1024, 64);
+    fixture.count_fills(&cache, &contents).await;
+    let (path, moved_path) = (&fixture.list_files()[0], fixture.directory.join("moved"));
+    // Opening a directory for writing fails.
+    fs::rename(path, &moved_path).unwrap();
+    fs::create_dir(path).unwrap();
+    (cache.enforce_takedowns(Some(vec![BlobRef::from_content(&contents[0])]))).await;
+    fs::remove_dir(path).unwrap();
+    fs::rename(&moved_path, path).unwrap();
+    cache.enforce_takedowns(None).await;
+    assert!(fs::read(path).unwrap().iter().all(|&byte| byte == 0));
+}
+
+#[tokio::test]
+async fn record_that_a_predecessor_has_erased_is_not_counted_as_corrupt() {
+    let fixture = Fixture::new();
+    let contents = fixture.insert_contents(2, 100_000);
+    let predecessor = fixture.open_cache(1024, 64);
+    fixture.count_fills(&predecessor, &contents).await;
+    let successor = fixture.open_cache(1024, 64);
+    successor.enforce_takedowns(None).await;
+    (predecessor.enforce_takedowns(Some(vec![BlobRef::from_content(&contents[0])]))).await;
+    assert_eq!(fixture.count_fills(&successor, &contents).await, 1);
+    // The metric is the process's, and nextest gives each test its own.
+    let metrics = prometheus::TextEncoder::new().encode_to_string(&prometheus::gather());
+    assert!((metrics.unwrap()).contains("splitkey_edge_cache_corrupt_segments_total 0\n"));
 }

@@ -1,7 +1,7 @@
 //! Segment requests over HTTP/2, the only form that release 0.2 knows. A rolling upgrade needs both
 //! directions.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use axum::{
     Extension,
@@ -9,16 +9,15 @@ use axum::{
     extract::{Path, Query},
     routing::{MethodRouter, get},
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use http::{HeaderMap, HeaderValue, Request, StatusCode};
-use parking_lot::Mutex;
 use serde::Deserialize;
 use splitkey_store::{BlobRef, Segment};
 
 use super::{Hedge, Layout, Purpose, SegmentRequest, SegmentResponse, message::SegmentHandler};
 use crate::{
     Endpoint, Role,
-    rpc::{self, Rejection, hold_until_sent},
+    rpc::{self, Rejection},
 };
 
 const GATEWAY_HEADER: &str = "splitkey-gateway";
@@ -95,13 +94,7 @@ pub(crate) fn create_handler(handle: SegmentHandler) -> MethodRouter {
             };
             let response = handle(peer, request).await?;
             layout.first_chunk_index = response.first_chunk_index;
-            // The stream owns the handler's permits.
-            let pieces = Arc::new(Mutex::new(response.pieces));
-            let body = stream::poll_fn(move |context| {
-                (pieces.lock().poll_next_unpin(context))
-                    .map_ok(|piece| hold_until_sent(piece, pieces.clone()))
-            });
-            Ok::<_, Rejection>((format_layout(layout), Body::from_stream(body)))
+            Ok::<_, Rejection>((format_layout(layout), Body::from_stream(response.pieces)))
         },
     )
 }

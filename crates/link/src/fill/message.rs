@@ -62,7 +62,8 @@ pub enum Hedge {
 pub struct SegmentResponse {
     /// Of the response's [`Layout`].
     pub first_chunk_index: u8,
-    /// The proof and then the chunks. A piece that is exactly one chunk is not copied.
+    /// The proof and then the chunks. A piece that is exactly one chunk is not copied. A handler's
+    /// permits must be attached to its pieces with [`crate::rpc::hold_until_sent`].
     pub pieces: BoxStream<'static, io::Result<Bytes>>,
 }
 

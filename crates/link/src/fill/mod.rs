@@ -168,10 +168,15 @@ impl Layout {
         Self::new(unit.into(), 0)
     }
 
+    /// Returns the blob offset of the chunk that is sent first.
+    pub fn get_first_offset(&self) -> u64 {
+        self.unit.start + u64::from(self.first_chunk_index) * CHUNK_SIZE
+    }
+
     /// Lists the blob offsets of the chunks, in the order in which they are sent.
     pub fn list_chunks(&self) -> impl Iterator<Item = Range<u64>> + use<> {
         let FillUnit { start, end, .. } = self.unit;
-        let first_offset = start + u64::from(self.first_chunk_index) * CHUNK_SIZE;
+        let first_offset = self.get_first_offset();
         [first_offset..end, start..first_offset]
             .into_iter()
             .flat_map(|range| range.step_by(CHUNK_SIZE as usize))

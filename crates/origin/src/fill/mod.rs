@@ -23,7 +23,7 @@ use splitkey_catalog::state::CatalogState;
 use splitkey_link::{
     PeerIdentity,
     fill::{CHUNK_SIZE, FillUnit, HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
-    rpc::{Rejection, Routes},
+    rpc::{Rejection, Routes, hold_until_sent},
 };
 use splitkey_store::{BlobStore, ReadError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -35,9 +35,11 @@ use crate::{
     metrics::{SentKind, count_sent_bytes},
 };
 
-/// Concurrent small and bulk transfers to one edge. Each holds about 512 KiB at most, and ends when
-/// its bytes are in the socket, so the limits need not grow with the round-trip time.
+/// Concurrent small and bulk transfers to one edge. Each ends when its bytes are in the socket, so the
+/// limits need not grow with the round-trip time.
 const TRANSFER_LIMITS: [usize; 2] = [8, 4];
+/// A transfer holds at most this much content, and a sealed copy of a part of it.
+const MAX_BUFFERED_LENGTH: u64 = 4 * CHUNK_SIZE;
 /// Approximate size of a refusal, or of the framing of a response's first chunk.
 const RESPONSE_OVERHEAD: usize = 48;
 /// A hedge is refused at most until the edge that it would bypass has received this many more
@@ -164,10 +166,16 @@ struct Transfer {
     unit: FillUnit,
     requested_at: Instant,
     permit: Option<OwnedSemaphorePermit>,
+    /// Bytes charged to `admission.connection_memory`.
+    memory_charge: i64,
 }
 
 impl Transfer {
-    async fn start(server: Arc<Server>, edge_name: &Arc<str>, unit: FillUnit) -> Arc<Self> {
+    async fn start(
+        server: Arc<Server>,
+        edge_name: &Arc<str>,
+        unit: FillUnit,
+    ) -> Result<Arc<Self>, Rejection> {
         let edge = server.get_edge(edge_name);
         let permits = edge.permits[usize::from(unit.is_bulk())].clone();
         server
@@ -182,9 +190,18 @@ impl Transfer {
             unit,
             requested_at: Instant::now(),
             permit: None,
+            memory_charge: 0,
         };
-        transfer.permit = permits.acquire_owned().await.ok();
-        Arc::new(transfer)
+        transfer.permit = permits.clone().acquire_owned().await.ok();
+        // The first transfer of each size class is free, so that admitted downloads can always finish.
+        if permits.available_permits() + 1 < TRANSFER_LIMITS[usize::from(unit.is_bulk())] {
+            transfer.memory_charge = 2 * unit.size().min(MAX_BUFFERED_LENGTH) as i64;
+            if transfer.edge.share.account_buffers(transfer.memory_charge) {
+                let message = "the edge's fills exceed its share of admission.connection_memory";
+                return Err((StatusCode::SERVICE_UNAVAILABLE, message.into()));
+            }
+        }
+        Ok(Arc::new(transfer))
     }
 
     async fn charge_uplink(&self, length: usize) {
@@ -207,6 +224,7 @@ impl Transfer {
 
 impl Drop for Transfer {
     fn drop(&mut self) {
+        self.edge.share.account_buffers(-self.memory_charge);
         let mut transfers = self.server.transfers.lock();
         let edges = transfers
             .get_mut(&self.unit)
@@ -246,8 +264,10 @@ async fn serve_segment(
     {
         return Err((StatusCode::TOO_MANY_REQUESTS, "the uplink is full".into()));
     }
-    let mut chunks = server.store.stream_range(blob, unit.range()).boxed();
-    let transfer = Transfer::start(server, &peer.name, unit).await;
+    let first_offset = request.layout.get_first_offset();
+    let chunks = (server.store).stream_rotated_range(blob, unit.range(), first_offset);
+    let mut chunks = chunks.boxed();
+    let transfer = Transfer::start(server, &peer.name, unit).await?;
     let first_chunk = chunks.try_next().await.map_err(|error| match error {
         ReadError::Missing(_) | ReadError::Corrupt(_) => {
             (StatusCode::NOT_FOUND, "the blob is missing".into())
@@ -273,11 +293,11 @@ async fn serve_segment(
             let transfer = transfer.clone();
             async move {
                 transfer.charge_uplink(chunk.len()).await;
-                Ok(chunk)
+                Ok(hold_until_sent(chunk, transfer))
             }
         });
     Ok(SegmentResponse {
-        first_chunk_index: 0,
+        first_chunk_index: request.layout.first_chunk_index,
         pieces: pieces
             .map_err(|_| io::Error::other("cannot read the blob"))
             .boxed(),
@@ -289,7 +309,7 @@ mod tests {
     use std::time::SystemTime;
 
     use splitkey_link::Role;
-    use splitkey_store::{BlobRef, Segment};
+    use splitkey_store::{BlobRef, Proof, Segment};
 
     use super::*;
     use crate::admission::AdmissionConfig;
@@ -308,14 +328,9 @@ mod tests {
         )
     }
 
-    async fn request_segment(
-        server: &Arc<Server>,
-        edge_name: &str,
-        blob: BlobRef,
-        hedge: Option<Hedge>,
-    ) -> Result<SegmentResponse, Rejection> {
+    fn create_peer(edge_name: &str) -> PeerIdentity {
         let now = SystemTime::now();
-        let peer = PeerIdentity {
+        PeerIdentity {
             role: Role::Edge,
             name: edge_name.into(),
             public_key: [].into(),
@@ -323,7 +338,16 @@ mod tests {
             not_after: now,
             grant: Default::default(),
             issuer: None,
-        };
+        }
+    }
+
+    async fn request_segment(
+        server: &Arc<Server>,
+        edge_name: &str,
+        blob: BlobRef,
+        hedge: Option<Hedge>,
+    ) -> Result<SegmentResponse, Rejection> {
+        let peer = create_peer(edge_name);
         let request = SegmentRequest::new(Segment { blob, index: 0 }, Purpose::Fill);
         serve_segment(server.clone(), peer, SegmentRequest { hedge, ..request }).await
     }
@@ -351,6 +375,25 @@ mod tests {
             get_status(request_segment(&server, "edge", blob, None).await),
             404
         );
+    }
+
+    #[tokio::test]
+    async fn response_starts_at_the_requested_chunk() {
+        let directory = tempfile::tempdir().unwrap();
+        let server = create_server(&directory);
+        let content = Vec::from_iter((0..251).cycle().take(CHUNK_SIZE as usize + 1000));
+        let pin = server.store.pin(server.store.insert(&content).unwrap());
+        let mut request = SegmentRequest::new(Segment::from_offset(pin.blob(), 0), Purpose::Fill);
+        request.layout.first_chunk_index = 1;
+        let response = serve_segment(server, create_peer("edge"), request).await;
+        let response = response.unwrap();
+        assert_eq!(response.first_chunk_index, 1);
+        let pieces = response.pieces.map_ok(Vec::from).try_concat().await;
+        let (first, second) = content.split_at(CHUNK_SIZE as usize);
+        let proof = Proof::prove_content(&content)
+            .1
+            .encode(&(0..pin.blob().size));
+        assert!(pieces.unwrap() == [&proof, second, first].concat());
     }
 
     #[tokio::test]

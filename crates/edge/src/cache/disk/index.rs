@@ -95,6 +95,10 @@ impl Index {
         Some(self.take_entry(segment_id)?.location)
     }
 
+    pub fn list_locations(&self) -> impl Iterator<Item = Location> {
+        self.entries.values().map(|entry| entry.location)
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.queues.iter().map(|queue| queue.weight).sum()
     }

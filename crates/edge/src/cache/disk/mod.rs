@@ -38,16 +38,22 @@ const TRAILER_COUNT: usize = 1024;
 /// Covers the granularity of modification times.
 const FILE_TIME_MARGIN: Duration = Duration::from_secs(2);
 
+struct PackScan {
+    /// The start of the last scan that read every pack.
+    completed_at: SystemTime,
+    has_failed: bool,
+}
+
 pub(super) struct DiskTier {
     shards: Box<[RwLock<Index>]>,
     storage: Storage,
     write_queue: Mutex<WriteQueue>,
     /// Of the segments of several chunks that were read last.
-    trailers: quick_cache::sync::Cache<Segment, Arc<Trailer>>,
+    trailers: quick_cache::sync::Cache<(Segment, Location), Arc<Trailer>>,
     /// Whether this edge keeps a segment for its region, by the segment's ID.
     is_owned: Box<dyn Fn(u64) -> bool + Send + Sync>,
-    /// When packs were last listed. Set once those that existed at the start are indexed.
-    packs_listed_at: OnceLock<Mutex<SystemTime>>,
+    /// Set once the packs that existed at the start have been listed.
+    pack_scan: OnceLock<Mutex<PackScan>>,
     /// Set once the records with files of their own are indexed too.
     index_completion: OnceLock<()>,
     is_read_only: AtomicBool,
@@ -73,7 +79,7 @@ impl DiskTier {
             write_queue: WriteQueue::new(config).into(),
             trailers: quick_cache::sync::Cache::new(TRAILER_COUNT),
             is_owned: Box::new(is_owned),
-            packs_listed_at: OnceLock::new(),
+            pack_scan: OnceLock::new(),
             index_completion: OnceLock::new(),
             is_read_only: false.into(),
             runtime: Handle::current(),
@@ -107,7 +113,7 @@ impl DiskTier {
         may_wait: bool,
     ) -> Option<(Vec<u8>, Arc<Proof>)> {
         if may_wait {
-            self.packs_listed_at.wait();
+            self.pack_scan.wait();
         }
         let is_index_complete = self.index_completion.get().is_some();
         let location = self.find_location(segment_id).or_else(|| {
@@ -129,14 +135,17 @@ impl DiskTier {
             offset: location.offset.into(),
             read_flags: if may_wait { 0 } else { libc::RWF_NOWAIT },
         };
-        let result = self.read_stored_chunk(&stored, index);
-        // A record that has left the index was evicted during the read.
+        let result = self.read_stored_chunk(&stored, location, index);
         if let Err(error) = &result
             && may_wait
-            && self.discard_record(&location)
         {
-            tracing::warn!(blob = %segment.blob.hash, index = segment.index, %error, "discarding a cached segment");
-            METRICS.corrupt_segments.inc();
+            // In a restart in place, the other process evicts records that this one has indexed.
+            let is_erased = Storage::is_record_erased(&file, &location);
+            // A record that has left the index was evicted during the read.
+            if self.discard_record(&location) && !is_erased {
+                tracing::warn!(blob = %segment.blob.hash, index = segment.index, %error, "discarding a cached segment");
+                METRICS.corrupt_segments.inc();
+            }
         }
         result.ok()
     }
@@ -152,13 +161,35 @@ impl DiskTier {
         self.erase_records([&locate_unpacked_record(segment, segment_id)]);
     }
 
-    /// Indexes what the other process of a restart in place has written since the last call, and
-    /// returns whether there was anything. Waits for the disk.
-    pub fn index_foreign_records(&self) -> bool {
-        let mut listed_at = self.packs_listed_at.wait().lock();
-        let previous_time = std::mem::replace(&mut *listed_at, SystemTime::now());
+    /// Erases the records that release 0.2 has packed. Its two processes overwrote each other's records
+    /// in a restart in place, so any of them can hold taken-down content. Waits for the disk.
+    pub fn remove_unpadded_packs(&self) {
+        let pack_ids = self.storage.take_unpadded_pack_ids();
+        let is_in_packs =
+            |location: &Location| (location.get_pack_id()).is_some_and(|id| pack_ids.contains(&id));
+        for shard in self.shards.iter().filter(|_| !pack_ids.is_empty()) {
+            let locations = Vec::from_iter(shard.read().list_locations().filter(is_in_packs));
+            for location in &locations {
+                self.discard_record(location);
+            }
+        }
+    }
+
+    /// Closes the open packs, which may have been deleted, and repeats the erasures that have failed.
+    /// Waits for the disk.
+    pub fn release_space(&self) {
         self.storage.close_files();
-        self.index_packs(previous_time.min(*listed_at) - FILE_TIME_MARGIN)
+        let record_count = self.storage.retry_erasures();
+        if record_count > 0 {
+            tracing::warn!(record_count, "cannot erase records from the cache");
+        }
+    }
+
+    /// Indexes the packs that an earlier scan could not read and, if `has_other_writer`, what that process
+    /// has written since. Returns whether there was anything. Waits for the disk.
+    pub fn index_foreign_records(&self, has_other_writer: bool) -> bool {
+        let mut scan = self.pack_scan.wait().lock();
+        (has_other_writer || scan.has_failed) && self.index_packs(&mut scan)
     }
 
     pub fn stop_writing(&self) {
@@ -177,16 +208,17 @@ impl DiskTier {
     fn read_stored_chunk(
         &self,
         stored: &StoredSegment,
+        location: Location,
         index: usize,
     ) -> io::Result<(Vec<u8>, Arc<Proof>)> {
         if stored.segment.size() <= CHUNK_SIZE {
             return stored.read_only_chunk();
         }
-        let trailer = match self.trailers.get(&stored.segment) {
+        let trailer = match self.trailers.get(&(stored.segment, location)) {
             Some(trailer) => trailer,
             None => {
                 let trailer = Arc::new(stored.read_trailer()?);
-                self.trailers.insert(stored.segment, trailer.clone());
+                (self.trailers).insert((stored.segment, location), trailer.clone());
                 trailer
             }
         };
@@ -194,9 +226,12 @@ impl DiskTier {
     }
 
     fn index_existing_records(&self) {
-        let start_time = SystemTime::now();
-        self.index_packs(SystemTime::UNIX_EPOCH);
-        let _ = self.packs_listed_at.set(start_time.into());
+        let mut scan = PackScan {
+            completed_at: SystemTime::UNIX_EPOCH,
+            has_failed: false,
+        };
+        self.index_packs(&mut scan);
+        let _ = self.pack_scan.set(scan.into());
         for location in self.storage.list_unpacked_records() {
             self.insert_record(location, false);
         }
@@ -204,14 +239,34 @@ impl DiskTier {
         let _ = self.index_completion.set(());
     }
 
-    fn index_packs(&self, min_time: SystemTime) -> bool {
+    fn index_packs(&self, scan: &mut PackScan) -> bool {
+        let start_time = SystemTime::now();
+        let min_time = scan.completed_at.min(start_time) - FILE_TIME_MARGIN;
         let is_new =
             |location: &Location| self.find_location(location.segment_id) != Some(*location);
-        let mut has_new_records = false;
-        for location in self.storage.list_foreign_records(min_time, is_new) {
-            self.insert_record(location, false);
-            has_new_records = true;
+        let (mut has_new_records, mut last_error) = (false, None);
+        let mut record_error = |error| {
+            last_error = Some(error);
+        };
+        let pack_ids = self.storage.list_foreign_packs(min_time);
+        for pack_id in pack_ids.map_err(&mut record_error).unwrap_or_default() {
+            // A pack that cannot be modified is still served.
+            let result = (self
+                .storage
+                .list_records(pack_id, !self.is_read_only(), is_new))
+            .map_err(&mut record_error)
+            .or_else(|()| self.storage.list_records(pack_id, false, is_new));
+            for location in result.unwrap_or_default() {
+                self.insert_record(location, false);
+                has_new_records = true;
+            }
         }
+        match &last_error {
+            None => scan.completed_at = start_time,
+            Some(_) if scan.has_failed => {}
+            Some(error) => tracing::warn!(%error, "cannot index all packs of the cache"),
+        }
+        scan.has_failed = last_error.is_some();
         has_new_records
     }
 

@@ -4,22 +4,33 @@
 //! and a length in little-endian order, or zeros. A record is erased by punching a hole, and a pack is
 //! deleted with its last record. Releases before 0.3 also kept records in files of their own, which
 //! are read and erased but not written.
+//!
+//! A takedown finds content only through its slot, so content without one is erased when a pack is
+//! indexed, and an erasure that fails is repeated.
 
 use std::{
     collections::hash_map::Entry,
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, IoSliceMut},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::SystemTime,
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use rustix::fs::{
-    CWD, FallocateFlags, Mode, OFlags, ResolveFlags, fallocate, fcntl_setfl, openat2,
+use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::{
+    fs::{
+        CWD, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom, fallocate, fcntl_setfl, openat2,
+        seek,
+    },
+    io::{Errno, ReadWriteFlags, preadv2},
 };
 
 const MAX_PACK_SIZE: u32 = 128 << 20;
@@ -32,10 +43,10 @@ const OPEN_FILE_COUNT: usize = 192;
 /// Left to the previous process in a restart in place. One of release 0.2 overwrites existing packs.
 const RESERVED_PACK_ID_COUNT: u32 = 8192;
 
-type PackId = u32;
+pub(super) type PackId = u32;
 
 /// Where the record of a segment is.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Location {
     pub segment_id: u64,
     pack_id: PackId,
@@ -56,8 +67,12 @@ impl Location {
         }
     }
 
-    fn get_pack_id(&self) -> Option<PackId> {
+    pub fn get_pack_id(&self) -> Option<PackId> {
         (self.offset > 0).then_some(self.pack_id)
+    }
+
+    fn get_range(&self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
     }
 
     fn get_slot_offset(&self) -> u64 {
@@ -95,6 +110,10 @@ struct Packs {
     next_id: PackId,
     /// The end of each pack that has room and no writer, as a location of length 0.
     tails: Vec<Location>,
+    /// The packs with unpadded records, which release 0.2 wrote.
+    unpadded_ids: FxHashSet<PackId>,
+    /// Each still has its reference to its pack.
+    failed_erasures: Vec<Location>,
 }
 
 /// Methods other than [`Self::open_file`] wait for the disk.
@@ -102,6 +121,8 @@ pub(super) struct Storage {
     pub directory: PathBuf,
     packs: Mutex<Packs>,
     open_packs: quick_cache::sync::Cache<PackId, Arc<File>>,
+    /// The file system has `RWF_NOWAIT`. On others, such as FUSE and NFS, even `open` and `close` can wait.
+    supports_nowait: AtomicBool,
 }
 
 impl Storage {
@@ -110,11 +131,15 @@ impl Storage {
             directory,
             packs: Mutex::default(),
             open_packs: quick_cache::sync::Cache::new(OPEN_FILE_COUNT),
+            supports_nowait: false.into(),
         }
     }
 
     /// Fails instead of waiting for the disk, unless `may_wait`.
     pub fn open_file(&self, location: &Location, may_wait: bool) -> io::Result<Arc<File>> {
+        if !may_wait && !self.supports_nowait.load(Relaxed) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
         let pack_id = location.get_pack_id();
         if let Some(file) = pack_id.and_then(|pack_id| self.open_packs.get(&pack_id)) {
             return Ok(file);
@@ -129,13 +154,28 @@ impl Storage {
             Err(_) if may_wait => Arc::new(File::open(path)?),
             descriptor => Arc::new(descriptor?.into()),
         };
+        self.probe_file_system(&file);
         if let Some(pack_id) = pack_id {
             self.open_packs.insert(pack_id, file.clone());
         }
         Ok(file)
     }
 
-    /// Frees the space of packs that another process has deleted.
+    fn probe_file_system(&self, file: &File) {
+        let read_byte = || {
+            preadv2(
+                file,
+                &mut [IoSliceMut::new(&mut [0])],
+                0,
+                ReadWriteFlags::NOWAIT,
+            )
+        };
+        if !self.supports_nowait.load(Relaxed) && matches!(read_byte(), Ok(_) | Err(Errno::AGAIN)) {
+            self.supports_nowait.store(true, Relaxed);
+        }
+    }
+
+    /// Frees the space of packs that an operator or another process has deleted.
     pub fn close_files(&self) {
         self.open_packs.clear();
     }
@@ -172,7 +212,7 @@ impl Storage {
             buffer.resize(buffer_end, 0);
             (tail.slot_index, tail.offset) = (tail.slot_index + 1, tail.offset + length);
         }
-        // The slots come first, so that a crash leaves no content that a takedown cannot find.
+        // The slots come first, so that another process never finds this content without them.
         let table: Vec<_> = locations.iter().flat_map(Location::encode_slot).collect();
         let result = (file.write_all_at(&table, start.get_slot_offset())).and_then(|()| {
             // The content is in the memory tier, so it bypasses the page cache where that is possible.
@@ -181,10 +221,12 @@ impl Storage {
         });
         if result.is_ok() {
             self.add_references(start.pack_id, locations.len());
-        } else {
+        } else if file.set_len(start.offset.into()).is_ok() {
             let _ = fcntl_setfl(&file, OFlags::empty());
-            let _ = file.set_len(start.offset.into());
             let _ = file.write_all_at(&vec![0; table.len()], start.get_slot_offset());
+        } else {
+            self.add_references(start.pack_id, locations.len());
+            (locations.iter()).for_each(|location| self.erase_record(location));
         }
         if result.is_ok() && locations.len() == records.len() {
             self.packs.lock().tails.push(tail);
@@ -197,51 +239,97 @@ impl Storage {
     /// Must be called once for each location that this storage has returned, or not at all.
     pub fn erase_record(&self, location: &Location) {
         let path = self.get_path(location);
-        let Some(pack_id) = location.get_pack_id() else {
-            return drop(fs::remove_file(path));
+        let result = match location.get_pack_id() {
+            None => fs::remove_file(path),
+            Some(_) => File::options().write(true).open(path).and_then(|file| {
+                // The slot comes first, so that another process does not take the hole for corruption.
+                let _ = file.write_all_at(&[0; SLOT_SIZE], location.get_slot_offset());
+                erase_range(&file, location.get_range())
+            }),
         };
-        let (offset, length) = (location.offset.into(), location.length);
-        let _ = File::options().write(true).open(path).and_then(|file| {
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            // A takedown must also succeed where punching fails.
-            fallocate(&file, flags, offset, length.into())
-                .or_else(|_| file.write_all_at(&vec![0; length as usize], offset))?;
-            file.write_all_at(&[0; SLOT_SIZE], location.get_slot_offset())
-        });
-        self.release_pack(pack_id);
+        if result.is_err_and(|error| !is_absence(&error)) {
+            self.packs.lock().failed_erasures.push(*location);
+        } else if let Some(pack_id) = location.get_pack_id() {
+            self.release_pack(pack_id);
+        }
     }
 
-    /// Lists the records that satisfy `is_new` in the packs that other processes have modified since
-    /// `min_time`, oldest first. The first call must precede any append.
-    pub fn list_foreign_records(
-        &self,
-        min_time: SystemTime,
-        is_new: impl Fn(&Location) -> bool,
-    ) -> impl Iterator<Item = Location> {
+    /// Returns the number of records that are still not erased.
+    pub fn retry_erasures(&self) -> usize {
+        let locations = std::mem::take(&mut self.packs.lock().failed_erasures);
+        (locations.iter()).for_each(|location| self.erase_record(location));
+        self.packs.lock().failed_erasures.len()
+    }
+
+    /// Returns the packs of release 0.2 that have been indexed since the last call.
+    pub fn take_unpadded_pack_ids(&self) -> FxHashSet<PackId> {
+        std::mem::take(&mut self.packs.lock().unpadded_ids)
+    }
+
+    /// Whether the slot of `location` in `file` no longer names it, because another process has erased it.
+    pub fn is_record_erased(file: &File, location: &Location) -> bool {
+        let mut slot = [0; SLOT_SIZE];
+        location.get_pack_id().is_some()
+            && (file.read_exact_at(&mut slot, location.get_slot_offset())).is_ok()
+            && slot != location.encode_slot()
+    }
+
+    /// Lists the packs that other processes have modified since `min_time`, oldest first. The first
+    /// call must precede any append.
+    pub fn list_foreign_packs(&self, min_time: SystemTime) -> io::Result<Vec<PackId>> {
         let parse_id = |entry: fs::DirEntry| {
             let name = entry.file_name();
             let pack_id = PackId::from_str_radix(name.to_str()?.strip_suffix(".pack")?, 16).ok()?;
-            (entry.metadata().ok()?.modified().ok()? >= min_time).then_some(pack_id)
+            let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
+            (!modified_at.is_ok_and(|time| time < min_time)).then_some(pack_id)
         };
-        let entries = list_directory(&self.directory.join("packs"));
-        let mut pack_ids: Vec<_> = entries.filter_map(parse_id).collect();
+        let entries = match fs::read_dir(self.directory.join("packs")) {
+            Err(error) if is_absence(&error) => Vec::new(),
+            entries => entries?.collect::<io::Result<_>>()?,
+        };
+        let mut pack_ids = Vec::from_iter(entries.into_iter().filter_map(parse_id));
         pack_ids.sort_unstable();
         let mut packs = self.packs.lock();
         pack_ids.retain(|pack_id| packs.by_id.get(pack_id).is_none_or(|pack| !pack.is_own));
         if packs.next_id == 0 {
-            packs.next_id = (pack_ids.last().unwrap_or(&0)).wrapping_add(RESERVED_PACK_ID_COUNT);
+            // After the directory's deletion, a predecessor still erases records by their old pack IDs.
+            let last_id =
+                (pack_ids.last().copied()).unwrap_or_else(|| rand::random::<PackId>() / 2);
+            packs.next_id = last_id.wrapping_add(RESERVED_PACK_ID_COUNT);
         }
-        pack_ids.into_iter().flat_map(move |pack_id| {
-            let mut table = [[0; SLOT_SIZE]; SLOT_COUNT as usize];
-            let _ = File::open(self.get_pack_path(pack_id))
-                .and_then(|file| file.read_at(table.as_flattened_mut(), 0));
-            let decode = |(index, bytes)| Location::decode_slot(pack_id, index, bytes);
-            let locations = Vec::from_iter((0..).zip(table).filter_map(decode).filter(&is_new));
-            // This deletes a pack without records.
-            self.add_references(pack_id, locations.len() + 1);
-            self.release_pack(pack_id);
-            locations
-        })
+        Ok(pack_ids)
+    }
+
+    /// Lists the records of a pack that satisfy `is_new`. If `may_erase`, it also erases the content
+    /// that has no slot, and deletes a pack whose table is damaged or empty.
+    pub fn list_records(
+        &self,
+        pack_id: PackId,
+        may_erase: bool,
+        is_new: impl Fn(&Location) -> bool,
+    ) -> io::Result<Vec<Location>> {
+        let path = self.get_pack_path(pack_id);
+        let file = match File::options().read(true).write(may_erase).open(&path) {
+            Err(error) if is_absence(&error) => return Ok(Vec::new()),
+            file => file?,
+        };
+        self.probe_file_system(&file);
+        // Content that is appended after this call has its slot in a later version of the table.
+        let file_size = file.metadata()?.len();
+        let mut locations = read_table(&file, pack_id).unwrap_or_default();
+        if may_erase && locations.is_empty() {
+            fs::remove_file(path)?;
+        } else if may_erase {
+            erase_gaps(&file, file_size, &locations)?;
+        }
+        if (locations.iter()).any(|location| !location.length.is_multiple_of(BLOCK_SIZE as u32)) {
+            self.packs.lock().unpadded_ids.insert(pack_id);
+        }
+        locations.retain(is_new);
+        if !locations.is_empty() {
+            self.add_references(pack_id, locations.len());
+        }
+        Ok(locations)
     }
 
     /// Lists the records with files of their own. Their names hold their sizes, so no inode is read.
@@ -320,6 +408,52 @@ impl Storage {
             None => (self.directory).join(format!("{:02x}/{id:016x}-{length}", id >> 56)),
         }
     }
+}
+
+/// Returns `None` if the table is unreadable or has a damaged slot.
+fn read_table(file: &File, pack_id: PackId) -> Option<Vec<Location>> {
+    let mut table = [[0; SLOT_SIZE]; SLOT_COUNT as usize];
+    file.read_exact_at(table.as_flattened_mut(), 0).ok()?;
+    let slots = (0..).zip(table).filter(|(_, slot)| *slot != [0; SLOT_SIZE]);
+    (slots.map(|(index, slot)| Location::decode_slot(pack_id, index, slot))).collect()
+}
+
+/// Erases the data below `file_size` that none of `locations` covers. A power loss leaves such data,
+/// because content bypasses the page cache and slots do not.
+fn erase_gaps(file: &File, file_size: u64, locations: &[Location]) -> io::Result<()> {
+    let mut ranges = Vec::from_iter(locations.iter().map(Location::get_range));
+    ranges.sort_unstable_by_key(|range| range.start);
+    let mut gap_start = u64::from(TABLE_SIZE);
+    for range in ranges
+        .into_iter()
+        .chain(std::iter::once(file_size..file_size))
+    {
+        let gap_end = range.start.min(file_size);
+        if gap_start < gap_end {
+            // Most gaps are the holes of evicted records.
+            let data_start =
+                seek(file, SeekFrom::Data(gap_start)).or_else(|error| match error {
+                    Errno::NXIO => Ok(gap_end),
+                    error => Err(error),
+                })?;
+            if data_start < gap_end {
+                erase_range(file, data_start..gap_end)?;
+            }
+        }
+        gap_start = gap_start.max(range.end);
+    }
+    Ok(())
+}
+
+fn erase_range(file: &File, Range { start, end }: Range<u64>) -> io::Result<()> {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    // A takedown must also succeed where punching fails.
+    fallocate(file, flags, start, end - start)
+        .or_else(|_| file.write_all_at(&vec![0; (end - start) as usize], start))
+}
+
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
 fn list_directory(path: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {

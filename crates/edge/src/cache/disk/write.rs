@@ -87,7 +87,7 @@ impl DiskTier {
     }
 
     fn run_writer(&self) {
-        self.packs_listed_at.wait();
+        self.pack_scan.wait();
         let mut buffer = Vec::new();
         loop {
             let mut batch = self.write_queue.lock().take_batch();
