@@ -55,6 +55,8 @@ impl Monitor {
         };
         tokio::join!(
             monitor.follow_revocations(&client),
+            (monitor.exchange.membership)
+                .follow_removed_origins(&client, || monitor.exchange.list_origins()),
             monitor.poll_origins(&client),
             monitor.publish_tables(),
             monitor.exchange.run()

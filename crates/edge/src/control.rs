@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -12,7 +13,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint, Placement, Role,
-    digest::{TOKEN_LIFETIME, TokenKey, TokenKeyId},
+    digest::{TokenKey, TokenKeyId},
     fleet::{
         AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply,
         Member, MembershipDelta, SendHeartbeat, VERSION_INTERVAL,
@@ -26,6 +27,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::token_keys::TokenKeys;
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new edge polls the membership at this interval for [`START_UP_TIME`], so that edges started
@@ -62,8 +65,7 @@ struct ControlState {
     origin_membership: OriginMembership,
     origins: watch::Sender<Vec<Endpoint>>,
     members: watch::Sender<Arc<Vec<Member>>>,
-    /// Each key with the time at which it had its stated age.
-    token_keys: watch::Sender<HashMap<TokenKeyId, (TokenKey, Instant)>>,
+    token_keys: TokenKeys,
     membership: Mutex<Membership>,
     stop_signal: CancellationToken,
 }
@@ -76,14 +78,14 @@ struct Membership {
 }
 
 impl Control {
-    pub fn new(origins: Vec<Endpoint>) -> Self {
+    pub fn new(origins: Vec<Endpoint>, data_directory: &Path) -> Self {
         Self(Arc::new(ControlState {
             origins: watch::Sender::new(origins.clone()),
             configured_origins: origins,
             discovered_origins: Mutex::default(),
             origin_membership: OriginMembership::default(),
             members: watch::Sender::default(),
-            token_keys: watch::Sender::default(),
+            token_keys: TokenKeys::open(data_directory),
             membership: Mutex::default(),
             stop_signal: CancellationToken::new(),
         }))
@@ -103,22 +105,9 @@ impl Control {
         self.0.membership.lock().is_settled
     }
 
-    /// Returns the key with its current age. A restarted origin can issue a token before the next
-    /// heartbeat fetches its key, so an unknown `id` is awaited for that long.
-    pub async fn get_token_key(&self, id: TokenKeyId) -> Option<TokenKey> {
-        let mut keys = self.0.token_keys.subscribe();
-        let keys = timeout(
-            HEARTBEAT_INTERVAL * 2,
-            keys.wait_for(|keys| keys.contains_key(&id)),
-        )
-        .await
-        .ok()?
-        .ok()?;
-        let (key, receive_time) = keys[&id];
-        Some(TokenKey {
-            age: key.age + receive_time.elapsed(),
-            ..key
-        })
+    /// See [`TokenKeys::get_key`].
+    pub(crate) async fn get_token_key(&self, id: TokenKeyId) -> Option<TokenKey> {
+        self.0.token_keys.get_key(id).await
     }
 
     /// Starts the heartbeats on the current tokio runtime.
@@ -140,7 +129,15 @@ impl Control {
         });
         let mut origins = self.subscribe_origins();
         origins.mark_changed();
-        let stop_signal = self.0.stop_signal.clone();
+        let background_sender = sender.clone();
+        splitkey_link::spawn_supervised(async move {
+            let HeartbeatSender { state, client, .. } = &*background_sender;
+            let list_origins = || state.origins.borrow().clone();
+            tokio::join!(
+                (state.origin_membership).follow_removed_origins(client, list_origins),
+                (state.stop_signal).run_until_cancelled(state.token_keys.save_keys())
+            );
+        });
         let (mut revocations, revoking_sender) =
             (credentials.subscribe_revocations(), sender.clone());
         splitkey_link::spawn_supervised(async move {
@@ -152,10 +149,11 @@ impl Control {
             (self.0.origin_membership.subscribe_reports(), sender.clone());
         splitkey_link::spawn_supervised(async move {
             while reports.changed().await.is_ok() {
-                updating_sender.set_origins();
+                let members = reports.borrow_and_update().get_members().to_vec();
+                updating_sender.update_origins(members);
             }
         });
-        let run_tasks = async move {
+        splitkey_link::spawn_supervised(async move {
             let mut tasks = HashMap::new();
             while origins.changed().await.is_ok() {
                 let mut current = origins.borrow_and_update().clone();
@@ -169,13 +167,10 @@ impl Control {
                     });
                 }
             }
-        };
-        splitkey_link::spawn_supervised(async move {
-            stop_signal.run_until_cancelled(run_tasks).await;
         });
     }
 
-    /// The membership and the token keys then stay as they are.
+    /// The edges and the token keys then stay as they are. Origins and revocations are still followed.
     pub fn stop_heartbeats(&self) {
         self.0.stop_signal.cancel();
     }
@@ -196,7 +191,8 @@ impl HeartbeatSender {
     async fn follow_origin(self: Arc<Self>, origin: Endpoint) {
         let list_origins = || self.state.origins.borrow().clone();
         tokio::join!(
-            self.clone().send_heartbeats(origin.clone()),
+            (self.state.stop_signal)
+                .run_until_cancelled(self.clone().send_heartbeats(origin.clone())),
             (self.state.origin_membership).follow_origin(&self.client, &origin, list_origins),
             follow_revocations(&self.client, &origin)
         );
@@ -257,10 +253,7 @@ impl HeartbeatSender {
         };
         let call = self.client.invoke(SendHeartbeat, origin, &heartbeat);
         let HeartbeatReply { token_key, delta } = timeout(HEARTBEAT_TIMEOUT, call).await??;
-        self.state.token_keys.send_modify(|keys| {
-            keys.retain(|_, (_, receive_time)| receive_time.elapsed() < TOKEN_LIFETIME * 2);
-            keys.insert(token_key.id(), (token_key, Instant::now()));
-        });
+        self.state.token_keys.insert_key(token_key);
         if let Some(delta) = delta {
             self.apply_delta(delta);
         }
@@ -315,12 +308,11 @@ impl HeartbeatSender {
 
     fn update_origins(&self, mut announced: Vec<Endpoint>) {
         // An origin that has not loaded the catalog yet announces an empty list.
-        if !self.config.discover_origins || announced.is_empty() {
-            return;
+        if self.config.discover_origins && !announced.is_empty() {
+            let configured = &self.state.configured_origins;
+            announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
+            *self.state.discovered_origins.lock() = announced;
         }
-        let configured = &self.state.configured_origins;
-        announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
-        *self.state.discovered_origins.lock() = announced;
         self.set_origins();
     }
 

@@ -13,3 +13,4 @@ pub mod node;
 mod redirect;
 pub mod relay;
 mod takedown;
+mod token_keys;

@@ -7,19 +7,12 @@ Needs its own network namespace.
 """
 
 import collections
-import re
 import shutil
 import subprocess
 import time
-from pathlib import Path
 
 from harness import Cluster, delay_origin_links, report_result, reserve_base_port
-from procedures import IS_CONTROL, fetch_when_available, run_checked
-
-
-def delete_origin_entry(path, origin):
-    pattern = rf'\[\[origins\]\]\naddress = "[^"]*"\nname = "{origin["name"]}"\n'
-    Path(path).write_text(re.sub(pattern, "", Path(path).read_text()))
+from procedures import IS_CONTROL, delete_origin_entry, fetch_when_available, run_checked
 
 
 def count_outcomes(cluster, count):

@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import re
 import shutil
 import socket
 import sys
@@ -22,6 +23,11 @@ def run_checked(cluster, command, *arguments, **options):
     result = cluster.run_command(command, *arguments, **options)
     require_condition(result.returncode == 0, f"`{command}` exited with {result.returncode}: {result.output}")
     return result
+
+
+def delete_origin_entry(path, origin):
+    pattern = rf'\[\[origins\]\]\naddress = "[^"]*"\nname = "{origin["name"]}"\n'
+    Path(path).write_text(re.sub(pattern, "", Path(path).read_text()))
 
 
 def fetch_path(cluster, path, headers=None, edge=None, method="GET", timeout=20):

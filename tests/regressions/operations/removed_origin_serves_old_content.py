@@ -14,16 +14,8 @@ import sys
 import time
 from pathlib import Path
 
-from harness import Cluster, report_result, require_condition
-from procedures import IS_CONTROL, fetch_when_available, run_checked
-
-
-def delete_origin_entry(path, origin):
-    entry = f'[[origins]]\naddress = "{origin["link_address"]}"\nname = "{origin["name"]}"\n'
-    text = Path(path).read_text()
-    require_condition(entry in text, f"{path} does not list {origin['name']}")
-    Path(path).write_text(text.replace(entry, ""))
-
+from harness import Cluster, report_result
+from procedures import IS_CONTROL, delete_origin_entry, fetch_when_available, run_checked
 
 with Cluster(origin_count=3, edge_count=2) as cluster:
     *members, spare = cluster.origins

@@ -3,7 +3,6 @@
 mod registry;
 
 use std::{
-    collections::BTreeSet,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     time::{Duration, Instant},
@@ -21,7 +20,7 @@ use splitkey_link::{
     fleet::{
         Cursor, EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat,
     },
-    origin_membership::PollOrigins,
+    origin_membership::{MemberReport, PollOrigins},
     revocation::{PollRevocations, RevocationList},
     rpc::{self, Rejection, Routes},
     validate_name,
@@ -190,17 +189,16 @@ async fn admit_reply(admission: &Admission, edge: &PeerIdentity, length: usize) 
     admission.admit_reply(&edge.name, length, is_charged).await;
 }
 
-/// Returns the members' names once their version differs from `known_version`, or the wait ends.
+/// Returns the members once their version differs from `known_version`, or the wait ends.
 async fn wait_for_members(
     catalog: &Catalog,
     known_version: Option<u64>,
-) -> Result<(u64, BTreeSet<String>), Rejection> {
+) -> Result<(u64, MemberReport), Rejection> {
     let list_members = |view: &ClusterView| {
-        let names = (view.members.iter()).map(|member| member.endpoint.name.clone());
-        let names = BTreeSet::from_iter(names);
+        let members = Vec::from_iter(view.members.iter().map(|member| member.endpoint.clone()));
         (
-            BuildHasherDefault::<DefaultHasher>::new().hash_one(&names),
-            names,
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(&members),
+            members,
         )
     };
     let mut views = catalog.subscribe_cluster();
@@ -209,8 +207,14 @@ async fn wait_for_members(
         views.wait_for(has_changed).await.is_ok()
     };
     let _ = tokio::time::timeout(PollOrigins::MAX_WAIT, change).await;
-    (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
-    Ok(list_members(&views.borrow()))
+    let state = (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+    let (version, members) = list_members(&views.borrow());
+    let report = MemberReport {
+        members,
+        first_nonce: state.get_first_nonce(),
+        loss_date: state.get_history_loss_date(),
+    };
+    Ok((version, report))
 }
 
 /// Returns the revocations once their version differs from `known_version`.

@@ -39,6 +39,16 @@ impl CatalogState {
         }
     }
 
+    /// Returns the nonce of the site's first commit in catalog format 4, which a restored site keeps.
+    pub fn get_first_nonce(&self) -> Option<u128> {
+        (self.extensions_v4.lineage.first()).map(|branch| branch.nonce)
+    }
+
+    /// Returns the date of the latest loss of history, such as a `restore`, or 0.
+    pub fn get_history_loss_date(&self) -> u64 {
+        self.site.min_date
+    }
+
     /// Tells whether the current generation of `earlier` is part of this state's history.
     pub fn is_descendant_of(&self, earlier: &Self) -> bool {
         let [lineage, earlier_lineage] = [self, earlier].map(|state| &state.extensions_v4.lineage);

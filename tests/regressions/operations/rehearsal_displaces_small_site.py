@@ -1,0 +1,52 @@
+"""P3, CRED-4: an edge serves the old content of a removed origin's rehearsal, if the site has shrunk to one origin.
+
+Trigger: the edge is cut off from the remaining origin from the removal of the other until that one rehearses `restore`.
+With --three-origins, the site has three and the edge misses the removal of two, which rehearse together.
+Expected: once the partition ends, the edge serves the confirmed version. Got: the backup's version.
+--control has no partition. Needs its own network namespace.
+"""
+
+import collections
+import shutil
+import subprocess
+import sys
+import time
+
+from harness import Cluster, delay_origin_links, report_result, reserve_base_port
+from procedures import IS_CONTROL, delete_origin_entry, fetch_when_available, run_checked
+
+with Cluster(origin_count=3 if "--three-origins" in sys.argv else 2) as cluster:
+    member, *spares = cluster.origins
+    port, backup_directory = reserve_base_port(), cluster.directory / "backup"
+    delay_origin_links(cluster, cluster.edges, port, 0)
+    cluster.publish_files({"package": b"old"})
+    run_checked(cluster, "backup", backup_directory)
+    time.sleep(1)
+    ports = f"{port}-{port + len(spares)}"
+    rule = f"tcp dport {ports} reject with tcp reset; tcp sport {ports} tcp flags & rst == 0 reject with tcp reset;"
+
+    def set_partition(rule):
+        ruleset = f"table inet partition {{ chain input {{ type filter hook input priority 0; {rule} }}; }}"
+        subprocess.run(["nft", "flush ruleset; " + ruleset], check=True)
+
+    set_partition("" if IS_CONTROL else rule)
+    for spare in spares:
+        run_checked(cluster, "origins remove", spare["name"])
+        cluster.kill_node(spare)
+        for path in [cluster.admin_config, member["config"], cluster.edges[0]["config"]]:
+            delete_origin_entry(path, spare)
+    cluster.publish_files({"package": b"new"})
+    for spare in spares:
+        shutil.rmtree(spare["data_directory"])
+        delete_origin_entry(spare["config"], member)
+    run_checked(cluster, "restore", backup_directory, config=spares[0]["config"])
+    for spare in spares:
+        cluster.start_node(spare)
+    for spare in spares:
+        cluster.wait_until_ready(spare)
+    set_partition("" if IS_CONTROL else rule.replace(ports, str(port)))
+    time.sleep(4)
+    set_partition("")
+    time.sleep(15)
+    outcomes = collections.Counter(fetch_when_available(cluster, "/package", timeout=0)[::2] for _ in range(60))
+report_result(set(outcomes) == {(200, b"new")}, f"15 s after the partition: {dict(outcomes)}")
