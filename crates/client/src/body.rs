@@ -11,16 +11,19 @@ use crate::{
     Client, Error,
     manifest_reader::ManifestReader,
     retry::RetryState,
-    session::{ByteStream, Session, SiteRequest},
+    session::{ByteStream, KEY_MISMATCH, Session, SiteRequest},
 };
 
 const MAX_MANIFEST_LENGTH: usize = 4 << 20;
+/// An edge that has just got a new key still relays some requests on links of the old one.
+const MAX_KEY_RETRY_COUNT: u8 = 3;
 
 /// The verified bytes of one version of a response.
 pub struct Body {
     client: Client,
     request: SiteRequest,
     retry: RetryState,
+    key_retry_count: u8,
     /// `None` after a failure, and after the end of the body.
     session: Option<Session>,
     source: Source,
@@ -38,6 +41,7 @@ impl Body {
             client,
             request,
             retry,
+            key_retry_count: 0,
             session: None,
             source,
         };
@@ -61,6 +65,16 @@ impl Body {
                     }
                 }
                 Err(error) => {
+                    let error = match error {
+                        Error::Tampering(message)
+                            if message == KEY_MISMATCH
+                                && self.key_retry_count < MAX_KEY_RETRY_COUNT =>
+                        {
+                            self.key_retry_count += 1;
+                            Error::Network(message)
+                        }
+                        error => error,
+                    };
                     self.client
                         .record_failure(&mut self.retry, session.address, error)?
                 }

@@ -35,6 +35,8 @@ const READ_BUFFER_SIZE: usize = 256 << 10;
 /// A TLS record has at most 31 segments of the least size. An edge must not prolong it byte by byte.
 const MAX_ARRIVALS_PER_OPERATION: usize = 32;
 
+pub(crate) const KEY_MISMATCH: &str = "the edge's key is not the one that the origin named";
+
 pub(crate) type ByteStream = BoxStream<'static, Result<Bytes, Error>>;
 
 #[derive(Clone, PartialEq)]
@@ -151,9 +153,7 @@ impl Session {
             Some(edge) if has_key(&edge) && !edge.sender.is_closed() => edge,
             _ => self.open_edge().await?,
         };
-        has_key(&edge).then_some(edge).ok_or_else(|| {
-            Error::Tampering("the edge's key is not the one that the origin named".into())
-        })
+        (has_key(&edge).then_some(edge)).ok_or_else(|| Error::Tampering(KEY_MISMATCH.into()))
     }
 
     /// Returns the encoded verified stream of `range`.

@@ -190,6 +190,12 @@ impl Credentials {
         self.configs.borrow().identity.clone()
     }
 
+    /// Returns when a reload has replaced `public_key`.
+    pub async fn wait_for_new_key(&self, public_key: &[u8]) {
+        let is_new = |configs: &Arc<TlsConfigs>| *configs.identity.public_key != *public_key;
+        self.configs.subscribe().wait_for(is_new).await.ok();
+    }
+
     /// Fails if a peer with the same `ca_certificate` would refuse this node.
     pub fn verify_own_certificate(&self) -> anyhow::Result<()> {
         let configs = self.configs.borrow().clone();
@@ -373,9 +379,10 @@ impl Credentials {
 }
 
 /// Fills come in bursts over long paths. CUBIC, the usual default, would begin each burst in slow
-/// start and collapse under loss (journal/pipelines.md). A kernel without BBR keeps its default.
+/// start and collapse under loss (journal/pipelines.md), as it does on a busy relay link. A kernel
+/// without BBR keeps its default.
 fn select_congestion_control(socket: &TcpStream, protocol: Protocol) {
-    if matches!(protocol, Protocol::Http | Protocol::Fill) {
+    if protocol != Protocol::Consensus {
         SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
     }
 }

@@ -132,11 +132,11 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
         .is_ok()
     {
         let error = match connect(&target.credentials, origin).await {
-            Ok(stream) => {
+            Ok(link) => {
                 let start_time = Instant::now();
                 gauge.inc();
                 let error = tokio::select! {
-                    error = run_link(&target, stream) => Some(error),
+                    error = run_link(&target, link) => Some(error),
                     _ = is_assigned.wait_for(|_| false) => None,
                 };
                 gauge.dec();
@@ -161,7 +161,10 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
 
 /// Replaces the link whenever it needs that and the origin accepts another. Returns why the last one
 /// was closed.
-async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
+async fn run_link(
+    target: &LinkTarget,
+    (stream, mut public_key): (RelayStream, Arc<[u8]>),
+) -> String {
     let LinkTarget {
         worker,
         credentials,
@@ -176,31 +179,41 @@ async fn run_link(target: &LinkTarget, stream: RelayStream) -> String {
             state => matches!(state, LinkState::NeedsReplacement),
         };
         let reconnect = async {
+            // Manifests name the key with which their link began.
+            if !needs_replacement {
+                credentials.wait_for_new_key(&public_key).await;
+            }
             let mut retry_delays = RETRY_DELAYS.build();
             loop {
                 match connect(credentials, origin).await {
-                    Ok(stream) => return stream,
+                    Ok(link) => return link,
                     Err(_) => sleep(retry_delays.next().unwrap_or_default()).await,
                 }
             }
         };
         tokio::select! {
-            Ok(()) = state.changed() => {}
-            stream = reconnect, if needs_replacement => {
+            result = state.changed() => if result.is_err() {
+                return "the worker has stopped".into();
+            },
+            (stream, new_key) = reconnect => {
+                public_key = new_key;
                 tracing::info!(%origin, "replacing a relay link");
                 drop(state);
                 worker.retire_links();
                 state = worker.add_link(stream, latency.clone(), round_trip.clone());
             }
-            else => return "the worker has stopped".into(),
         }
     }
 }
 
-async fn connect(credentials: &Credentials, origin: &Endpoint) -> io::Result<RelayStream> {
-    RelayStream::from_client(
-        credentials
-            .connect(origin, Role::Origin, Protocol::Relay)
-            .await?,
-    )
+/// Also returns this edge's public key before the handshake.
+async fn connect(
+    credentials: &Credentials,
+    origin: &Endpoint,
+) -> io::Result<(RelayStream, Arc<[u8]>)> {
+    let public_key = credentials.identity().public_key;
+    let stream = credentials
+        .connect(origin, Role::Origin, Protocol::Relay)
+        .await?;
+    Ok((RelayStream::from_client(stream)?, public_key))
 }
