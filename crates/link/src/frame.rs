@@ -26,9 +26,10 @@ pub const MAX_ORIGIN_PAYLOAD: usize = 1 << 20;
 pub const INPUT_WINDOW: u64 = 32 << 10;
 /// An origin sends a `Pong` with this value, unasked, when another process has taken over its port.
 pub const SUCCESSOR_PONG: u64 = u64::MAX;
-/// How long both sides keep a silent link that has connections. It covers an outage of two minutes
-/// and TCP's retransmission backoff, which can add as much again.
+/// The longest outage for which both sides keep a link that has connections.
 pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
+/// TCP's longest backoff, for which a link can stay silent after an outage.
+pub const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_mins(2);
 /// The least window of a pipeline: a response starts when fewer uncredited bytes are ahead of it.
 pub const PIPELINE_WINDOW: u64 = 512 << 10;
 /// Set in the value of a `Ping` by an edge that understands `Load` frames.

@@ -38,6 +38,7 @@ pub struct OriginNode {
     access_log: AccessLog,
     catalog: Catalog,
     relay: Relay,
+    revocations: Revocations,
     descriptor_exchange: DescriptorExchange,
     lease_file: Arc<LeaseFile>,
     ledger: Arc<Ledger>,
@@ -149,6 +150,7 @@ impl OriginNode {
         let relay = relay::start(
             dependencies,
             catalog.clone(),
+            credentials,
             config.workers.get(),
             load_config,
             config.input_interval,
@@ -208,11 +210,11 @@ impl OriginNode {
             ));
         let revocations =
             Revocations::start(&config.data_directory, credentials.clone(), &catalog)?;
-        let stream_revocations = revocations.clone();
+        let (peer_revocations, stream_revocations) = (revocations.clone(), revocations.clone());
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
         splitkey_link::spawn_supervised(listener.serve(
             routes,
-            move |peer| revocations.is_revoked(peer),
+            move |peer| peer_revocations.is_revoked(peer),
             move |protocol, peer, stream| {
                 match protocol {
                     Protocol::Relay => stream_relay.accept_link(peer, stream),
@@ -232,6 +234,7 @@ impl OriginNode {
             access_log,
             catalog,
             relay,
+            revocations,
             descriptor_exchange,
             lease_file,
             ledger,
@@ -278,15 +281,24 @@ impl OriginNode {
         self.relay.drain().await;
     }
 
+    /// Sends new connections to the other origins, and answers the requests that are on their way.
+    /// A sole origin would keep getting new ones.
+    pub async fn prepare_hand_over(&self) {
+        if self.catalog.subscribe_cluster().borrow().members.len() > 1 {
+            self.relay.wait_for_requests().await;
+        }
+    }
+
     /// Ends this incarnation and frees the data directory for a successor. Responses in progress
     /// continue, since they need only their blobs and their keys.
     pub async fn hand_over(&self) {
-        // A draining connection drops its pin once the edge has every tag.
+        // A download that moves to another origin may still be filled from this one.
         self.saved_pins.add_current_pins();
         self.relay.announce_successor();
         tokio::time::sleep(relay::DRAIN_NOTICE_PERIOD).await;
         self.leave_quorum().await;
         self.catalog.stop().await;
+        splitkey_link::spawn_supervised(self.revocations.clone().follow_successors());
         self.descriptor_exchange.add_successor();
         let save_result = (self.saved_pins.write_file())
             .inspect_err(|error| tracing::warn!("cannot save the pins: {error}"));

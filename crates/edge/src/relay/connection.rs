@@ -17,7 +17,7 @@ use splitkey_link::{
 use super::{
     ClientSocket, ContentSource, RelayConfig,
     client_rate::ClientRate,
-    download::{Cursor, Download, PendingAttach},
+    download::{Download, PendingAttach},
     link::Link,
     queue::SendQueue,
 };
@@ -50,7 +50,7 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     /// is the one that ran the handshake, which alone can decrypt the client's input.
     credit_offset: Option<u64>,
     pub download: Option<Box<Download>>,
-    /// Names the descriptor of a download whose end no origin would otherwise learn.
+    /// Names the descriptor, until an origin that will tell the others has learned of its end.
     pub final_attach: Option<Box<Attach>>,
     pub queue: SendQueue<Source>,
     pub rate: ClientRate,
@@ -75,7 +75,7 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     pub drained_at_request: u64,
     /// The client has sent data while output was queued, or after its end.
     is_pipelining: bool,
-    /// When the client last sent data.
+    /// When the client last sent data while no response was unfinished.
     request_time: Instant,
     /// The response to that data has outlasted a silence of the link.
     is_established: bool,
@@ -168,7 +168,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             self.has_read_eof = data.is_empty();
             self.received_length += data.len() as u64;
             self.drained_at_request = self.queue.drained_length;
-            (self.request_time, self.is_established) = (now, false);
+            if !self.has_read_eof && !self.is_response_unfinished(now) {
+                (self.request_time, self.is_established) = (now, false);
+            }
             self.is_pipelining |= !self.queue.is_empty() || matches!(self.phase, Phase::Lingering);
             // The origin decides by it whether the request's response can start.
             if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
@@ -214,6 +216,15 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         Ok(is_closed.then_some(InputEvent::Closed))
     }
 
+    /// Whether the client cannot have received the end of the current response.
+    fn is_response_unfinished(&self, now: Instant) -> bool {
+        // The system call is made only for a response whose age matters.
+        !self.queue.is_empty()
+            || self.queue.has_unfinished_range()
+            || (self.request_time + ESTABLISHED_AGE <= now
+                && self.socket.get_unacknowledged_length() > 0)
+    }
+
     /// Sends all input so far on `route`, and abandons any earlier route. Returns false and does
     /// nothing unless the phase is `Opening`: a handshake that an origin has answered cannot be replayed.
     pub fn try_open_route(&mut self, route: Route, links: &mut Slab<Link>, now: Instant) -> bool {
@@ -254,23 +265,28 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         now: Instant,
     ) -> Option<Attach> {
         let download = self.download.as_mut()?;
+        let start = download.get_attach_cursor(self.queue.pushed_length);
+        // Only close_notify remains, and the edge has written it.
+        let queued_length = start.length.checked_sub(self.queue.drained_length)?;
         download.attempt_count += 1;
         download.pending_attach = Some(PendingAttach {
             route,
-            start: Cursor {
-                record_index: download.next_record_index,
-                length: self.queue.pushed_length,
-            },
+            start,
             drained_length: self.queue.drained_length,
             deadline,
         });
         Some(Attach {
             id: download.id,
-            record_index: download.next_record_index,
-            queued_length: self.queue.get_queued_length(),
+            record_index: start.record_index,
+            queued_length,
             bytes_per_second: self.rate.get_bytes_per_second(now) as u64,
             is_optional,
         })
+    }
+
+    /// Whether this is a download that needs an origin only to keep its blob.
+    pub fn has_all_records(&self) -> bool {
+        (self.download.as_ref()).is_some_and(|download| download.has_all_records())
     }
 
     pub fn get_pending_route(&self) -> Option<Route> {
@@ -306,8 +322,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
 
     /// Ends any pending attach with `frame`, and prevents further ones.
     pub fn end_download(&mut self, frame: EdgeFrame, links: &mut Slab<Link>) {
-        if let Some(Route { link_index, id }) = self.get_pending_route() {
-            links[link_index].send_later(id, frame);
+        if let Some(Route { link_index, id }) = self.get_pending_route()
+            && let Some(link) = links.get_mut(link_index)
+        {
+            link.send_later(id, frame);
         }
         self.download = None;
     }

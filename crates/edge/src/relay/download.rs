@@ -7,6 +7,9 @@ use splitkey_record::{count_records, split_into_records};
 
 use super::connection::Route;
 
+/// The plaintext length of close_notify, which is a descriptor's last record.
+const LAST_RECORD_LENGTH: u64 = 2;
+
 /// A position in a descriptor's records.
 #[derive(Clone, Copy)]
 pub(super) struct Cursor {
@@ -42,7 +45,7 @@ pub(super) struct Download {
     pub attempt_count: u32,
     /// The links that have failed in the current round of attempts.
     pub failed_links: Vec<usize>,
-    /// The first refusal since the last successful attach.
+    /// When the download had no route, and origins began to refuse every attach.
     pub first_refusal_time: Option<Instant>,
 }
 
@@ -68,6 +71,16 @@ impl Download {
 
     pub fn has_all_records(&self) -> bool {
         self.next_record_index == self.record_count
+    }
+
+    /// Returns the first record that an `Attach` asks for, given the connection's `pushed_length`.
+    /// A download with all records asks for the last again, so that an origin keeps its blob.
+    pub fn get_attach_cursor(&self, pushed_length: u64) -> Cursor {
+        let repeated_count = u64::from(self.has_all_records());
+        Cursor {
+            record_index: self.next_record_index.saturating_sub(repeated_count),
+            length: pushed_length.saturating_sub(repeated_count * LAST_RECORD_LENGTH),
+        }
     }
 
     /// Returns an `Attach` that asks only for close_notify.

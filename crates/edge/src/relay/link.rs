@@ -9,8 +9,8 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, PADDING_PING_FLAG, SUCCESSOR_PONG,
-    VERSION_PING_FLAG,
+    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, MAX_RETRANSMISSION_DELAY, PADDING_PING_FLAG,
+    SUCCESSOR_PONG, VERSION_PING_FLAG,
 };
 
 use super::{
@@ -133,6 +133,10 @@ impl Link {
         }
     }
 
+    pub fn is_accepting(&self) -> bool {
+        self.get_health() == LinkHealth::Accepting
+    }
+
     /// Whether the link is kept only for its connections.
     pub fn is_disposable(&self) -> bool {
         self.is_retired || self.liveness >= Liveness::Unavailable
@@ -250,8 +254,10 @@ impl Link {
                 }
                 Liveness::Unresponsive => silence_timeout.saturating_sub(config.failover_timeout),
                 Liveness::Silent => unavailable_timeout - silence_timeout,
+                // A retired link's origin has answered on another link, so the outage has ended.
                 Liveness::Unavailable | Liveness::Expired => {
                     config.link_timeout - unavailable_timeout
+                        + MAX_RETRANSMISSION_DELAY * u32::from(self.is_retired)
                 }
             }
     }

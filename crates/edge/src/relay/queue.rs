@@ -124,6 +124,11 @@ impl<Source: ContentSource> SendQueue<Source> {
         self.instructions.is_empty() && self.partial_record.is_empty()
     }
 
+    /// Whether a blob range was written as far as its tags go.
+    pub fn has_unfinished_range(&self) -> bool {
+        self.suspended_reader.is_some()
+    }
+
     pub fn get_queued_length(&self) -> u64 {
         self.pushed_length - self.drained_length
     }

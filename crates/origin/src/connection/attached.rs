@@ -178,7 +178,6 @@ impl Attached {
         let OutputLengths {
             queued, emitted, ..
         } = self.output.lengths;
-        let environment = &mut *context.environment;
         match self.phase {
             Phase::Opened => {
                 self.phase = Phase::AwaitingBarrier;
@@ -190,8 +189,7 @@ impl Attached {
             }])),
             Phase::Tagging(stream)
                 if emitted == queued
-                    && (environment.is_draining
-                        || self.is_content_drained(stream, &mut environment.handle)) =>
+                    && self.is_content_drained(stream, &mut context.environment.handle) =>
             {
                 Err(CloseReason::Finished)
             }
@@ -219,7 +217,7 @@ impl Attached {
     /// Logs and counts the part of the response that this connection has tagged.
     pub fn close(mut self, ending: Ending, context: &mut Context) {
         let Phase::Tagging(stream) = self.phase else {
-            return release_descriptor(self.descriptor, ending, context);
+            return release_descriptor(self.descriptor, ending);
         };
         self.count_bytes(context);
         let handle = &mut context.environment.handle;
@@ -256,6 +254,6 @@ impl Attached {
             .environment
             .log
             .append_end(&summary.log_prefix, &end);
-        release_descriptor(self.descriptor, ending, context);
+        release_descriptor(self.descriptor, ending);
     }
 }

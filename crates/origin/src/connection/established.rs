@@ -24,10 +24,14 @@ use super::{
 use crate::{
     admission::{ClientShare, Refusal, Reservation, Resource},
     metrics::{METRICS, SentKind},
+    relay::DRAIN_REQUEST_TIMEOUT,
 };
 
 /// The idle timeout during a drain. It lets a request that is already in flight arrive.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A response must last for this long to be sure that close_notify reaches the edge before its end.
+const MIN_REMAINING_DURATION: Duration = Duration::from_secs(1);
 
 /// Bounds the barriers that a client causes by sending its input in small pieces.
 const MAX_PENDING_BARRIER_COUNT: u8 = 32;
@@ -83,6 +87,8 @@ pub(crate) struct Established {
     pub(super) progressed_at: Instant,
     /// When the first request was first deferred. It takes a new barrier for each attempt.
     pub(super) deferred_since: Option<Instant>,
+    /// The client would repeat a request that crosses a close. None does so with a connection's first.
+    pub(super) repeats_requests: bool,
 }
 
 impl Established {
@@ -109,6 +115,7 @@ impl Established {
             input_window,
             progressed_at: now,
             deferred_since: None,
+            repeats_requests: false,
         }
     }
 
@@ -140,9 +147,34 @@ impl Established {
         if progress > 0 {
             self.unread.apply_credit(drained_length);
             self.record_progress(context);
-            self.progressed_at = context.now;
+            let interval = context.now - std::mem::replace(&mut self.progressed_at, context.now);
+            let remaining_seconds = interval.as_secs_f64()
+                * (self.transport.get_undrained_length() as f64 / progress as f64);
+            // The client then sees the close with the end of its response.
+            if context.peer.is_draining
+                && !self.repeats_requests
+                && self.is_idle()
+                && remaining_seconds >= MIN_REMAINING_DURATION.as_secs_f64()
+            {
+                self.start_closing(Alert::CloseNotify, context);
+            }
         }
         Ok(())
+    }
+
+    /// Whether no request has begun to arrive since the last response started.
+    pub(super) fn is_idle(&self) -> bool {
+        matches!(self.phase, Phase::Reading { .. }) && self.requests.bytes.is_empty()
+    }
+
+    /// Whether a close could cross a request that the client would not repeat.
+    pub fn expects_request(&self) -> bool {
+        !self.repeats_requests
+            && match &self.phase {
+                Phase::Closing => false,
+                Phase::Sending(body) => !body.is_last,
+                _ => true,
+            }
     }
 
     /// Ends the delay of a deferred request.
@@ -211,6 +243,7 @@ impl Established {
         }
         if let Phase::Sending(body) = &mut self.phase {
             body.is_waiting_for_budget = false;
+            body.is_last |= context.peer.is_draining && !self.repeats_requests;
         }
         let config = context.environment.site.get_config();
         let is_draining = context.peer.is_draining;
@@ -223,16 +256,14 @@ impl Established {
             Phase::Reading {
                 head_started_at: None,
             } if self.transport.is_flushed() => {
-                let idle_timeout = if is_draining {
-                    DRAIN_IDLE_TIMEOUT
-                } else {
-                    config.idle_timeout
-                };
-                // The edge holds every tag, so it can finish a download without this origin.
                 let is_downloading = self.transport.get_undrained_length() >= PIPELINE_WINDOW;
-                if context.has_elapsed(self.progressed_at, idle_timeout)
-                    || (is_draining && is_downloading)
-                {
+                let idle_timeout = match (is_draining, self.repeats_requests) {
+                    (false, _) => config.idle_timeout,
+                    (true, false) => config.idle_timeout.min(DRAIN_REQUEST_TIMEOUT),
+                    (true, true) if is_downloading => Duration::ZERO,
+                    (true, true) => DRAIN_IDLE_TIMEOUT,
+                };
+                if context.has_elapsed(self.progressed_at, idle_timeout) {
                     self.start_closing(Alert::CloseNotify, context);
                 }
             }
@@ -316,9 +347,7 @@ impl Established {
     }
 
     fn poll_close(&mut self, context: &mut Context) -> Transition<WorkerAction> {
-        let environment = &mut *context.environment;
-        let keeps_pin =
-            !environment.is_draining && self.transport.pins_blob(&mut environment.handle);
+        let keeps_pin = self.transport.pins_blob(&mut context.environment.handle);
         if self.transport.is_flushed() && !keeps_pin {
             Err(CloseReason::Finished)
         } else {

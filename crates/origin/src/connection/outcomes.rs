@@ -54,10 +54,8 @@ impl Ending {
 
 /// Drops `descriptor` on all origins only if the edge has said that the download is over. After a
 /// timeout or an error here, the download may be continuing at another origin.
-pub(super) fn release_descriptor(descriptor: DescriptorUse, ending: Ending, context: &Context) {
+pub(super) fn release_descriptor(descriptor: DescriptorUse, ending: Ending) {
     match ending {
-        // A draining origin does not wait for the edge's last fills.
-        Ending::ClosedByOrigin(CloseReason::Finished) if context.environment.is_draining => {}
         Ending::ClosedByEdge
         | Ending::ClosedByOrigin(CloseReason::Finished | CloseReason::BadRecordMac) => {
             descriptor.end_download()
@@ -143,6 +141,9 @@ impl Established {
         response: &Response,
         context: &mut Context,
     ) -> Option<OpenResponse> {
+        // With `--tries=1`, wget gives up on a file if a reused connection closes.
+        self.repeats_requests =
+            !(request.user_agent).is_some_and(|agent| agent.starts_with(b"Wget/"));
         let (environment, peer) = (&mut *context.environment, &mut *context.peer);
         let (tracker, mode) = (&mut self.outcomes, self.transport.get_mode());
         let handshake_duration = tracker.handshake_duration.take();
@@ -254,7 +255,7 @@ impl Established {
             (None, Ending::Detached) => Ending::ClosedByEdge,
             (None, _) => ending,
             (Some(descriptor), _) => {
-                release_descriptor(descriptor, ending, context);
+                release_descriptor(descriptor, ending);
                 ending
             }
         };

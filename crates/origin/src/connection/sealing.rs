@@ -47,7 +47,7 @@ impl Established {
 
     fn try_seal(&mut self, context: &mut Context) -> Option<()> {
         let response = self.outcomes.get_only_response()?;
-        let is_idle = matches!(self.phase, Phase::Reading { .. }) && self.requests.bytes.is_empty();
+        let is_idle = self.is_idle();
         if !(context.environment.is_draining && is_idle || matches!(self.phase, Phase::Closing)) {
             return None;
         }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -35,11 +35,19 @@ pub struct Revocations {
     /// What earlier processes knew. The log is not applied until there is a quorum, and `recover`
     /// works without one.
     stored_keys: Arc<BTreeSet<String>>,
+    path: PathBuf,
 }
 
 /// A damaged key could name another node, so each has a checksum.
 fn format_line(key: &str) -> String {
     format!("{key} {:.16}\n", blake3::hash(key.as_bytes()).to_hex())
+}
+
+/// Returns `None` if `line` is damaged.
+fn parse_line(line: &str) -> Option<String> {
+    // Release 0.3.0 wrote no checksum.
+    let key = line.split_once(' ').map_or(line, |(key, _)| key);
+    (line == key || format_line(key).trim_end() == line).then(|| key.into())
 }
 
 fn format_list(keys: &BTreeSet<String>) -> String {
@@ -60,12 +68,9 @@ impl Revocations {
         let stored_text = String::from_utf8_lossy(&text).into_owned();
         let mut keys = BTreeSet::new();
         for line in stored_text.lines() {
-            // Release 0.3.0 wrote no checksum.
-            let key = line.split_once(' ').map_or(line, |(key, _)| key);
-            if line == key || format_line(key).trim_end() == line {
-                keys.insert(key.to_owned());
-            } else {
-                tracing::warn!("ignoring the damaged line {line:?} of {}", path.display());
+            match parse_line(line) {
+                Some(key) => drop(keys.insert(key)),
+                None => tracing::warn!("ignoring the damaged line {line:?} of {}", path.display()),
             }
         }
         credentials.add_revocations(keys.iter().cloned());
@@ -73,6 +78,7 @@ impl Revocations {
             credentials: credentials.clone(),
             state: catalog.subscribe(),
             stored_keys: Arc::new(keys.clone()),
+            path: path.clone(),
         };
         let mut states = catalog.subscribe();
         let mut is_stored = stored_text == format_list(&keys);
@@ -100,6 +106,17 @@ impl Revocations {
             }
         });
         Ok(revocations)
+    }
+
+    /// Applies the revocations that later processes store, after this one has left the cluster.
+    pub async fn follow_successors(self) {
+        loop {
+            // The file does not exist before the first revocation, and its writer reports errors.
+            if let Ok(text) = tokio::fs::read_to_string(&self.path).await {
+                (self.credentials).add_revocations(text.lines().filter_map(parse_line));
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
     }
 
     pub fn is_revoked(&self, peer: &PeerIdentity) -> bool {

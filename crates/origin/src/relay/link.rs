@@ -8,7 +8,8 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, OriginDemand, OriginFrame, OriginLoad,
+    ConnectionId, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, MAX_RETRANSMISSION_DELAY, OriginDemand,
+    OriginFrame, OriginLoad,
 };
 use splitkey_tagging::TagHandle;
 
@@ -27,7 +28,7 @@ const BULK_BACKLOG: usize = 128 << 10;
 const READ_BACKLOG: usize = 4 << 20;
 
 /// A link without connections is closed when it has been silent, or has accepted none of its
-/// backlog, for this long. One with connections lasts for [`LINK_OUTAGE_TIMEOUT`].
+/// backlog, for this long. One with connections outlasts [`LINK_OUTAGE_TIMEOUT`] by TCP's backoff.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A smaller change of the utilization of the tag capacity is not announced.
@@ -198,7 +199,7 @@ impl Link {
         }
         // Connections that ended during the silence may have output that has not arrived.
         let timeout = if self.used_at > self.received_at.min(self.sent_at) {
-            LINK_OUTAGE_TIMEOUT
+            LINK_OUTAGE_TIMEOUT + MAX_RETRANSMISSION_DELAY
         } else {
             UNUSED_LINK_TIMEOUT
         };

@@ -19,7 +19,7 @@ use std::{
 
 use splitkey_catalog::Catalog;
 use splitkey_http::HttpConfig;
-use splitkey_link::{PeerIdentity, RelayStream, ServerStream, digest::TokenSigner};
+use splitkey_link::{Credentials, PeerIdentity, RelayStream, ServerStream, digest::TokenSigner};
 use splitkey_store::BlobStore;
 use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
@@ -42,6 +42,9 @@ use crate::{
 
 /// The time in which the edges learn of a drain, and the requests that they have sent get an answer.
 pub(crate) const DRAIN_NOTICE_PERIOD: Duration = Duration::from_secs(2);
+
+/// How long a drain waits for a request that its client would not repeat after a close.
+pub(crate) const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What every worker uses.
 #[derive(Clone)]
@@ -72,6 +75,7 @@ struct Workers {
 pub(crate) fn start(
     dependencies: Dependencies,
     catalog: Catalog,
+    credentials: &Credentials,
     worker_count: usize,
     load_config: LoadConfig,
     input_interval: Duration,
@@ -80,7 +84,13 @@ pub(crate) fn start(
     let mut mailboxes = Vec::new();
     for _ in 0..worker_count {
         let (sender, receiver) = mpsc::channel();
-        let worker = Worker::new(&dependencies, catalog.clone(), receiver, input_interval)?;
+        let worker = Worker::new(
+            &dependencies,
+            catalog.clone(),
+            credentials.subscribe_revocations(),
+            receiver,
+            input_interval,
+        )?;
         mailboxes.push((sender, worker.get_waker()));
         let load_config = load_config.clone();
         std::thread::Builder::new()
@@ -112,6 +122,13 @@ impl Relay {
         }
     }
 
+    /// Sends new connections to other origins. Returns when closing the open ones can fail no client,
+    /// or after [`DRAIN_REQUEST_TIMEOUT`].
+    pub async fn wait_for_requests(&self) {
+        let completion = self.run_command(Command::WaitForRequests);
+        let _ = tokio::time::timeout(DRAIN_REQUEST_TIMEOUT, completion).await;
+    }
+
     /// Sends new connections to other origins and to the process that has taken over the port.
     pub fn announce_successor(&self) {
         for worker_index in 0..self.0.mailboxes.len() {
@@ -119,17 +136,22 @@ impl Relay {
         }
     }
 
-    /// Sends new connections to other origins, and returns when the edges hold all that they need
-    /// to finish the responses in progress. The workers have then ended.
+    /// Sends new connections to other origins, and returns when the responses in progress have
+    /// finished or moved. The workers have then ended.
     pub async fn drain(&self) {
+        self.run_command(Command::Drain).await;
+        let access_log = self.0.access_log.clone();
+        let _ = tokio::task::spawn_blocking(move || access_log.wait_until_written()).await;
+    }
+
+    /// Returns when every worker has dropped its command's sender.
+    async fn run_command(&self, create_command: fn(oneshot::Sender<()>) -> Command) {
         let signals = (0..self.0.mailboxes.len()).map(|worker_index| {
             let (sender, receiver) = oneshot::channel();
-            self.send_command(worker_index, Command::Drain(sender));
+            self.send_command(worker_index, create_command(sender));
             receiver
         });
         futures::future::join_all(signals).await;
-        let access_log = self.0.access_log.clone();
-        let _ = tokio::task::spawn_blocking(move || access_log.wait_until_written()).await;
     }
 
     fn send_command(&self, worker_index: usize, command: Command) {

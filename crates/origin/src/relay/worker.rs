@@ -1,7 +1,7 @@
 //! A worker thread: the sockets, timers and barrier futures around an [`Engine`].
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     os::fd::{AsFd, AsRawFd},
     sync::{Arc, mpsc},
@@ -52,11 +52,17 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// edges receive the final frames and connections that they had already opened are still served.
 const DRAIN_LINGER: Duration = Duration::from_millis(500);
 
+/// The period of the checks for [`Command::WaitForRequests`]. Connections that the edges opened before
+/// they learned of the drain arrive before the first.
+const REQUEST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// While this many batches of lookups run, further lookups collect in the next batch.
 const MAX_LOOKUP_BATCH_COUNT: usize = 4;
 
 pub(super) enum Command {
     AddLink(PeerIdentity, Box<RelayStream>, OwnedSemaphorePermit),
+    /// The worker drops the sender when no connection expects a request.
+    WaitForRequests(oneshot::Sender<()>),
     AnnounceSuccessor,
     /// The worker drops the sender when it ends.
     Drain(oneshot::Sender<()>),
@@ -81,6 +87,8 @@ pub(super) struct Worker {
     catalog: Catalog,
     barrier_handle: BarrierHandle,
     catalog_state: watch::Receiver<Arc<CatalogState>>,
+    /// The only source of revocations after the catalog has been handed over.
+    revoked_keys: watch::Receiver<BTreeSet<String>>,
     poller: Poller,
     commands: mpsc::Receiver<Command>,
     sockets: FxHashMap<LinkIndex, Socket>,
@@ -101,6 +109,8 @@ pub(super) struct Worker {
     /// Batches whose disk reads the kernel has begun, each with the time of its second attempt.
     deferred_lookups: VecDeque<(Instant, LookupBatch)>,
     probe_at: Instant,
+    /// With the time of the next check.
+    request_wait: Option<(oneshot::Sender<()>, Instant)>,
     drain_signals: Vec<oneshot::Sender<()>>,
     /// When the drain began or a connection was last open.
     busy_at: Instant,
@@ -112,6 +122,7 @@ impl Worker {
     pub fn new(
         dependencies: &Dependencies,
         catalog: Catalog,
+        revoked_keys: watch::Receiver<BTreeSet<String>>,
         commands: mpsc::Receiver<Command>,
         input_interval: Duration,
     ) -> anyhow::Result<Self> {
@@ -124,6 +135,7 @@ impl Worker {
             catalog_state: catalog.subscribe(),
             barrier_handle: BarrierHandle::new(catalog.clone(), poller.get_waker()),
             catalog,
+            revoked_keys,
             poller,
             commands,
             sockets: FxHashMap::default(),
@@ -139,6 +151,7 @@ impl Worker {
             lookups: FuturesUnordered::new(),
             deferred_lookups: VecDeque::new(),
             probe_at: now,
+            request_wait: None,
             drain_signals: Vec::new(),
             busy_at: now,
             ciphertext: vec![0; READ_LENGTH].into(),
@@ -178,6 +191,14 @@ impl Worker {
             let write_delay = write_time.map_or_else(|| self.write_links(now), |time| time - now);
             let mut timeout = write_delay.min(self.engine.get_deadline() - now);
             if let Some((time, _)) = self.deferred_lookups.front() {
+                timeout = timeout.min(*time - now);
+            }
+            if let Some((signal, _)) = self.request_wait.take_if(|(_, time)| *time <= now)
+                && self.engine.expects_request()
+            {
+                self.request_wait = Some((signal, now + REQUEST_CHECK_INTERVAL));
+            }
+            if let Some((_, time)) = &self.request_wait {
                 timeout = timeout.min(*time - now);
             }
             if has_tag_work || self.engine.has_ready_work() {
@@ -242,6 +263,10 @@ impl Worker {
                 Ok(Command::AddLink(identity, stream, permit)) => {
                     self.add_link(identity, *stream, permit, now)
                 }
+                Ok(Command::WaitForRequests(signal)) => {
+                    self.engine.start_request_wait(now);
+                    self.request_wait = Some((signal, now + REQUEST_CHECK_INTERVAL));
+                }
                 Ok(Command::AnnounceSuccessor) => self.engine.announce_successor(now),
                 Ok(Command::Drain(signal)) => {
                     self.engine.start_drain();
@@ -298,10 +323,14 @@ impl Worker {
     }
 
     fn disconnect_revoked_edges(&mut self) {
-        if self.catalog_state.has_changed().unwrap_or(false) {
+        if self.catalog_state.has_changed().unwrap_or(false)
+            || self.revoked_keys.has_changed().unwrap_or(false)
+        {
             let state = self.catalog_state.borrow_and_update().clone();
+            self.revoked_keys.mark_unchanged();
             for index in self.sockets.keys().copied().collect::<Vec<_>>() {
-                if state.is_revoked(self.engine.get_edge_name(index)) {
+                let name = self.engine.get_edge_name(index);
+                if state.is_revoked(name) || self.revoked_keys.borrow().contains(name) {
                     self.remove_link(index, &LinkError::Revoked);
                 }
             }

@@ -176,6 +176,10 @@ impl Daemon for OriginNode {
         self.reload_certificates(config)
     }
 
+    async fn prepare_hand_over(&self) {
+        self.prepare_hand_over().await;
+    }
+
     async fn hand_over(&self) {
         self.hand_over().await;
     }

@@ -117,6 +117,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         Ok(())
     }
 
+    /// Runs before [`Self::hand_over`], while the node still has its listeners.
+    fn prepare_hand_over(&self) -> impl Future<Output = ()> {
+        async {}
+    }
+
     /// Gives up everything but the responses in progress to a successor. [`Self::drain`] follows.
     fn hand_over(&self) -> impl Future<Output = ()> {
         async {}
@@ -197,7 +202,10 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
             (termination_signal.run_until_cancelled(handover::start_replacement())).await;
         }
         stop_signal.cancel();
-        tokio::join!(successor.wait_for_close(), termination_signal.cancelled());
+        tokio::select! {
+            _ = async { tokio::join!(successor.wait_for_close(), termination_signal.cancelled()) } => {}
+            () = process.follow_credential_files() => {}
+        }
     };
     let drain = async {
         stop_signal.cancelled().await;

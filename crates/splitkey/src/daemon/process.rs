@@ -28,6 +28,7 @@ use crate::{config::load_config, renewal};
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Added to a successor's own timeout, which it cannot enforce while it is blocked.
 const REPORT_MARGIN: Duration = Duration::from_secs(15);
+const CREDENTIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Process<D: Daemon> {
@@ -217,6 +218,23 @@ impl<D: Daemon> Process<D> {
         }
     }
 
+    /// Keeps a replaced process's credential current, because only its successor gets reloads and
+    /// renews the certificate. Never returns.
+    pub async fn follow_credential_files(&self) {
+        loop {
+            sleep(CREDENTIAL_POLL_INTERVAL).await;
+            // A later release's configuration may be invalid for this one.
+            let config = load_config(&self.file).unwrap_or_else(|_| self.config.clone());
+            let files = D::get_common_keys(&config).credentials;
+            // The files are inconsistent while they are being copied.
+            if let Err(error) =
+                (self.check_credentials(files)).and_then(|()| self.credentials.reload(files))
+            {
+                tracing::debug!("cannot reload the credential: {error:#}");
+            }
+        }
+    }
+
     /// Returns the successor's report, and whether this process has stopped taking connections.
     async fn hand_over(
         &self,
@@ -295,6 +313,7 @@ impl<D: Daemon> Process<D> {
     }
 
     async fn release_to(&self, successor: &ControlStream) {
+        self.node.prepare_hand_over().await;
         notify_service_manager(NotifyState::MainPid(
             successor.peer.pid.as_raw_nonzero().get() as u32,
         ));
@@ -324,9 +343,8 @@ impl<D: Daemon> Process<D> {
         })??
     }
 
-    fn reload_config(&self, current_config: &mut D::Config) -> anyhow::Result<String> {
-        let config: D::Config = load_config(&self.file)?;
-        let files = D::get_common_keys(&config).credentials;
+    /// Fails unless `files` can replace this node's credential.
+    fn check_credentials(&self, files: &CredentialFiles) -> anyhow::Result<()> {
         let credentials = load_credentials(files, D::ROLE)?;
         credentials
             .verify_own_certificate()
@@ -339,6 +357,13 @@ impl<D: Daemon> Process<D> {
             name == new_name,
             "key `credentials.certificate`: a change of name from {name} to {new_name} needs a restart"
         );
+        Ok(())
+    }
+
+    fn reload_config(&self, current_config: &mut D::Config) -> anyhow::Result<String> {
+        let config: D::Config = load_config(&self.file)?;
+        let files = D::get_common_keys(&config).credentials;
+        self.check_credentials(files)?;
         self.node.reload(&config)?;
         self.credentials.reload(files)?;
         *current_config = config;

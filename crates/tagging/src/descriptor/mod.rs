@@ -203,7 +203,7 @@ impl EncodedDescriptor {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
+    use std::time::{Duration, Instant};
 
     use splitkey_store::BlobStore;
 
@@ -363,6 +363,24 @@ mod tests {
         assert!(pair.senders[HOME].create_update(Instant::now()).is_some());
         pair.senders[HOME].handle_reply(None);
         pair.send_updates(HOME);
+        assert_eq!(pair.count_descriptors(), [0, 0]);
+    }
+
+    #[test]
+    fn end_of_a_download_reaches_a_holder_that_was_unreachable_for_a_minute() {
+        let (mut pair, descriptor) = OriginPair::start_download();
+        descriptor.end_download();
+        for seconds in 0..60 {
+            let now = Instant::now() + Duration::from_secs(seconds);
+            pair.tables[HOME].advance_time(&Default::default(), now);
+            if pair.senders[HOME].create_update(now).is_some() {
+                pair.senders[HOME].handle_reply(None);
+            }
+        }
+        // The holder offers the descriptor first, and the home has forgotten its end.
+        pair.send_updates(HOLDER);
+        pair.send_updates(HOME);
+        pair.send_updates(HOLDER);
         assert_eq!(pair.count_descriptors(), [0, 0]);
     }
 

@@ -16,6 +16,8 @@ const MAX_BATCH_SIZE: usize = 4096;
 /// An update takes no more descriptors once it has this many bytes. A multipart response's descriptor
 /// can have 100 kB, and a batch that always timed out would keep every later one from the receiver.
 const MAX_UPDATE_SIZE: u64 = 4 << 20;
+/// The ends that wait for an unreachable receiver. The idle timeout drops the descriptors of others.
+const MAX_UNSENT_END_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy)]
 pub(super) enum Change {
@@ -51,6 +53,8 @@ pub struct DescriptorSender {
     /// The process that has been offered all but the changes in the outbox.
     receiver_id: Option<u64>,
     missing_ids: Vec<DescriptorId>,
+    /// Those of the update in flight.
+    sent_ended_ids: Vec<DescriptorId>,
 }
 
 impl DescriptorTable {
@@ -60,6 +64,7 @@ impl DescriptorTable {
             outbox_index: self.0.state.lock().outboxes.insert(Vec::new()),
             receiver_id: None,
             missing_ids: Vec::new(),
+            sent_ended_ids: Vec::new(),
         }
     }
 
@@ -85,7 +90,10 @@ impl DescriptorTable {
             }
         }
         for id in update.ended_ids {
-            state.record_end(id);
+            // This origin may have offered the descriptor to one that had forgotten the end.
+            if state.record_end(id) {
+                state.announce_change(Change::Ended(id));
+            }
         }
         UpdateReply {
             process_id: self.0.process_id,
@@ -122,6 +130,7 @@ impl DescriptorSender {
                 Change::Ended(id) => update.ended_ids.push(id),
             }
         }
+        self.sent_ended_ids.clone_from(&update.ended_ids);
         let (mut requested, mut size) = (Vec::new(), 0);
         while size < MAX_UPDATE_SIZE
             && let Some(id) = self.missing_ids.pop()
@@ -149,8 +158,10 @@ impl DescriptorSender {
         let state = &mut *self.table.0.state.lock();
         let outbox = &mut state.outboxes[self.outbox_index];
         let Some(reply) = reply else {
-            // After a long failure, the receiver misses ends. The idle timeout drops their descriptors.
-            (*outbox, self.receiver_id) = (Vec::new(), None);
+            outbox.retain(|change| matches!(change, Change::Ended(_)));
+            outbox.extend(self.sent_ended_ids.drain(..).map(Change::Ended));
+            outbox.truncate(MAX_UNSENT_END_COUNT);
+            self.receiver_id = None;
             self.missing_ids.clear();
             return false;
         };

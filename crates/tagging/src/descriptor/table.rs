@@ -143,7 +143,7 @@ impl TableState {
         is_unused
     }
 
-    fn announce_change(&mut self, change: Change) {
+    pub fn announce_change(&mut self, change: Change) {
         (self.outboxes.iter_mut()).for_each(|(_, outbox)| outbox.push(change));
     }
 }

@@ -16,7 +16,7 @@ use std::{
 use rand::{SeedableRng, rngs::SmallRng};
 use slab::Slab;
 use splitkey_link::frame::{
-    CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID, OriginFrame,
+    Attach, CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID, OriginFrame,
 };
 
 #[cfg(test)]
@@ -51,6 +51,8 @@ pub struct Engine<Socket, Source: ContentSource> {
     random: SmallRng,
     /// When [`Self::update_downloads`] is due.
     download_deadline: Option<Instant>,
+    /// The descriptors for [`Self::release_descriptors`], each with the end of its download.
+    ended_downloads: Vec<(Attach, Instant)>,
     sweep_time: Instant,
     retry_resume_time: Instant,
     is_draining: bool,
@@ -72,6 +74,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             route_count: 0,
             random: SmallRng::seed_from_u64(seed),
             download_deadline: None,
+            ended_downloads: Vec::new(),
             sweep_time: now,
             retry_resume_time: now,
             is_draining: false,
@@ -261,6 +264,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             }
             OriginFrame::Descriptor { id, record_count } if connection.download.is_none() => {
                 let download = Download::new(id, record_count, queue.pushed_length, now);
+                connection.final_attach = Some(download.create_final_attach());
                 connection.download = Some(Box::new(download));
             }
             OriginFrame::Descriptor { .. }
@@ -288,19 +292,20 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     fn handle_close(&mut self, index: usize, link_index: usize, reason: CloseReason, now: Instant) {
         let connection = &mut self.connections[index];
         connection.route = None;
-        if let (Some(download), CloseReason::Refused) = (&mut connection.download, reason) {
+        let is_accepting = self.links[link_index].is_accepting();
+        // A draining origin of release 0.3.0 finishes a download before the edge has its content.
+        if let Some(download) = &mut connection.download
+            && (reason == CloseReason::Refused
+                || !is_accepting
+                    && download.has_all_records()
+                    && reason != CloseReason::BadRecordMac)
+        {
             download.failed_links.push(link_index);
             return self.update_download(index, now);
         }
         let outcome = match reason {
             CloseReason::Finished => {
-                // A draining origin does not wait for the last credit, and so keeps the descriptor.
-                if self.links[link_index].get_health() != LinkHealth::Accepting {
-                    connection.final_attach = connection
-                        .download
-                        .as_deref()
-                        .map(Download::create_final_attach);
-                }
+                connection.final_attach.take_if(|_| is_accepting);
                 return self.finish_connection(index, now);
             }
             CloseReason::Aborted => Outcome::OriginAborted,
@@ -394,7 +399,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         connection.leave_route(EdgeFrame::Close, &mut self.links);
         connection.end_download(EdgeFrame::Close, &mut self.links);
         if let Some(attach) = connection.final_attach.take() {
-            self.release_descriptor(index, *attach);
+            self.ended_downloads.push((*attach, self.sweep_time));
         }
         outcome.get_counter().inc();
         if outcome != Outcome::Finished {

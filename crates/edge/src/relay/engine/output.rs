@@ -192,6 +192,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 self.output.schedule(index, connection);
                 if matches!(connection.phase, Phase::Flushing) {
                     self.finish_connection(index, now);
+                } else if connection.queue.is_empty() && connection.has_all_records() {
+                    self.update_download(index, now);
                 }
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => connection.is_blocked = true,

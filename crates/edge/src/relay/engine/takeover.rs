@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use splitkey_link::frame::{Attach, CloseReason, EdgeFrame, FrameError, OriginDemand, OriginFrame};
+use splitkey_link::frame::{CloseReason, EdgeFrame, FrameError, OriginDemand, OriginFrame};
 
 use super::Engine;
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     relay::{
         ClientSocket, ContentSource,
         balancing::{Rebalancer, choose_holder},
-        link::{LinkHealth, Liveness},
+        link::Liveness,
     },
 };
 
@@ -27,6 +27,8 @@ const MIN_QUEUE_DURATION: Duration = Duration::from_secs(3);
 const MOVE_JITTER: Duration = Duration::from_secs(4);
 /// When origins have refused a descriptor for this long, it is lost.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Origins drop a descriptor by themselves after this time.
+const RELEASE_TIMEOUT: Duration = Duration::from_mins(10);
 /// The least time between two scans of all downloads for their timers.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(25);
 
@@ -77,12 +79,15 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 connection.complete_attach(&mut self.links, now);
                 metrics::FAILOVER_MOVES.inc();
             }
-            // The current origin finishes a download of taken-down content, which no other may take.
+            // The current origin, or the edge with all records, finishes a download of taken-down
+            // content, which no other origin may take.
             OriginFrame::Close(reason)
-                if reason == CloseReason::Refused || connection.route.is_some() =>
+                if reason == CloseReason::Refused
+                    || connection.route.is_some()
+                    || connection.has_all_records() =>
             {
                 connection.fail_attach();
-                if let Some(download) = &mut connection.download {
+                if let (Some(download), None) = (&mut connection.download, connection.route) {
                     download.first_refusal_time.get_or_insert(now);
                 }
                 self.update_download(index, now);
@@ -104,6 +109,14 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Returns when the download's next timer expires.
     fn advance_move(&mut self, index: usize, now: Instant) -> Option<Instant> {
         let connection = self.connections.get_mut(index)?;
+        if connection.has_all_records()
+            && connection.queue.is_empty()
+            && !(connection.route).is_some_and(|route| self.links[route.link_index].is_accepting())
+        {
+            connection.leave_route(EdgeFrame::Close, &mut self.links);
+            self.finish_connection(index, now);
+            return None;
+        }
         if let Some(attach) = connection.download.as_ref()?.pending_attach {
             if let Some(link) = self.links.get_mut(attach.route.link_index) {
                 if link.liveness == Liveness::Responsive && now < attach.deadline {
@@ -112,6 +125,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 link.send(attach.route.id, EdgeFrame::Detach);
             }
             connection.fail_attach();
+            connection.download.as_mut()?.first_refusal_time = None;
         }
         let spare_time = (connection.get_queue_duration(now)).saturating_sub(MIN_QUEUE_DURATION);
         let download = connection.download.as_mut()?;
@@ -119,7 +133,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let cause = match link.map(|link| (link, link.liveness)) {
             // One lost packet can cause this state.
             Some((_, Liveness::Unresponsive)) if !spare_time.is_zero() => return None,
-            Some((link, Liveness::Responsive)) if link.get_health() == LinkHealth::Accepting => {
+            Some((link, Liveness::Responsive)) if link.is_accepting() => {
                 let timeout = compute_timeout(link.candidate.get_latency(), download.attempt_count);
                 let deadline = connection.progress_time + timeout;
                 if !connection.queue.is_empty() || download.has_all_records() {
@@ -133,13 +147,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             Some((_, Liveness::Responsive)) => MoveCause::NotAccepting,
             _ => MoveCause::Unreachable,
         };
-        if download.has_all_records() {
-            // The descriptor, and with it the blob, must outlast the edge's remaining fills.
-            connection.final_attach = Some(download.create_final_attach());
-            connection.leave_route(EdgeFrame::Detach, &mut self.links);
-            self.finish_connection(index, now);
-            return None;
-        }
         let attach_time = *download.attach_time.get_or_insert_with(|| {
             now + MOVE_JITTER
                 .min(spare_time / 4)
@@ -156,6 +163,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let mut holders = Vec::from_iter(self.iter_holders());
         let connection = &mut self.connections[index];
         let download = connection.download.as_mut()?;
+        download.first_refusal_time.take_if(|_| holders.is_empty());
         let max_utilization = match cause {
             MoveCause::Unreachable => f64::INFINITY,
             MoveCause::NotAccepting | MoveCause::Imbalance => 1.0,
@@ -175,7 +183,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         let is_lost =
             (download.first_refusal_time).is_some_and(|time| now >= time + REFUSAL_TIMEOUT);
-        if is_lost && connection.route.is_none() && connection.queue.is_empty() {
+        if is_lost && (connection.queue.is_empty() || download.has_all_records()) {
             self.finish_connection(index, now);
             return None;
         }
@@ -202,22 +210,28 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         Some(deadline)
     }
 
-    /// Has the origins drop the descriptor of `attach`, with its MAC key and its pin, before its idle
-    /// timeout. Only a `Close` of a connection with that descriptor does so.
-    pub(super) fn release_descriptor(&mut self, index: usize, attach: Attach) {
+    /// Has the origins drop the descriptors of ended downloads, with their MAC keys and pins, once a
+    /// link accepts. Only a `Close` of a connection with that descriptor does so. Every origin is
+    /// told, because any one may lack the descriptor or be about to fail.
+    pub(super) fn release_descriptors(&mut self, now: Instant) {
+        (self.ended_downloads).retain(|(_, end_time)| now < *end_time + RELEASE_TIMEOUT);
         let holders = Vec::from_iter(self.iter_holders());
-        if let Some(link_index) = choose_holder(&holders, &mut self.random) {
-            let id = self.create_route(index, link_index).id;
-            for frame in [EdgeFrame::Attach(attach), EdgeFrame::Close] {
-                self.links[link_index].send(id, frame);
+        if holders.is_empty() {
+            return;
+        }
+        for (attach, _) in std::mem::take(&mut self.ended_downloads) {
+            for &(link_index, _) in &holders {
+                let id = self.create_route(0, link_index).id;
+                for frame in [EdgeFrame::Attach(attach), EdgeFrame::Close] {
+                    self.links[link_index].send(id, frame);
+                }
             }
         }
     }
 
     /// Returns the index and demand of each link that can take a download.
     fn iter_holders(&self) -> impl Iterator<Item = (usize, OriginDemand)> {
-        let links =
-            (self.links.iter()).filter(|(_, link)| link.get_health() == LinkHealth::Accepting);
+        let links = (self.links.iter()).filter(|(_, link)| link.is_accepting());
         let has_any_content = links.clone().any(|(_, link)| link.candidate.has_content());
         links
             .filter(move |(_, link)| link.candidate.has_content() == has_any_content)

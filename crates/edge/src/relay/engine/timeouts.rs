@@ -36,8 +36,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Returns the time by which [`Self::handle_timeouts`] must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
         let links = self.links.iter().map(|(_, link)| link);
-        let needs_sweep =
-            !self.connections.is_empty() || links.clone().any(|link| link.is_disposable());
+        let needs_sweep = !self.connections.is_empty()
+            || !self.ended_downloads.is_empty()
+            || links.clone().any(|link| link.is_disposable());
         (links.clone().map(|link| link.get_deadline(&self.config)))
             .chain(links.filter_map(|link| link.get_flush_time()))
             .chain(needs_sweep.then_some(self.sweep_time))
@@ -69,6 +70,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         if is_periodic_sweep {
             self.balance_downloads(now);
+            self.release_descriptors(now);
         }
         self.links.iter().find_map(|(link_index, link)| {
             let is_unused =

@@ -13,7 +13,7 @@ use crate::{
     admission::Work,
     connection::{Connection, Ending},
     metrics::{METRICS, SentKind},
-    relay::{DRAIN_NOTICE_PERIOD, epoch::InputEpoch, link::LinkError},
+    relay::{DRAIN_NOTICE_PERIOD, DRAIN_REQUEST_TIMEOUT, epoch::InputEpoch, link::LinkError},
 };
 
 impl Engine {
@@ -97,6 +97,20 @@ impl Engine {
         }
         self.links[index].peer.output.insert_refusals();
         Ok(input.len() - rest.len())
+    }
+
+    /// Starts a drain that admits connections until [`Self::announce_successor`] ends that.
+    pub(in crate::relay) fn start_request_wait(&mut self, now: Instant) {
+        self.last_admission_time = Some(now + DRAIN_REQUEST_TIMEOUT);
+        self.start_drain();
+    }
+
+    /// Whether a connection is in its handshake, or awaits a request that its client would not repeat.
+    pub(in crate::relay) fn expects_request(&mut self) -> bool {
+        self.connections.values_mut().any(|(_, connection)| {
+            !connection.has_descriptor()
+                && (connection.get_established()).is_none_or(|state| state.expects_request())
+        })
     }
 
     /// Returns how often, since the last call, a frame belonged to another connection than the one before.
