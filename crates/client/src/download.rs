@@ -1,8 +1,8 @@
 //! Downloads to a file or to standard output.
 
 use std::{
-    fs::{File, Permissions},
-    io::{self, Write},
+    fs::{self, File, Permissions},
+    io::{self, Seek, SeekFrom, Write},
     os::{
         fd::AsFd,
         unix::fs::{MetadataExt, PermissionsExt, fchown},
@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
+use rustix::fs::OFlags;
 use tokio::{
     sync::mpsc,
     task::{JoinHandle, spawn_blocking},
@@ -48,7 +49,7 @@ impl Client {
         mut report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<u64, Error> {
         for _ in 0..=MAX_RESTARTS {
-            let (mut file, pending_file) = open_output(output).map_err(Error::Output)?;
+            let (mut file, pending_file) = open_output(output).await.map_err(Error::Output)?;
             let (sender, mut receiver) = mpsc::channel::<Bytes>(WRITE_QUEUE_LENGTH);
             let writer = spawn_blocking(move || {
                 std::iter::from_fn(|| receiver.blocking_recv())
@@ -119,22 +120,50 @@ fn open_descriptor_link(link: &Path) -> io::Result<File> {
     match link.starts_with(own_directory) {
         true if link.ends_with("1") => duplicate_descriptor(io::stdout()),
         true if link.ends_with("2") => duplicate_descriptor(io::stderr()),
-        _ => File::options().write(true).truncate(true).open(link),
+        _ => reopen_descriptor(link),
     }
 }
 
+/// Opens the file of `/proc/PID/fd/N` so that writes go where that descriptor's would.
+fn reopen_descriptor(link: &Path) -> io::Result<File> {
+    let info_path = link.with_file_name("../fdinfo");
+    let info = fs::read_to_string(info_path.join(link.file_name().unwrap_or_default()))?;
+    let parse_field = |name, radix| {
+        let value = info.lines().find_map(|line| line.strip_prefix(name));
+        u64::from_str_radix(value.unwrap_or_default().trim(), radix).map_err(io::Error::other)
+    };
+    let flags = OFlags::from_bits_retain(parse_field("flags:", 8)? as u32);
+    let is_appending = flags.contains(OFlags::APPEND);
+    let mut file = File::options()
+        .write(true)
+        .append(is_appending)
+        .open(link)?;
+    if file.metadata()?.is_file() {
+        file.seek(SeekFrom::Start(parse_field("pos:", 10)?))?;
+    }
+    Ok(file)
+}
+
 /// Returns the file to write and, if it is temporary, its destination.
-fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile>)> {
+async fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile>)> {
     let path = match output {
         Output::Stdout => return Ok((duplicate_descriptor(io::stdout())?, None)),
         Output::File(path) => path,
     };
     if let Some(link) = find_descriptor_link(path) {
-        return Ok((open_descriptor_link(&link)?, None));
+        return Ok((
+            spawn_blocking(move || open_descriptor_link(&link)).await??,
+            None,
+        ));
     }
     let (path, replaced) = match path.metadata() {
         Ok(metadata) if metadata.is_file() => (path.canonicalize()?, Some(metadata)),
-        Ok(_) => return Ok((File::options().write(true).open(path)?, None)),
+        // Opening a FIFO blocks until it has a reader.
+        Ok(_) => {
+            let path = path.to_owned();
+            let file = spawn_blocking(|| File::options().write(true).open(path)).await??;
+            return Ok((file, None));
+        }
         Err(_) => (path.into(), None),
     };
     let mode = (replaced.as_ref()).map_or(0o666, |metadata| metadata.mode() & 0o777);

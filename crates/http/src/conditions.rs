@@ -61,7 +61,7 @@ impl Validators<'_> {
     pub fn is_not_modified(&self, request: &Request) -> bool {
         if request.if_none_match.is_empty() {
             // wget sends a partial file's own modification time. After a 200 it compares the size.
-            let may_be_partial = self.may_match_partial_copy && request.has_user_agent("Wget/");
+            let may_be_partial = self.may_match_partial_copy && request.is_from_wget;
             let is_same_date = request
                 .if_modified_since
                 .and_then(|date| self.is_same_date(date));

@@ -68,6 +68,8 @@ pub struct Request<'a> {
     pub(super) is_proxied: bool,
     /// Whether the request has `Sec-Fetch-Mode`.
     pub(super) is_from_browser: bool,
+    /// Whether the request has wget's `User-Agent`, or its other default fields.
+    pub(super) is_from_wget: bool,
     pub(super) framing: Framing,
     pub(super) field_count: usize,
     /// Set by [`super::GuardExemption`].
@@ -165,6 +167,7 @@ impl<'a> Request<'a> {
                 _ => {}
             }
         }
+        request.is_from_wget = request.has_user_agent("Wget/") || has_wget_fields(head.headers);
         if host.is_none() && !is_http_1_0 {
             return Err(RequestError::bad_request("The Host field is missing."));
         }
@@ -211,6 +214,15 @@ impl<'a> Request<'a> {
             "HTTP/1.1"
         }
     }
+}
+
+/// Other clients that ask for `identity` write these values of `Connection` in lower case.
+fn has_wget_fields(headers: &[httparse::Header]) -> bool {
+    let has_field = |name: &str, value: &[u8]| {
+        (headers.iter()).any(|header| header.name == name && header.value == value)
+    };
+    has_field("Accept-Encoding", b"identity")
+        && (has_field("Connection", b"Keep-Alive") || has_field("Connection", b"Close"))
 }
 
 fn has_later_major_version(input: &[u8]) -> bool {

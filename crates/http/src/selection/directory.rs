@@ -102,7 +102,7 @@ impl Selection<'_> {
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
         let etag = format_listing_etag(root, &listing);
         // Only one slice is measured here, which bounds the time of a selection.
-        let has_complete_copy = self.request.has_user_agent("Wget/")
+        let has_complete_copy = self.request.is_from_wget
             && self.get_resume_offset().is_some_and(|offset| {
                 let mut body = ListingBody::new(root, self.target.path.clone(), listing.clone());
                 body.measure_slice();

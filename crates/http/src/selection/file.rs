@@ -82,10 +82,6 @@ impl Selection<'_> {
         let source = Source::Catalog(catalog_path, Some(&file.blob));
         let mut inherited = AliasHistory::default();
         for alias in aliases {
-            // A former alias matters only because it may have given earlier content its date.
-            if !alias.is_active && !self.state.has_held_other_content(catalog_path) {
-                continue;
-            }
             let url = (alias.host, &alias.path[..]);
             let history = UrlHistory::collect(
                 self.state,
@@ -97,13 +93,18 @@ impl Selection<'_> {
             let Some(alias_date) = history.find_change_date(self.state, source) else {
                 continue;
             };
-            let mut date = file.changed_at;
-            if alias.is_active {
-                date = date.max(alias_date);
-                let rules = self.settings.find_rules(alias.host, &alias.path);
-                inherited.is_guarded |= self.is_guarded(&rules, date);
-            }
-            inherited.change_date = inherited.change_date.max(Some(date));
+            // A client that has followed a former alias requests this URL for the rest of its run.
+            let date = file.changed_at.max(alias_date);
+            let rules = self.settings.find_rules(alias.host, &alias.path);
+            inherited.is_guarded |= self.is_guarded(&rules, date);
+            let change_date = match alias.is_active {
+                true => Some(date),
+                // A former alias may have given earlier content its date.
+                false => {
+                    (self.state.has_held_other_content(catalog_path)).then_some(file.changed_at)
+                }
+            };
+            inherited.change_date = inherited.change_date.max(change_date);
         }
         inherited
     }

@@ -12,12 +12,12 @@ use percent_encoding::percent_encode;
 use serde::Deserialize;
 use splitkey_catalog::state::{UrlAction, UrlRule};
 
-use super::{normalize_host, pattern::translate_pattern};
+use super::{normalize_host, pattern::Pattern};
 use crate::target::{Target, URL_ESCAPES};
 
 /// Each name costs a catalog lookup for each request of a directory.
 const MAX_INDEX_NAME_COUNT: usize = 16;
-const GLOB_CHARACTERS: [char; 7] = ['*', '?', '[', ']', '{', '}', '\\'];
+pub(super) const GLOB_CHARACTERS: [char; 7] = ['*', '?', '[', ']', '{', '}', '\\'];
 /// Fields on which framing, validation or the resume guard depend.
 const RESERVED_FIELDS: [&str; 12] = [
     "accept-ranges",
@@ -187,8 +187,8 @@ impl Location {
         Ok(key)
     }
 
-    pub fn compile_pattern(&self) -> anyhow::Result<Option<String>> {
-        (self.pattern.as_deref().map(translate_pattern).transpose()).context("key `pattern`")
+    pub fn compile_pattern(&self) -> anyhow::Result<Option<Pattern>> {
+        (self.pattern.as_deref().map(Pattern::compile).transpose()).context("key `pattern`")
     }
 
     pub fn needs_third_format(&self) -> bool {

@@ -6,14 +6,13 @@ mod pattern;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, ensure};
-use regex::{RegexSet, RegexSetBuilder};
 use serde::Deserialize;
 use splitkey_catalog::state::{
     CatalogState, MAX_DATE_LEAD, SettingsUpdate, UrlAction, UrlRule, UrlRules,
 };
 
-use self::location::Location;
 pub(super) use self::location::{Rules, join_redirect};
+use self::{location::Location, pattern::Pattern};
 use super::{
     Request,
     target::{Target, iterate_prefixes, parse_host, remove_dot_segments, split_authority},
@@ -46,12 +45,9 @@ pub struct Settings {
     locations: BTreeMap<Vec<u8>, Vec<Location>>,
     /// The locations with a `pattern`, in the order of the file and of `patterns`.
     pattern_locations: Vec<Location>,
-    patterns: RegexSet,
+    patterns: Vec<Pattern>,
     url_rules: UrlRules,
 }
-
-/// Fits all settings that earlier releases have stored. They matched bytes, within 10 MiB.
-const MAX_AUTOMATON_SIZE: usize = 512 << 20;
 
 /// Where a redirect leads.
 pub(super) enum Destination {
@@ -104,10 +100,7 @@ impl Settings {
             globs.len() <= MAX_PATTERN_COUNT,
             "more than {MAX_PATTERN_COUNT} locations have a `pattern`"
         );
-        settings.patterns = (RegexSetBuilder::new(globs)
-            .size_limit(MAX_AUTOMATON_SIZE)
-            .build())
-        .context("key `pattern`")?;
+        settings.patterns = globs;
         ensure!(
             field_lengths.values().sum::<usize>() <= MAX_FIELDS_LENGTH,
             "the longest values of all headers exceed 8 KiB together"
@@ -177,12 +170,10 @@ impl Settings {
         let prefix_matches = iterate_prefixes(path).flat_map(|(prefix, rest)| {
             find_locations(prefix, false).map(move |location| (location, rest))
         });
-        let whole_matches = (self
-            .patterns
-            .matches(&String::from_utf8_lossy(path))
-            .into_iter())
-        .map(|index| &self.pattern_locations[index])
-        .chain(find_locations(path, true));
+        let text = String::from_utf8_lossy(path);
+        let whole_matches = (self.patterns.iter().zip(&self.pattern_locations))
+            .filter_map(|(pattern, location)| pattern.is_match(&text).then_some(location))
+            .chain(find_locations(path, true));
         (prefix_matches.chain(whole_matches.map(|location| (location, &[][..]))))
             .filter(|(location, _)| location.matches_host(host))
             .for_each(|(location, rest)| location.apply(rest, &mut rules));

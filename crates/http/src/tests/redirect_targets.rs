@@ -49,7 +49,8 @@ fn target_inherits_the_guard_and_the_date_of_a_moved_redirect() {
         let old_date = get_date(&state, "/v1/d/f");
         set_locations(&mut state, &second.replace('N', "2"));
         let statuses = ["/v1/d/f", "/v2/d/f"].map(|url| send(&state, "GET", url, &[RESUME]).status);
-        assert_eq!(statuses, [206, 412], "{first} to {second}");
+        let former_status = if first.contains('N') { 412 } else { 206 };
+        assert_eq!(statuses, [former_status, 412], "{first} to {second}");
         assert!(
             get_date(&state, "/v2/d/f") > old_date,
             "{first} to {second}"

@@ -1,0 +1,37 @@
+"""SEC-10, X26: with many extension patterns, one client's long paths stall an origin and fail other clients' requests.
+
+Trigger: 1,000 locations `/**/*.eN` (the first argument changes the count). One client sends, one after another, paths of
+14 kB whose segments have those extensions.
+Expected, as in 0.3.0: under a millisecond each. Got: each holds a worker so long that the edge takes the origin for silent.
+`--control` has 10 patterns.
+"""
+
+import contextlib
+import http.client
+import random
+import sys
+import time
+
+from client_support import IS_CONTROL, apply_settings
+from harness import BackgroundLoad, Cluster, report_result
+
+PATTERN_COUNT = 10 if IS_CONTROL else int(sys.argv[1]) if sys.argv[1:] else 1000
+DURATION_SECONDS = 10
+
+with Cluster() as cluster:
+    location = '[[location]]\npattern = "/**/*.e{}"\nheaders.Content-Type = "text/plain"\n'
+    apply_settings(cluster, "".join(map(location.format, range(PATTERN_COUNT))))
+    load = BackgroundLoad(cluster, cluster.edges, {"/hello.txt": b"hello\n"}, interval=0.05)
+    generator, durations, end_time = random.Random(1), [], time.monotonic() + DURATION_SECONDS
+    while (start_time := time.monotonic()) < end_time:
+        connection = http.client.HTTPSConnection("localhost", cluster.edges[0]["port"], context=cluster.tls_context)
+        with contextlib.closing(connection), contextlib.suppress(OSError):
+            connection.request("GET", "".join(f"/a.e{generator.randrange(PATTERN_COUNT)}" for _ in range(2000)))
+            connection.getresponse().read()
+        durations.append(time.monotonic() - start_time)
+        time.sleep(0.1)
+    outcomes, _ = load.stop_load()
+report_result(
+    set(outcomes) == {"ok"} and load.max_latency < 1,
+    f"{len(durations)} long paths took up to {max(durations):.2f} s; other clients: {outcomes}, up to {load.max_latency} s",
+)
