@@ -21,6 +21,10 @@ use super::{
 
 /// Limit of one wait, unless `fill.hedge_delay` is longer. pacman gives up after 10 s.
 const MAX_WAIT: Duration = MAX_TIMEOUT.saturating_mul(2);
+/// Limit of the sum of a reader's waits for peers. An origin is then asked, before any further peer.
+const MAX_PEER_WAIT: Duration = Duration::from_secs(7);
+/// The wait for a peer that is asked after that, such as the holder that the origin names.
+const OVERDUE_WAIT: Duration = Duration::from_secs(1);
 /// The wait of an edge that is itself the bottleneck, where a hedge would only add work.
 const STARVED_WAIT: Duration = Duration::from_secs(20);
 /// A deadline depends on other fills and on waiters, so it is computed again at this interval.
@@ -178,7 +182,12 @@ impl Hedging {
             Phase::Fetching => self.poll_fetch(health, wait_start, now),
             Phase::Complete { winner_index } => {
                 self.attempts.truncate(winner_index);
-                let until = now + self.grace_period.min(MAX_GRACE_PERIOD);
+                // A peer that waits for a faulty node has bypassed it by then.
+                let bypass_times = (self.list_open_attempts())
+                    .filter(|attempt| matches!(attempt.step, Step::RegionalOwner | Step::Gateway))
+                    .map(|attempt| attempt.asked_at + MAX_PEER_WAIT + OVERDUE_WAIT);
+                let until =
+                    bypass_times.fold(now, Instant::max) + self.grace_period.min(MAX_GRACE_PERIOD);
                 self.phase = Phase::Grace { until };
                 Action::Deliver
             }
@@ -274,12 +283,20 @@ impl Hedging {
     }
 
     /// Returns the node to ask next.
-    fn choose_node(&self, health: &Health, now: Instant) -> Option<(Arc<Node>, Step)> {
+    fn choose_node(
+        &self,
+        health: &Health,
+        skips_peers: bool,
+        now: Instant,
+    ) -> Option<(Arc<Node>, Step)> {
         let asked: Vec<_> = (self.attempts.iter())
             .filter(|attempt| !attempt.may_be_repeated())
             .map(|attempt| attempt.node.clone())
             .collect();
-        let is_avoided = |node: &Node| health.is_avoided(&node.endpoint, now);
+        let is_avoided = |node: &Node| {
+            skips_peers && node.distance != Distance::Origin
+                || health.is_avoided(&node.endpoint, now)
+        };
         let (node, step) = self.view.choose_node(self.target, &asked, is_avoided)?;
         Some((node.clone(), step))
     }
@@ -296,7 +313,7 @@ impl Hedging {
         {
             return self.start_attempt(holder, Step::Holder, now);
         }
-        let next_node = self.choose_node(health, now);
+        let next_node = self.choose_node(health, false, now);
         // Waiting is pointless for a peer that another fill has found to be at fault, or that may
         // be waiting for this edge.
         let awaited = self.list_open_attempts().filter(|attempt| {
@@ -307,7 +324,7 @@ impl Hedging {
                         .may_wait_for(self.target, &attempt.node, attempt.step)
         });
         let awaited_distance = awaited.last().map(|attempt| attempt.node.distance);
-        let Some((node, step)) = next_node else {
+        let Some((mut node, mut step)) = next_node else {
             return match self.list_open_attempts().next() {
                 Some(_) => Action::Wait(now + MAX_WAIT),
                 None => Action::Fail {
@@ -334,6 +351,8 @@ impl Hedging {
             let round_trip = health.get_round_trip(distance, self.is_bulk);
             round_trip.record_lower_bound(timer_lag * WAKE_UPS_PER_ROUND_TRIP);
             let mut deadline = self.compute_deadline(round_trip, &node, wait_start);
+            let origin_deadline = self.compute_origin_deadline(wait_start);
+            deadline = origin_deadline.map_or(deadline, |time| time.min(deadline));
             if is_starved {
                 deadline = deadline.max(self.progress_at + STARVED_WAIT);
             }
@@ -342,6 +361,9 @@ impl Hedging {
             }
             self.grace_period = round_trip.get_timeout().max(self.min_timeout);
             round_trip.record_lower_bound(now - self.progress_at);
+            if origin_deadline.is_some_and(|time| time <= now) {
+                (node, step) = self.choose_node(health, true, now).unwrap_or((node, step));
+            }
         }
         self.start_attempt(node, step, now)
     }
@@ -376,6 +398,14 @@ impl Hedging {
             Step::Holder => deadline.min(last.asked_at + wait * (1 + u32::from(self.is_bulk))),
             _ => deadline,
         }
+    }
+
+    /// Returns `None` unless a reader waits, and the last request went to a peer.
+    fn compute_origin_deadline(&self, wait_start: Option<Instant>) -> Option<Instant> {
+        let last = (self.attempts.last()).filter(|last| last.step != Step::Origin)?;
+        let wait_start = wait_start?.max(self.attempts[0].asked_at);
+        let deadline = wait_start + MAX_PEER_WAIT.max(8 * self.min_timeout);
+        Some(deadline.max(last.asked_at + OVERDUE_WAIT))
     }
 
     fn start_attempt(&mut self, node: Arc<Node>, step: Step, now: Instant) -> Action {

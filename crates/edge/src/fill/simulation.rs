@@ -87,32 +87,40 @@ struct Simulation {
     outcome: Outcome,
 }
 
+fn create_views() -> Vec<Arc<View>> {
+    let create_endpoint = |name| Endpoint {
+        name,
+        address: String::new(),
+    };
+    let members: Vec<_> = (0..EDGE_COUNT)
+        .map(|index| Member {
+            endpoint: create_endpoint(index.to_string()),
+            region: (index % REGION_COUNT).to_string(),
+        })
+        .collect();
+    let origins = [create_endpoint("origin".into())];
+    let create_view = |Member { endpoint, region }: &Member| {
+        let locality = Default::default();
+        View::new(
+            Topology::Rendezvous,
+            &endpoint.name,
+            region,
+            &members,
+            &origins,
+            &locality,
+        )
+        .into()
+    };
+    members.iter().map(create_view).collect()
+}
+
 impl Simulation {
     /// Edge 0 has `behavior`.
     fn run(seed: u64, behavior: Behavior, max_run_queue_delay: Duration) -> Outcome {
-        let create_endpoint = |name| Endpoint {
-            name,
-            address: String::new(),
-        };
-        let members: Vec<_> = (0..EDGE_COUNT)
-            .map(|index| Member {
-                endpoint: create_endpoint(index.to_string()),
-                region: (index % REGION_COUNT).to_string(),
-            })
-            .collect();
-        let origins = [create_endpoint("origin".into())];
-        let create_edge = |Member { endpoint, region }: &Member| Edge {
-            view: View::new(
-                Topology::Rendezvous,
-                &endpoint.name,
-                region,
-                &members,
-                &origins,
-                &Default::default(),
-            )
-            .into(),
+        let create_edge = |(index, view)| Edge {
+            view,
             health: Health::default(),
-            behavior: if endpoint.name == "0" {
+            behavior: if index == 0 {
                 behavior
             } else {
                 Behavior::Correct
@@ -122,7 +130,11 @@ impl Simulation {
         let now = Instant::now();
         let mut simulation = Self {
             random: StdRng::seed_from_u64(seed),
-            edges: members.iter().map(create_edge).collect(),
+            edges: create_views()
+                .into_iter()
+                .enumerate()
+                .map(create_edge)
+                .collect(),
             events: BTreeMap::new(),
             event_count: 0,
             now,
@@ -295,6 +307,7 @@ fn faulty_peer_is_bypassed_in_time_and_costs_no_extra_copy() {
     ] {
         for seed in 0..5 {
             let outcome = Simulation::run(seed, behavior, Duration::ZERO);
+            assert_eq!(outcome.avoided_correct_count, 0, "{outcome:?}");
             assert!(outcome.max_wait <= max_wait, "{outcome:?}");
             assert!(
                 outcome.origin_copy_count <= SEGMENT_COUNT * 102 / 100,
@@ -378,5 +391,29 @@ fn other_chunks_than_the_awaited_one_defer_a_hedge_only_if_nobody_waits() {
 fn silent_holder_is_bypassed_as_soon_as_a_silent_owner() {
     for step in [Step::RegionalOwner, Step::Holder] {
         assert_eq!(measure_hedge_delay(step, true, &[]).as_millis(), 2001);
+    }
+}
+
+#[test]
+fn silent_peers_delay_a_reader_for_8_seconds_in_all() {
+    let view = create_views().swap_remove(0);
+    for segment_id in StdRng::seed_from_u64(1).random_iter().take(50) {
+        let target = Target {
+            segment_id,
+            owners: OwnerSet::AllGateways,
+            is_for_gateway: false,
+        };
+        let (start, mut health) = (Instant::now(), Health::default());
+        let min_timeout = FillConfig::default().hedge_delay;
+        let mut hedging = Hedging::new(view.clone(), target, true, min_timeout, start);
+        let mut now = start;
+        loop {
+            match hedging.poll_action(&mut health, Some(start), now) {
+                Action::Request(attempt) if attempt.step == Step::Origin => break,
+                Action::Wait(time) => now = time,
+                _ => {}
+            }
+        }
+        assert!(now - start <= Duration::from_secs(8), "{:?}", now - start);
     }
 }
