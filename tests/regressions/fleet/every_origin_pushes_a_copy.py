@@ -5,15 +5,17 @@ every edge at the same time.
 Expected: one copy of each file, which is an origin share of about 3.5%.
 Got: several copies. Each origin decides to push before the others' reports arrive.
 The bytes are the kernel's `bytes_acked` of the link ports (needs `ss`). --control requests each file at one edge first.
+--long takes 90 files, so that the result does not depend on how soon the first reports arrive.
 """
 
 import asyncio
+import sys
 import time
 
 from fleet_helpers import IS_CONTROL, UplinkMeter
 from harness import Cluster, Connection, classify_response, create_content, report_result, require_condition
 
-files = {f"/{index}.deb": create_content(index, 500_000) for index in range(30)}
+files = {f"/{index}.deb": create_content(index, 500_000) for index in range(90 if "--long" in sys.argv else 30)}
 total_size = sum(map(len, files.values()))
 
 

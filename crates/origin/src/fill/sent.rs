@@ -4,6 +4,7 @@
 //!
 //! The origins tell each other asynchronously. A late or lost message costs one more copy.
 
+mod contention;
 mod file;
 mod interval;
 
@@ -30,7 +31,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use self::interval::{MIN_INTERVAL, ReportInterval};
+use self::{
+    contention::Contention,
+    interval::{MIN_INTERVAL, ReportInterval},
+};
 use super::published::{SHARD_COUNT, compute_fingerprint, get_shard_index};
 use crate::metrics::METRICS;
 
@@ -98,6 +102,7 @@ struct State {
     /// The file has one receiver, and each other origin has one.
     additions: broadcast::Sender<SentSegment>,
     interval: ReportInterval,
+    contention: Contention,
     report_signal: Notify,
     /// Held while the file is replaced.
     is_file_closed: tokio::sync::Mutex<bool>,
@@ -121,6 +126,7 @@ impl Default for SentBlobs {
             }),
             additions: broadcast::Sender::new(MAX_REPORT_LENGTH),
             interval: ReportInterval::default(),
+            contention: Contention::default(),
             report_signal: Notify::new(),
         }))
     }
@@ -141,7 +147,10 @@ impl SentBlobs {
         try_push: impl FnOnce() -> bool,
     ) -> bool {
         let key = Key::from_blob(blob);
-        let get_holder = || self.intern_name(if try_push() { edge_name } else { "" });
+        let get_holder = || {
+            let is_pushed = self.0.contention.allow_push(key.fingerprint) && try_push();
+            self.intern_name(if is_pushed { edge_name } else { "" })
+        };
         let Some(holder) = self.insert_key(key, get_holder) else {
             return false;
         };
@@ -237,6 +246,12 @@ impl SentBlobs {
             for key in keys {
                 if self.insert_key(key, || holder).is_none() {
                     self.0.interval.record_duplicate();
+                    let first_holder = self.get_shard(key).lock().get(&key).copied();
+                    if holder != 0
+                        && first_holder.is_some_and(|first| first != 0 && first != holder)
+                    {
+                        self.0.contention.record_duplicate();
+                    }
                 }
             }
         }
@@ -269,6 +284,7 @@ impl SentBlobs {
         client: rpc::Client,
         mut views: watch::Receiver<ClusterView>,
     ) -> Routes {
+        self.0.contention.set_own_name(&own_name);
         let reporter = Arc::new(Reporter {
             blobs: self.clone(),
             region: region.clone(),
@@ -318,6 +334,7 @@ impl Reporter {
     /// Sends the whole set and then each addition, until it fails. Pushable blobs stay in their region.
     async fn send_reports(&self, peer: &Endpoint) -> anyhow::Result<()> {
         let is_in_region = self.send_report(peer, Vec::new()).await?;
+        let _registration = is_in_region.then(|| self.blobs.0.contention.register_peer(&peer.name));
         let send_segments = async |segments: Vec<SentSegment>| {
             let segments =
                 (segments.into_iter()).filter(|(key, _)| is_in_region || !key.is_pushable());
