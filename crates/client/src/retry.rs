@@ -6,6 +6,8 @@ use crate::Error;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_DELAY: Duration = Duration::from_secs(30);
+/// The longest `Retry-After` that origins send. They refuse the connections of networks that return sooner.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(180);
 
 #[derive(Default)]
 pub(crate) struct RetryState {
@@ -89,7 +91,11 @@ impl RetryState {
             .min(MAX_DELAY);
         self.delay_count += 1;
         self.failed_addresses.clear();
-        let requested_delay = self.retry_after.take().unwrap_or_default().min(MAX_DELAY);
+        let requested_delay = self
+            .retry_after
+            .take()
+            .unwrap_or_default()
+            .min(MAX_RETRY_AFTER);
         Ok(Step::Wait(
             requested_delay + backoff.mul_f64(rand::random_range(0.5..1.0)),
         ))
@@ -156,5 +162,19 @@ mod tests {
         assert!(
             matches!(state.plan_attempt(&addresses, 1), Ok(Step::Wait(delay)) if delay.as_secs() == 5)
         );
+    }
+
+    #[test]
+    fn retry_after_is_honoured_up_to_the_longest_that_origins_send() {
+        for (requested_seconds, expected_seconds) in [(180, 180), (86_400, 180)] {
+            let mut state = RetryState::default();
+            let refusal = Error::Refused {
+                status: http::StatusCode::SERVICE_UNAVAILABLE,
+                retry_after: Some(Duration::from_secs(requested_seconds)),
+            };
+            state.record_failure(None, refusal).unwrap();
+            let step = state.plan_attempt(&create_addresses(), 1);
+            assert!(matches!(step, Ok(Step::Wait(delay)) if delay.as_secs() == expected_seconds));
+        }
     }
 }

@@ -19,6 +19,9 @@ const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 /// Added to every reserve. Half of it must exceed what an edge may leave unreported (128 KiB).
 const MIN_RESERVE: u64 = 512 << 10;
 
+/// About the most that a client reads before its socket takes more from the edge, which then reports it.
+const MAX_UNREPORTED_LENGTH: u64 = 512 << 10;
+
 /// Until this age, credits report what socket buffers took, not the client's rate. Tags cannot be
 /// taken back, so one overestimate would last. Most aborts happen earlier too.
 const BUFFER_FILL_TIME: Duration = Duration::from_millis(500);
@@ -166,9 +169,17 @@ impl DrainMeter {
         self.age += elapsed;
     }
 
-    /// Returns `None` until a credit has reported more than what socket buffers took.
-    pub fn get_mean_rate(&self) -> Option<u64> {
-        (self.mean_rate > 0.0).then_some(self.mean_rate as u64)
+    /// Returns the mean rate. Until a credit has reported more than what socket buffers took, it returns
+    /// an upper bound if the client has left them full although the edge holds tags, and otherwise `None`.
+    pub fn estimate_rate(&self, undrained_length: u64, now: Instant) -> Option<u64> {
+        if self.mean_rate > 0.0 {
+            return Some(self.mean_rate as u64);
+        }
+        let silence = now - self.updated_at?;
+        let is_blocked = silence >= RESERVE_DURATION
+            && self.drained.min(undrained_length) >= splitkey_record::MAX_PLAINTEXT_LENGTH as u64;
+        let buffer_length = self.drained.min(MAX_UNREPORTED_LENGTH);
+        is_blocked.then(|| (buffer_length as f64 / silence.as_secs_f64()) as u64)
     }
 
     /// Returns what the client will probably drain in twice [`RESERVE_DURATION`].

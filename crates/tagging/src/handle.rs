@@ -2,10 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicU32, Ordering},
-    },
+    sync::{Arc, LazyLock},
     task::Waker,
     time::{Duration, Instant},
 };
@@ -22,9 +19,10 @@ use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
     CHUNK_SIZE, Capacity, Commitment, ContentError, DescriptorTable, DescriptorUse, ReservePermit,
-    ResponseSummary, Tagging,
+    ResponseSummary, Source, Tagging,
     mailbox::{Mailbox, Message, StreamEvent},
     read_queue::ReadQueue,
+    scheduler::Lateness,
     stream::{Context, Fragment, Output, SequenceSource, Stream},
     task::{ReadTask, Requester},
 };
@@ -33,6 +31,7 @@ use super::{
 const BATCH_SIZE: u64 = 2 * CHUNK_SIZE;
 /// A stream yields to the others once it has added this many bytes to a batch.
 const TURN_SIZE: u64 = CHUNK_SIZE / 2;
+const SOURCE_SAMPLE_COUNT: u64 = 16;
 
 static TAGGED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -90,7 +89,7 @@ pub struct AttachedStream {
 struct Link {
     scheduler_index: usize,
     is_paused: bool,
-    lateness_milliseconds: Arc<AtomicU32>,
+    lateness: Arc<Lateness>,
     streams: SlotMap<StreamKey, Stream>,
     ready_streams: VecDeque<StreamId>,
     /// The streams that wait for a load.
@@ -130,12 +129,12 @@ impl TagHandle {
 
     /// All links with the same `edge_name`, on any handle, have one share of the scheduler.
     pub fn open_link(&mut self, edge_name: &str) -> LinkId {
-        let lateness_milliseconds = Arc::<AtomicU32>::default();
+        let lateness = Arc::<Lateness>::default();
         let mut scheduler = self.tagging.shared.scheduler.lock();
         self.links.insert(Link {
-            scheduler_index: scheduler.add_link(edge_name, Arc::clone(&lateness_milliseconds)),
+            scheduler_index: scheduler.add_link(edge_name, Arc::clone(&lateness)),
             is_paused: false,
-            lateness_milliseconds,
+            lateness,
             streams: SlotMap::with_key(),
             ready_streams: VecDeque::new(),
             loading_streams: FxHashSet::default(),
@@ -165,10 +164,22 @@ impl TagHandle {
         }
     }
 
-    /// Returns how far the link's next sweep is past its virtual finish time.
-    pub fn get_lateness(&self, link_id: LinkId) -> Duration {
-        let milliseconds = &self.links[link_id].lateness_milliseconds;
-        Duration::from_millis(milliseconds.load(Ordering::Relaxed).into())
+    /// Returns how far the link's next sweep that can delay content from `source` is past its virtual
+    /// finish time.
+    pub fn get_lateness(&self, link_id: LinkId, source: Source) -> Duration {
+        Duration::from_millis(self.links[link_id].lateness.get_milliseconds(source).into())
+    }
+
+    /// Judges by a few evenly spaced chunks of `blob`.
+    pub fn predict_source(&self, blob: BlobRef) -> Source {
+        let cache = &self.tagging.shared.cache;
+        let mut offsets = (0..SOURCE_SAMPLE_COUNT)
+            .map(|index| blob.size / (2 * SOURCE_SAMPLE_COUNT) * (2 * index + 1));
+        if offsets.all(|offset| cache.contains_chunk(blob, offset - offset % CHUNK_SIZE)) {
+            Source::Memory
+        } else {
+            Source::Disk
+        }
     }
 
     /// Sums the link's downloads that need more bulk tags.
@@ -181,12 +192,8 @@ impl TagHandle {
     }
 
     /// Returns the bytes per second that the origin can tag, in the unit of [`Commitment`].
-    pub fn measure_capacity(&self, now: Instant) -> Capacity {
-        self.tagging
-            .shared
-            .capacity_meter
-            .lock()
-            .measure_capacity(now)
+    pub fn measure_capacity(&self, source: Source, now: Instant) -> Capacity {
+        self.tagging.shared.capacity_meters.lock()[source as usize].measure_capacity(now)
     }
 
     /// Counts the link's streams that wait for this handle or for a load.
@@ -400,7 +407,9 @@ impl TagHandle {
                 .into_iter()
                 .for_each(|token| sink.on_idle(token));
         }
-        self.read_queue.submit_tasks(&self.tagging.shared);
+        self.read_queue.submit_tasks(&self.tagging.shared, |id| {
+            (self.links.get(id.link_id)).is_some_and(|link| link.streams.contains_key(id.key))
+        });
         if tagged_length > 0 {
             TAGGED_BYTES.inc_by(tagged_length);
         }

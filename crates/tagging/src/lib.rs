@@ -74,6 +74,15 @@ const FAN_OUT_DELAY: Duration = Duration::from_millis(1);
 /// Beside a saturated worker, a bulk thread still gets a quarter of a core.
 const BULK_NICE_INCREMENT: i32 = 5;
 
+/// Where the tagging threads find a download's content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// All of it is in the memory cache, so the disk's speed does not affect it.
+    Memory,
+    /// Any of it may be on disk.
+    Disk,
+}
+
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct TaggingConfig {
@@ -123,7 +132,8 @@ struct TaggingState {
     /// False in simulations, whose course must not depend on the page cache.
     has_inline_loads: bool,
     scheduler: Mutex<Scheduler>,
-    capacity_meter: Mutex<CapacityMeter>,
+    /// Indexed by [`Source`]: of the memory queue's tasks, and of all tasks.
+    capacity_meters: Mutex<[CapacityMeter; 2]>,
     bulk_task_ready: PerQueue<Condvar>,
     /// `None` ends one loader thread.
     read_sender: Sender<Option<ReadTask>>,
@@ -147,7 +157,7 @@ impl Tagging {
             config: config.clone(),
             has_inline_loads,
             scheduler: Mutex::default(),
-            capacity_meter: Mutex::new(CapacityMeter::new(1)),
+            capacity_meters: Mutex::new([1; 2].map(CapacityMeter::new)),
             bulk_task_ready: PerQueue::default(),
             read_sender,
             read_receiver,
@@ -167,7 +177,7 @@ impl Tagging {
         thread_count: usize,
     ) -> io::Result<Self> {
         let tagging = Self::create(config, store, true);
-        *tagging.shared.capacity_meter.lock() = CapacityMeter::new(thread_count);
+        *tagging.shared.capacity_meters.lock() = [thread_count; 2].map(CapacityMeter::new);
         tagging.spawn_threads("tag-memory", thread_count, |shared| {
             shared.run_bulk_thread(Queue::Memory)
         })?;
@@ -294,9 +304,11 @@ impl TaggingState {
                 }
                 let length = task.get_weighted_length();
                 executor.execute_task(task, &self.cache, now);
-                self.capacity_meter
-                    .lock()
-                    .record_task(length, now.elapsed());
+                let (duration, meters) = (now.elapsed(), &mut *self.capacity_meters.lock());
+                meters[Source::Disk as usize].record_task(length, duration);
+                if queue == Queue::Memory {
+                    meters[Source::Memory as usize].record_task(length, duration);
+                }
             });
         }
     }

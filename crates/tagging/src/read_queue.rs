@@ -4,7 +4,10 @@ use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
-use super::{TaggingState, task::ReadTask};
+use super::{
+    StreamId, TaggingState,
+    task::{ReadTask, Requester},
+};
 
 /// 16 MiB. Loaders that run further ahead of the handle only move chunks out of the CPU's cache.
 const MAX_CHUNK_COUNT: usize = 64;
@@ -44,11 +47,15 @@ impl ReadQueue {
         self.tasks.borrow_mut().push_back(task);
     }
 
-    /// Gives the loaders the tasks for which there are permits.
-    pub fn submit_tasks(&mut self, shared: &TaggingState) {
+    /// Gives the loaders the tasks for which there are permits. Drops those of closed streams, which
+    /// admission no longer counts.
+    pub fn submit_tasks(&mut self, shared: &TaggingState, is_open: impl Fn(StreamId) -> bool) {
         while Arc::strong_count(&self.permits) <= MAX_CHUNK_COUNT
             && let Some(mut task) = self.tasks.get_mut().pop_front()
         {
+            if matches!(task.requester, Requester::Stream(id) if !is_open(id)) {
+                continue;
+            }
             task.permit = Some(ReadPermit {
                 _reference: Arc::clone(&self.permits),
             });

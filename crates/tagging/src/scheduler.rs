@@ -37,7 +37,7 @@ use splitkey_record::{Reservation, count_records};
 use splitkey_store::BlobRef;
 
 use super::{
-    CHUNK_SIZE, GUARANTEED_RATE,
+    CHUNK_SIZE, GUARANTEED_RATE, Source,
     demand::Demand,
     mailbox::Recipient,
     task::{BulkTask, TaskMember},
@@ -142,19 +142,33 @@ struct Scan {
     cursors: BTreeSet<(u64, usize)>,
 }
 
+/// For each queue, the milliseconds by which a link's next sweep is past its virtual finish time.
+#[derive(Default)]
+pub(super) struct Lateness(PerQueue<AtomicU32>);
+
+impl Lateness {
+    pub fn get_milliseconds(&self, source: Source) -> u32 {
+        let get_value = |queue| self.0[queue as usize].load(Ordering::Relaxed);
+        match source {
+            Source::Memory => get_value(Queue::Memory),
+            Source::Disk => get_value(Queue::Memory).max(get_value(Queue::Disk)),
+        }
+    }
+}
+
 struct Link {
     edge_index: usize,
     sweeps: PerQueue<BTreeSet<Sweep>>,
     is_paused: bool,
-    lateness_milliseconds: Arc<AtomicU32>,
+    lateness: Arc<Lateness>,
 }
 
 impl Link {
     fn update_lateness(&self, now: Instant) {
-        let next_sweeps = self.sweeps.iter().filter_map(BTreeSet::first);
-        let lateness = next_sweeps.map(|sweep| sweep.get_lateness_milliseconds(now));
-        self.lateness_milliseconds
-            .store(lateness.max().unwrap_or(0), Ordering::Relaxed);
+        for (sweeps, lateness) in self.sweeps.iter().zip(&self.lateness.0) {
+            let milliseconds = (sweeps.first()).map(|sweep| sweep.get_lateness_milliseconds(now));
+            lateness.store(milliseconds.unwrap_or(0), Ordering::Relaxed);
+        }
     }
 }
 
@@ -181,8 +195,8 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Returns the link's index. The scheduler keeps `lateness_milliseconds` up to date.
-    pub fn add_link(&mut self, edge_name: &str, lateness_milliseconds: Arc<AtomicU32>) -> usize {
+    /// Returns the link's index. The scheduler keeps `lateness` up to date.
+    pub fn add_link(&mut self, edge_name: &str, lateness: Arc<Lateness>) -> usize {
         let edge_index = *self
             .edge_indexes
             .entry(edge_name.into())
@@ -198,7 +212,7 @@ impl Scheduler {
             edge_index,
             sweeps: PerQueue::default(),
             is_paused: false,
-            lateness_milliseconds,
+            lateness,
         })
     }
 
@@ -327,8 +341,7 @@ impl Scheduler {
         for (&link_index, sweep) in next_sweeps {
             is_any_late |= sweep.is_late(now);
             if let lateness @ 1.. = sweep.get_lateness_milliseconds(now) {
-                self.links[link_index]
-                    .lateness_milliseconds
+                self.links[link_index].lateness.0[queue as usize]
                     .fetch_max(lateness, Ordering::Relaxed);
             }
         }
@@ -527,7 +540,7 @@ impl Scheduler {
             }
         }
         if !has_work {
-            link.lateness_milliseconds.store(0, Ordering::Relaxed);
+            (link.lateness.0.iter()).for_each(|lateness| lateness.store(0, Ordering::Relaxed));
         }
     }
 }

@@ -243,11 +243,11 @@ impl Stream {
         if !has_bulk_work || self.meter.is_stalled(now) {
             return Commitment::default();
         }
-        Commitment::for_download(self.sequences.get_algorithm(), self.meter.get_mean_rate())
-            .with_lengths(
-                self.position - self.drained_length,
-                self.queued_length.saturating_sub(self.position),
-            )
+        let rate = (self.meter).estimate_rate(self.position - self.drained_length, now);
+        Commitment::for_download(self.sequences.get_algorithm(), rate).with_lengths(
+            self.position - self.drained_length,
+            self.queued_length.saturating_sub(self.position),
+        )
     }
 
     pub fn is_loading(&self) -> bool {
@@ -295,9 +295,10 @@ impl Stream {
             } => {
                 // The end of a long range is inline too, and belongs to its outage reserve.
                 let demand = get_demand(&self.meter, &self.permit, context.shared);
-                if self.position >= demand.limit + demand.outage_reserve
-                    || self.undrained_pins.len() >= MAX_UNDRAINED_RANGE_COUNT
-                {
+                let needs_credit = self.position >= demand.limit + demand.outage_reserve
+                    || self.undrained_pins.len() >= MAX_UNDRAINED_RANGE_COUNT;
+                // Loaded content holds one of the handle's read permits, so it never waits for the edge.
+                if needs_credit && loaded.is_none() {
                     return None;
                 }
                 let (blob, offset) = (pin.blob(), range.start);

@@ -20,6 +20,8 @@ pub(super) struct Budget {
     spent: f64,
     /// Spent beyond the budget. Only refills that exceed `spent` reduce it, so it displaces nothing.
     pub deficit: f64,
+    /// Spent in place of the next refills, which repay it before they reduce `spent`.
+    pub borrowed: f64,
     decay: Decay,
     /// The edges that have spent something in this epoch, and those that hold something.
     spender_count: usize,
@@ -61,6 +63,7 @@ impl Budget {
             held: 0.0,
             spent: 0.0,
             deficit: 0.0,
+            borrowed: 0.0,
             decay: Decay::default(),
             spender_count: 0,
             holder_count: 0,
@@ -74,13 +77,26 @@ impl Budget {
             self.refilled_at = Some(now);
             // Spending above the capacity is dropped, so that recovery starts when an overload ends.
             let overflow = self.spent - self.capacity;
-            self.refill(overflow.max(self.refill_rate * elapsed.as_secs_f64()));
+            let amount = self.repay_borrowed(self.refill_rate * elapsed.as_secs_f64());
+            self.reduce_spending(overflow.max(amount));
         }
         self
     }
 
-    /// Reduces the spending by `amount`, and each party's in proportion.
     pub fn refill(&mut self, amount: f64) {
+        let amount = self.repay_borrowed(amount);
+        self.reduce_spending(amount);
+    }
+
+    /// Returns what remains of `amount`.
+    fn repay_borrowed(&mut self, amount: f64) -> f64 {
+        let repaid = amount.min(self.borrowed);
+        self.borrowed -= repaid;
+        amount - repaid
+    }
+
+    /// Reduces the spending by `amount`, and each party's in proportion.
+    fn reduce_spending(&mut self, amount: f64) {
         if amount >= self.spent {
             self.deficit = (self.deficit - (amount - self.spent)).max(0.0);
             (self.spent, self.spender_count) = (0.0, 0);
@@ -106,9 +122,9 @@ impl Budget {
     }
 
     /// Returns the largest amount that keeps `usage` within `share_factor` times the unused capacity.
-    pub fn get_available(&self, usage: &Usage, share_factor: f64) -> f64 {
+    pub fn get_available(&self, usage: f64, share_factor: f64) -> f64 {
         let unused = self.capacity - self.held - self.spent;
-        (share_factor * unused - self.get_usage(usage)) / (share_factor + 1.0)
+        (share_factor * unused - usage) / (share_factor + 1.0)
     }
 
     /// Changes the total and an edge's part of it, whether or not the charge fits.
@@ -166,7 +182,7 @@ mod tests {
 
     fn take_all(budget: &mut Budget, edge: &mut Usage, unit: Charge) -> usize {
         let try_take = || {
-            let fits = budget.get_available(edge, SHARE_FACTOR) >= 1.0;
+            let fits = budget.get_available(budget.get_usage(edge), SHARE_FACTOR) >= 1.0;
             fits.then(|| budget.charge_edge(edge, unit))
         };
         std::iter::from_fn(try_take).count()
@@ -192,7 +208,7 @@ mod tests {
             budget.advance_to(start + Duration::from_millis(millisecond));
             flood_count += take_all(&mut budget, &mut heavy, Charge::Spend(1.0));
             if millisecond % 4 == 0 {
-                let available = budget.get_available(&light, SHARE_FACTOR);
+                let available = budget.get_available(budget.get_usage(&light), SHARE_FACTOR);
                 assert!(available >= 1.0, "refused at {millisecond} ms");
                 budget.charge_edge(&mut light, Charge::Spend(1.0));
             }

@@ -7,12 +7,21 @@ use std::{
 };
 
 use super::{
-    Budgets, EdgeAccount, EdgeShare, Refusal, Resource, Usages,
-    budget::{Charge, SHARE_FACTOR},
+    Budgets, EdgeAccount, EdgeIndex, EdgeShare, RESOURCE_COUNT, Refusal, Resource, Usages,
+    budget::{Charge, SHARE_FACTOR, Usage},
 };
 
 /// Memory charged for a connection apart from its buffered input and unread responses.
 const CONNECTION_MEMORY: f64 = 32.0 * 1024.0;
+
+/// Reserved in addition until the handshake has ended. It covers an ordinary one on either TLS library,
+/// so that a full origin refuses a connection while its edge can still try another.
+const HANDSHAKE_MEMORY: u64 = 32 << 10;
+const HANDSHAKE_MEMORY_COST: (Resource, Charge, Refusal) = (
+    Resource::Memory,
+    Charge::Hold(CONNECTION_MEMORY + HANDSHAKE_MEMORY as f64),
+    Refusal::Memory,
+);
 
 /// What a connection holds, and then what its handshake spends.
 const CONNECTION_COSTS: [(Resource, Charge, Refusal); 3] = [
@@ -37,14 +46,18 @@ const CONNECTION_COSTS: [(Resource, Charge, Refusal); 3] = [
 /// edge's share to the others.
 pub(super) const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
 
+/// An edge can state any address. So a prefix's largest usage through one edge counts at each other edge
+/// only up to this multiple of its usage there, and no edge can exclude a prefix at the others.
+const MAX_CLAIM_FACTOR: f64 = 64.0;
+
 const TAG_REFUSAL_COST: (Resource, Charge, Refusal) =
     (Resource::TagRefusals, Charge::Spend(1.0), Refusal::TagWork);
 const MAX_ADDED_RETRY_SECONDS: f64 = 175.0;
 
-/// An edge's table of clients is pruned when it has doubled, and has at least this many entries.
+/// A table of clients is pruned when it has doubled, and has at least this many entries.
 const MIN_PRUNED_CLIENT_COUNT: usize = 64;
 
-/// The /24 or /48 of a client. The edge states the address, so it counts only within that edge.
+/// The /24 or /48 of a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ClientPrefix(IpAddr);
 
@@ -59,15 +72,20 @@ impl ClientPrefix {
 
 /// The edge chooses the keys, so the hash function must be keyed.
 #[derive(Default)]
-pub(super) struct ClientTable {
-    usages: HashMap<ClientPrefix, Usages>,
+pub(super) struct ClientTable<Detail = ()> {
+    usages: HashMap<ClientPrefix, (Usages, Detail)>,
     pruned_count: usize,
 }
 
-impl ClientTable {
-    fn get_usages(&mut self, prefix: ClientPrefix, budgets: &Budgets) -> &mut Usages {
+/// For each resource, the edge through which a prefix used the most as of their last charges, and that usage.
+type LargestUsages = [(EdgeIndex, Usage); RESOURCE_COUNT];
+/// Each prefix's usage through all edges.
+pub(super) type PrefixTable = ClientTable<LargestUsages>;
+
+impl<Detail: Default> ClientTable<Detail> {
+    fn get_usages(&mut self, prefix: ClientPrefix, budgets: &Budgets) -> &mut (Usages, Detail) {
         if self.usages.len() >= MIN_PRUNED_CLIENT_COUNT.max(2 * self.pruned_count) {
-            self.usages.retain(|_, usages| {
+            self.usages.retain(|_, (usages, _)| {
                 let mut pairs = budgets.resources.iter().zip(usages);
                 !pairs.all(|(budget, usage)| budget.is_negligible(usage))
             });
@@ -82,14 +100,23 @@ pub(super) struct Ledger<'a> {
     pub budgets: &'a mut Budgets,
     edge: &'a mut Usages,
     client: &'a mut Usages,
+    /// The usage of the client's prefix through all edges.
+    prefix: &'a mut Usages,
+    largest: &'a mut LargestUsages,
+    edge_index: EdgeIndex,
 }
 
 impl Ledger<'_> {
     /// Returns the most that the client can take within its own share and its edge's.
     pub fn get_available(&self, resource: Resource) -> f64 {
         let (budget, index) = (&self.budgets[resource], resource as usize);
-        let for_client = budget.get_available(&self.client[index], SHARE_FACTOR);
-        for_client.min(budget.get_available(&self.edge[index], EDGE_SHARE_FACTOR))
+        let [edge_usage, client_usage, prefix_usage] =
+            [&self.edge, &self.client, &self.prefix].map(|usages| budget.get_usage(&usages[index]));
+        let largest_usage = budget.get_usage(&self.largest[index].1);
+        let ignored_usage = (largest_usage - client_usage * MAX_CLAIM_FACTOR).max(0.0);
+        let usage = (prefix_usage - ignored_usage).max(client_usage);
+        let for_client = budget.get_available(usage, SHARE_FACTOR);
+        for_client.min(budget.get_available(edge_usage, EDGE_SHARE_FACTOR))
     }
 
     fn check_costs(&self, costs: &[(Resource, Charge, Refusal)]) -> Result<(), Refusal> {
@@ -105,6 +132,14 @@ impl Ledger<'_> {
         let budget = &mut self.budgets[resource];
         budget.charge_edge(&mut self.edge[resource as usize], charge);
         budget.charge_client(&mut self.client[resource as usize], charge);
+        budget.charge_client(&mut self.prefix[resource as usize], charge);
+        let (usage, largest) = (
+            self.client[resource as usize],
+            &mut self.largest[resource as usize],
+        );
+        if largest.0 == self.edge_index || budget.get_usage(&usage) > budget.get_usage(&largest.1) {
+            *largest = (self.edge_index, usage);
+        }
     }
 }
 
@@ -118,16 +153,22 @@ pub(crate) struct ClientShare {
 impl ClientShare {
     pub(super) fn update_ledger<T>(&self, update: impl FnOnce(&mut Ledger) -> T) -> T {
         let (mut budgets, mut account) = self.edge.lock_budgets();
-        update(&mut self.open_ledger(&mut budgets, &mut account))
+        let mut prefixes = self.edge.lock_prefixes();
+        update(&mut self.open_ledger(&mut budgets, &mut account, &mut prefixes))
     }
 
     fn open_ledger<'a>(
         &self,
         budgets: &'a mut Budgets,
         account: &'a mut EdgeAccount,
+        prefixes: &'a mut PrefixTable,
     ) -> Ledger<'a> {
+        let (prefix, largest) = prefixes.get_usages(self.prefix, budgets);
         Ledger {
-            client: account.clients.get_usages(self.prefix, budgets),
+            client: &mut account.clients.get_usages(self.prefix, budgets).0,
+            prefix,
+            largest,
+            edge_index: self.edge.get_edge_index(),
             edge: &mut account.usages,
             budgets,
         }
@@ -139,15 +180,16 @@ impl ClientShare {
             let (mut budgets, mut account) = self.edge.lock_budgets();
             budgets[Resource::Handshakes].advance_to(now);
             budgets[Resource::TagRefusals].advance_to(now);
-            let ledger = self.open_ledger(&mut budgets, &mut account);
+            let mut prefixes = self.edge.lock_prefixes();
+            let ledger = self.open_ledger(&mut budgets, &mut account, &mut prefixes);
             ledger.check_costs(&CONNECTION_COSTS)?;
-            ledger.check_costs(&[TAG_REFUSAL_COST])?;
+            ledger.check_costs(&[HANDSHAKE_MEMORY_COST, TAG_REFUSAL_COST])?;
             if let Some(uplink) = &mut budgets.uplink
                 && !uplink.try_admit_connection(&mut account.uplink, now)
             {
                 return Err(Refusal::Uplink);
             }
-            let mut ledger = self.open_ledger(&mut budgets, &mut account);
+            let mut ledger = self.open_ledger(&mut budgets, &mut account, &mut prefixes);
             for (resource, charge, _) in CONNECTION_COSTS {
                 ledger.charge(resource, charge);
             }
@@ -181,6 +223,15 @@ impl ClientShare {
             }
             (used_fraction * MAX_ADDED_RETRY_SECONDS) as u32
         })
+    }
+
+    /// Takes the memory for which [`Self::admit_connection`] has found room.
+    pub fn reserve_handshake_memory(&self) -> Reservation {
+        let charge = Charge::Hold(HANDSHAKE_MEMORY as f64);
+        self.update_ledger(|ledger| ledger.charge(Resource::Memory, charge));
+        let mut reservation = self.create_reservation(Resource::Memory);
+        reservation.size = HANDSHAKE_MEMORY;
+        reservation
     }
 
     /// Returns an empty reservation of `resource`, which must be `Memory` or `UnreadResponses`.
@@ -276,8 +327,9 @@ mod tests {
             connect_until_refused("a", |index| format!("2001:db8:{index:x}::1")),
             connect_until_refused("b", |_| "192.0.2.1".into()),
         ];
-        // 8/9 of the budget, then the rest of the edge's 16/17, then 8/9 of what remains.
-        assert_eq!(permits.each_ref().map(Vec::len), [1360, 0, 80, 80]);
+        // 8/9 of the budget, then the rest of the edge's 16/17, then a ninth of what remains: the
+        // prefix gets no second share, but edge "a" cannot exclude it either.
+        assert_eq!(permits.each_ref().map(Vec::len), [1360, 0, 80, 10]);
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub struct AdmissionConfig {
     /// Tags that edges may hold for outage reserves, or that aborted downloads have recently wasted.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub outage_reserve_memory: ByteSize,
-    /// Bytes of passthrough bodies and large listings allowed per 100 bytes that edges deliver.
+    /// Bytes of passthrough bodies and large listings allowed per 100 bytes of content that the origin tags.
     pub passthrough_percent: u8,
     /// Such bytes allowed per second in addition, so that a site without other traffic serves them.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]

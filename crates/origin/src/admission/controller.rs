@@ -1,4 +1,4 @@
-//! Overload control. Every queue reports its delay, and [`decide`] alone turns delays into refusals.
+//! Overload control. Every queue of a link reports its delay, and [`decide`] alone turns delays into refusals.
 
 use std::time::{Duration, Instant};
 
@@ -19,9 +19,6 @@ pub(crate) enum Queue {
     BulkTags,
     /// A link's frames, while relay traffic saturates the uplink.
     Uplink,
-    /// Small and bulk fill that waits for the uplink.
-    SmallFill,
-    BulkFill,
     /// Handshakes that wait for a turn, during a burst and after it.
     HandshakeBurst,
     HandshakeOverload,
@@ -36,16 +33,18 @@ pub(crate) enum Stage {
     FirstRequest,
 }
 
+/// Light clients are refused too when a delay is four times its limit. A queue is not really served
+/// in turn, so they do wait that long.
+const MIN_DELAY_FRACTION: f64 = 0.25;
+
 const NEVER: u64 = u64::MAX;
 
 /// For each [`Queue`] in order: its refusal, and the delay in ms at which each [`Stage`] gets it.
 /// journal/admission.md has the measurements behind them.
-const LIMITS: [(Queue, Refusal, [u64; 3]); 7] = [
+const LIMITS: [(Queue, Refusal, [u64; 3]); 5] = [
     (Queue::Tags, Refusal::TagWork, [1024, 1536, 3072]),
     (Queue::BulkTags, Refusal::TagWork, [NEVER, 2000, 2000]),
     (Queue::Uplink, Refusal::Uplink, [5, 25, NEVER]),
-    (Queue::SmallFill, Refusal::Uplink, [NEVER, 1000, 1000]),
-    (Queue::BulkFill, Refusal::Uplink, [NEVER, 1000, 1000]),
     (
         Queue::HandshakeBurst,
         Refusal::Handshakes,
@@ -166,7 +165,7 @@ impl Controller {
             decide(
                 &self.delays,
                 work,
-                self.heavy_clients.get_delay_fraction(client),
+                (self.heavy_clients.get_delay_fraction(client)).max(MIN_DELAY_FRACTION),
             )
         });
         if decision == Err(Refusal::Handshakes) {

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::{
     Budgets, ClientPrefix, ClientShare, FillQueues, OriginState, Resource, Usages,
     budget::Charge,
-    client::ClientTable,
+    client::{ClientTable, PrefixTable},
     uplink::{EdgeUplink, Uplink},
 };
 use crate::metrics;
@@ -82,6 +82,11 @@ impl EdgeShare {
         (self.0.origin.budgets.lock(), self.0.account.lock())
     }
 
+    /// Must follow [`Self::lock_budgets`].
+    pub(super) fn lock_prefixes(&self) -> MutexGuard<'_, PrefixTable> {
+        self.0.origin.prefixes.lock()
+    }
+
     /// Returns `None`, and takes no lock, if the uplink has no cap.
     fn update_uplink<T>(
         &self,
@@ -138,8 +143,14 @@ impl EdgeShare {
         }
     }
 
-    /// Returns the age of the oldest request whose fill waits for the uplink.
-    pub(crate) fn get_fill_delay(&self, is_bulk: bool, now: Instant) -> Duration {
+    /// Whether a fill of this or another edge waits for the uplink.
+    pub(super) fn is_any_fill_waiting(&self, is_bulk: bool) -> bool {
+        let queue = &self.0.origin.fill_queues[usize::from(is_bulk)];
+        queue.try_lock().is_err()
+    }
+
+    /// Returns the age of this edge's oldest request whose fill waits for the uplink.
+    pub(super) fn get_fill_delay(&self, is_bulk: bool, now: Instant) -> Duration {
         let account = self.0.account.lock();
         let oldest = account.waiting_fills[usize::from(is_bulk)].first();
         oldest.map_or(Duration::ZERO, |(requested_at, _)| now - *requested_at)
@@ -203,7 +214,7 @@ impl EdgeShare {
         memory.is_exhausted(1.0) && memory.is_over_share(usage, 1.0)
     }
 
-    /// Adds the allowance for `offloaded_length` bytes that edges delivered from their caches.
+    /// Adds the allowance for `offloaded_length` bytes that were tagged for edges to deliver.
     pub(crate) fn refill_passthrough(&self, offloaded_length: u64) {
         let origin = &self.0.origin;
         let amount = offloaded_length as f64 * origin.passthrough_fraction;

@@ -4,10 +4,6 @@ use super::ClientPrefix;
 
 const COUNTER_COUNT: usize = 8;
 
-/// Light clients are refused too when a delay is four times its limit. A queue is not really served
-/// in turn, so they do wait that long.
-const MIN_DELAY_FRACTION: f64 = 0.25;
-
 /// Returns how many items a round robin over `queue_lengths` serves before it has served
 /// `own_length` of one queue.
 pub(crate) fn count_items_ahead(queue_lengths: impl Iterator<Item = u64>, own_length: u64) -> u64 {
@@ -53,7 +49,7 @@ impl HeavyClients {
         let own_cost = own_counter.map_or(0, |(_, cost)| *cost) + 1;
         let costs = self.counters.iter().map(|(_, cost)| *cost);
         let passed_cost = costs.clone().sum::<u64>() - count_items_ahead(costs, own_cost);
-        (1.0 - passed_cost as f64 / self.total_cost.max(1) as f64).max(MIN_DELAY_FRACTION)
+        1.0 - passed_cost as f64 / self.total_cost.max(1) as f64
     }
 }
 

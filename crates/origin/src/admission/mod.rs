@@ -5,6 +5,7 @@
 
 mod budget;
 mod client;
+mod cold;
 mod config;
 mod controller;
 mod edge;
@@ -27,12 +28,15 @@ use splitkey_admin_api::report::EdgeStatistics;
 pub use self::config::AdmissionConfig;
 use self::{
     budget::{Budget, Usage},
+    client::PrefixTable,
+    cold::{COLD_CONTENT_SECONDS, ColdClients},
     edge::EdgeAccount,
     passthrough::OpenBodies,
     uplink::Uplink,
 };
 pub(crate) use self::{
     client::{ClientPrefix, ClientShare, ConnectionPermit, Reservation},
+    cold::{ColdBody, ColdPermit},
     controller::{Controller, Queue, Stage, Work},
     edge::{EdgeIndex, EdgeShare, MAX_LINKS_PER_EDGE},
     fairness::count_items_ahead,
@@ -110,6 +114,8 @@ pub(crate) enum Resource {
     TagRefusals,
     /// Running out of it shortens outage reserves, and refuses nothing.
     OutageReserve,
+    /// The fill that admitted responses will cause. Without an uplink cap it is empty, and they cost nothing.
+    ColdContent,
     Passthrough,
 }
 
@@ -121,6 +127,7 @@ type Usages = [Usage; RESOURCE_COUNT];
 struct Budgets {
     resources: [Budget; RESOURCE_COUNT],
     bodies: OpenBodies,
+    cold_clients: ColdClients,
     uplink: Option<Uplink>,
 }
 
@@ -143,6 +150,7 @@ type FillQueues = [tokio::sync::Mutex<()>; 2];
 
 struct OriginState {
     budgets: Mutex<Budgets>,
+    prefixes: Mutex<PrefixTable>,
     /// Each holds at most one fill chunk of each edge.
     fill_queues: FillQueues,
     /// `None` if the uplink has no cap.
@@ -175,6 +183,7 @@ impl Admission {
                 TAG_REFUSAL_RATE,
             ),
             Budget::new(tag_memory, tag_memory / OUTAGE_RESERVE_REFILL_SECONDS),
+            Budget::new(uplink_rate * COLD_CONTENT_SECONDS, 0.0),
             Budget::new(
                 config.passthrough_burst.0 as f64,
                 config.passthrough_base_rate.0 as f64,
@@ -185,8 +194,10 @@ impl Admission {
             budgets: Mutex::new(Budgets {
                 resources,
                 bodies: OpenBodies::default(),
+                cold_clients: ColdClients::default(),
                 uplink,
             }),
+            prefixes: Mutex::default(),
             fill_queues: Default::default(),
             passthrough_fraction: f64::from(config.passthrough_percent) / 100.0,
         };

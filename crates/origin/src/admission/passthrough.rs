@@ -18,7 +18,9 @@ const PROGRESS_FACTOR: u64 = 8;
 /// deficit, and the next such body waits until refills have cleared that.
 const MAX_BODY_FRACTION: f64 = 0.75;
 
-/// Without budget, the bodies in progress share the base rate at this interval, so none times out.
+/// Without budget, the bodies in progress share this fraction of the base rate at this interval, so
+/// none times out. The rest refills the budget, and so reaches clients that use less.
+const MIN_PROGRESS_FRACTION: f64 = 0.25;
 const MIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_PROGRESS_LENGTH: u64 = 256;
 
@@ -98,13 +100,13 @@ impl BodyPermit {
             if self.reserved_length > 0 || now < self.sent_at + MIN_PROGRESS_INTERVAL {
                 return self.reserved_length;
             }
-            let length =
-                ledger.budgets[Passthrough].refill_rate * MIN_PROGRESS_INTERVAL.as_secs_f64();
+            let rate = ledger.budgets[Passthrough].refill_rate * MIN_PROGRESS_FRACTION;
+            let length = rate * MIN_PROGRESS_INTERVAL.as_secs_f64();
             MIN_PROGRESS_LENGTH.max(length as u64 / ledger.budgets.bodies.count as u64)
         })
     }
 
-    /// What exceeds the reservation adds to the deficit.
+    /// What exceeds the reservation is borrowed, or adds to the deficit in the rest of an oversized body.
     pub fn record_sent(&mut self, length: u64, now: Instant) {
         // The chunked coding adds a few bytes to the admitted length.
         let length = if self.is_oversized {
@@ -112,6 +114,7 @@ impl BodyPermit {
         } else {
             length.min(self.chargeable_length)
         };
+        let charged_length = length.min(self.chargeable_length);
         let covered_length = length.min(self.reserved_length);
         self.reserved_length -= covered_length;
         self.chargeable_length = self.chargeable_length.saturating_sub(length);
@@ -119,7 +122,8 @@ impl BodyPermit {
         self.sent_at = now;
         self.client.clone().update_ledger(|ledger| {
             let budget = ledger.budgets[Passthrough].advance_to(now);
-            budget.deficit += (length - covered_length) as f64;
+            budget.borrowed += (charged_length - covered_length) as f64;
+            budget.deficit += (length - charged_length) as f64;
             ledger.charge(Passthrough, Charge::Hold(-(covered_length as f64)));
             ledger.charge(Passthrough, Charge::Spend(covered_length as f64));
             self.extend_reservation(ledger, now);

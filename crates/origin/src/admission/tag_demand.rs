@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use splitkey_link::frame::OriginDemand;
 use splitkey_record::MacAlgorithm;
-use splitkey_tagging::{Capacity, Commitment};
+use splitkey_tagging::{Capacity, Commitment, Source};
 
 use super::{EdgeIndex, Refusal, client::EDGE_SHARE_FACTOR, count_items_ahead};
 
@@ -23,7 +23,8 @@ struct Ledger {
     total: Commitment,
     /// Indexed by [`EdgeIndex`].
     edges: Vec<Commitment>,
-    capacity: Capacity,
+    /// Indexed by [`Source`].
+    capacities: [Capacity; 2],
     is_catching_up: bool,
 }
 
@@ -31,7 +32,7 @@ impl Ledger {
     fn get_demand(&self) -> OriginDemand {
         OriginDemand {
             committed: self.total.get_bytes_per_second(&self.total),
-            capacity: self.capacity.current,
+            capacity: self.capacities[Source::Disk as usize].current,
             is_catching_up: self.is_catching_up,
         }
     }
@@ -63,8 +64,8 @@ impl TagDemand {
         self.0.lock().get_demand()
     }
 
-    pub(crate) fn set_capacity(&self, capacity: Capacity) {
-        self.0.lock().capacity = capacity;
+    pub(crate) fn set_capacity(&self, source: Source, capacity: Capacity) {
+        self.0.lock().capacities[source as usize] = capacity;
     }
 
     pub fn set_catching_up(&self, is_catching_up: bool) {
@@ -110,7 +111,7 @@ impl LinkCommitment {
 
     pub fn get_demand(&self) -> OriginDemand {
         let ledger = self.origin.0.lock();
-        ledger.get_edge_demand(self.edge_index, ledger.capacity.current)
+        ledger.get_edge_demand(self.edge_index, ledger.get_demand().capacity)
     }
 
     pub fn has_many_short_downloads(&self) -> bool {
@@ -119,9 +120,13 @@ impl LinkCommitment {
 
     /// Refuses a new download that would slow the admitted ones. Only their reserves bridge a passing
     /// loss of capacity, so the limit rises with them from the lowest capacity to the highest.
-    pub fn check_download(&self) -> Result<(), Refusal> {
+    pub fn check_download(&self, source: Source) -> Result<(), Refusal> {
         let ledger = self.origin.0.lock();
-        let Capacity { current, peak } = ledger.capacity;
+        let Capacity { current, peak } = std::cmp::max_by_key(
+            ledger.capacities[source as usize],
+            ledger.capacities[Source::Disk as usize],
+            |capacity| capacity.current,
+        );
         let min_capacity = current as f64 * MIN_CAPACITY_FRACTION;
         let capacity =
             min_capacity + (peak as f64 - min_capacity) * ledger.total.get_reserve_fraction();
@@ -144,15 +149,18 @@ mod tests {
     #[test]
     fn downloads_are_admitted_up_to_the_limit_and_one_edge_cannot_exclude_the_others() {
         let origin = TagDemand::default();
-        origin.set_capacity(Capacity {
-            current: 20_000_000_000,
-            peak: 30_000_000_000,
-        });
+        origin.set_capacity(
+            Source::Disk,
+            Capacity {
+                current: 20_000_000_000,
+                peak: 30_000_000_000,
+            },
+        );
         let mut links = Vec::from_iter((0..84).map(|index| origin.open_link(index)));
         let admit_until_refused = |links: &mut [LinkCommitment]| {
             let attempts = (0..20_000).filter(|index| {
                 let link = &mut links[index % links.len()];
-                link.check_download()
+                link.check_download(Source::Disk)
                     .map(|()| link.add_download(Some(1_000_000)))
                     .is_ok()
             });
@@ -163,7 +171,10 @@ mod tests {
 
         let mut flooding_link = origin.open_link(84);
         (0..50_000).for_each(|_| flooding_link.add_download(Some(u64::MAX)));
-        assert_eq!(flooding_link.check_download(), Err(Refusal::TagWork));
+        assert_eq!(
+            flooding_link.check_download(Source::Disk),
+            Err(Refusal::TagWork)
+        );
         assert!(links[0].get_demand().get_utilization() < OriginDemand::SPILL_LIMIT);
         // It counts as 16 of 100 edges.
         assert_eq!(admit_until_refused(&mut links), 5700 * 84 / 100);

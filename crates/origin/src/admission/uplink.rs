@@ -10,8 +10,12 @@ const RATE_FRACTION: f64 = 0.96;
 const BURST_FRACTION: f64 = 0.03;
 const FILL_CHUNK_FRACTION: f64 = 0.003;
 
-/// Relay traffic is in excess when it is above this fraction of the cap.
+/// Relay traffic is in excess when it is above this fraction of the cap, less the guaranteed fill.
 const RELAY_FRACTION: f64 = 0.94;
+
+/// Fill serves running responses, so it gets up to this fraction of the cap however much relay traffic
+/// new requests cause. The rest must exceed [`BODY_FRACTION`], or bodies alone would be in excess.
+const GUARANTEED_FILL_FRACTION: f64 = 1.0 / 3.0;
 
 /// The excess, in seconds of the cap, at which a heavy edge loses its priority, and at which
 /// its new connections are refused.
@@ -36,6 +40,14 @@ pub(crate) const MIN_GRANT_LENGTH: f64 = 1024.0;
 
 /// Each edge may send one short write of refusals with priority in this interval.
 const URGENT_WRITE_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy)]
+enum Priority {
+    High,
+    /// Guaranteed fill.
+    Medium,
+    Low,
+}
 
 struct TokenBucket {
     rate: f64,
@@ -62,11 +74,15 @@ impl TokenBucket {
         self.tokens = (self.tokens + self.rate * elapsed.as_secs_f64()).min(self.burst);
     }
 
-    /// Takes up to `limit` tokens. Without priority, it takes none while the bucket holds less than
-    /// a third of the burst, and leaves at least a sixth.
-    fn take(&mut self, limit: usize, has_priority: bool, now: Instant) -> usize {
+    /// Takes up to `limit` tokens, but none while the bucket holds less than the reserve for higher
+    /// priorities. It takes at most a sixth of the burst from that reserve.
+    fn take(&mut self, limit: usize, priority: Priority, now: Instant) -> usize {
         self.advance_to(now);
-        let reserve = if has_priority { 0.0 } else { self.burst / 3.0 };
+        let reserve = match priority {
+            Priority::High => 0.0,
+            Priority::Medium => self.burst / 6.0,
+            Priority::Low => self.burst / 3.0,
+        };
         let min_length = MIN_GRANT_LENGTH.min(self.burst / 6.0).min(limit as f64);
         if self.tokens < reserve.max(min_length) {
             return 0;
@@ -90,6 +106,7 @@ pub(super) struct EdgeUplink {
 pub(super) struct Uplink {
     bucket: TokenBucket,
     body_bucket: TokenBucket,
+    guaranteed_fill_bucket: TokenBucket,
     relay_budget: Budget,
     pub max_fill_length: usize,
 }
@@ -103,6 +120,10 @@ impl Uplink {
                 bytes_per_second * BODY_FRACTION,
                 bytes_per_second * BODY_BURST_FRACTION,
             ),
+            guaranteed_fill_bucket: TokenBucket::new(
+                bytes_per_second * GUARANTEED_FILL_FRACTION,
+                bytes_per_second * 2.0 * FILL_CHUNK_FRACTION,
+            ),
             relay_budget: Budget::new(
                 bytes_per_second * MAX_EXCESS,
                 bytes_per_second * RELAY_FRACTION,
@@ -112,8 +133,12 @@ impl Uplink {
 
     /// Returns how many of `length` relay bytes may be sent now. A flooding edge has no priority.
     pub fn take_for_relay(&mut self, edge: &mut EdgeUplink, length: usize, now: Instant) -> usize {
-        let has_priority = !self.is_over_share(edge, now);
-        let granted = self.bucket.take(length, has_priority, now);
+        let priority = if self.is_over_share(edge, now) {
+            Priority::Low
+        } else {
+            Priority::High
+        };
+        let granted = self.bucket.take(length, priority, now);
         self.charge_relay(edge, granted);
         granted
     }
@@ -130,7 +155,7 @@ impl Uplink {
         }
         let granted = self
             .bucket
-            .take(length.min(MIN_GRANT_LENGTH as usize), true, now);
+            .take(length.min(MIN_GRANT_LENGTH as usize), Priority::High, now);
         if granted > 0 {
             edge.next_urgent_time = Some(now + URGENT_WRITE_INTERVAL);
             self.charge_relay(edge, granted);
@@ -148,7 +173,14 @@ impl Uplink {
     /// Reduces `remaining` by the fill bytes that may be sent now, and returns the time until the
     /// next call is useful.
     pub fn take_for_fill(&mut self, remaining: &mut usize, now: Instant) -> Duration {
-        *remaining -= self.bucket.take(*remaining, false, now);
+        let guarantee = &mut self.guaranteed_fill_bucket;
+        guarantee.advance_to(now);
+        let limit = (*remaining).min(guarantee.tokens as usize);
+        let guaranteed_length = self.bucket.take(limit, Priority::Medium, now);
+        guarantee.tokens -= guaranteed_length as f64;
+        self.relay_budget.advance_to(now).borrowed += guaranteed_length as f64;
+        *remaining -= guaranteed_length;
+        *remaining -= self.bucket.take(*remaining, Priority::Low, now);
         let next_length = (*remaining as f64).min(self.bucket.burst / 6.0);
         Duration::from_secs_f64(next_length / self.bucket.rate)
     }
@@ -288,5 +320,23 @@ mod tests {
             );
         }
         assert!(response_count > 4500, "{response_count}");
+    }
+
+    #[test]
+    fn relay_flood_leaves_fill_its_guarantee_and_is_in_excess() {
+        const CAP: usize = 10_000_000;
+        let edge = &mut EdgeUplink::default();
+        let (mut uplink, start) = (Uplink::new(CAP as f64), Instant::now());
+        let (mut fill_length, mut excess_count) = (0, 0);
+        for millisecond in 0..5000 {
+            let now = start + Duration::from_millis(millisecond);
+            uplink.take_for_relay(edge, CAP / 1000 * 9 / 10, now);
+            let mut remaining = uplink.max_fill_length;
+            uplink.take_for_fill(&mut remaining, now);
+            fill_length += uplink.max_fill_length - remaining;
+            excess_count += usize::from(uplink.has_relay_excess(now));
+        }
+        assert!(fill_length > 5 * CAP * 3 / 10, "{fill_length}");
+        assert!(excess_count > 2500, "{excess_count}");
     }
 }

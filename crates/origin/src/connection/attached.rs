@@ -98,7 +98,7 @@ impl Attached {
             abort("taken_down")
         } else if is_taken_down || context.environment.is_draining {
             Err(CloseReason::Refused)
-        } else if context.environment.served_blobs.get(&blob).is_some() {
+        } else if context.environment.served_blobs.contains(blob) {
             self.start_tagging(context)
         } else {
             self.phase = Phase::AwaitingLookup;
@@ -111,7 +111,7 @@ impl Attached {
             return Err(CloseReason::Refused);
         }
         let blob = self.descriptor.get_descriptor().get_blob();
-        context.environment.served_blobs.insert(blob, 0.into());
+        context.environment.served_blobs.insert(blob, 0);
         self.start_tagging(context)
     }
 

@@ -11,11 +11,11 @@ use splitkey_link::{
     digest::TokenSigner,
     frame::{Attach, OriginDemand},
 };
-use splitkey_store::{BlobRef, BlobStore};
-use splitkey_tagging::{DescriptorUse, LinkId, TagHandle};
+use splitkey_store::BlobStore;
+use splitkey_tagging::{DescriptorUse, LinkId, Source, TagHandle};
 use splitkey_tls::SiteCertificates;
 
-use super::{FrameQueue, Sha256Cache};
+use super::{FrameQueue, ServedBlobs, Sha256Cache};
 use crate::{
     access_log::LogBuffer,
     admission::{ConnectionPermit, Controller, EdgeShare, LinkCommitment, Refusal, Work},
@@ -53,7 +53,7 @@ impl Peer {
     /// Returns the origin's demand, as it affects this link.
     pub fn get_demand(&self, handle: &TagHandle) -> OriginDemand {
         let mut demand = self.commitment.get_demand();
-        if handle.get_lateness(self.tag_link) >= MAX_LATENESS {
+        if handle.get_lateness(self.tag_link, Source::Disk) >= MAX_LATENESS {
             demand.committed = demand.committed.max(demand.capacity);
         }
         demand
@@ -121,9 +121,8 @@ pub(crate) struct Environment {
     pub log: LogBuffer,
     pub evidence: Evidence,
     pub response_counts: ResponseCounts,
-    /// Blobs served since the last new link or read error. They are known to be in the store, and
-    /// serving them again probably causes no more fill. Each has a saturating count of its responses.
-    pub served_blobs: quick_cache::unsync::Cache<BlobRef, std::cell::Cell<u8>>,
+    /// Blobs served since the last new link or read error.
+    pub served_blobs: ServedBlobs,
     /// The lengths of listings that took more than one slice to measure.
     pub listing_lengths: quick_cache::unsync::Cache<(Vec<u8>, u64), u64>,
     /// This origin is shutting down.
@@ -135,8 +134,6 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    /// Bounds `served_blobs` at about 8 MB.
-    pub const MAX_SERVED_BLOB_COUNT: usize = 100_000;
     pub const MAX_LISTING_LENGTH_COUNT: usize = 1024;
 }
 

@@ -22,7 +22,7 @@ use super::{
     unread::UnreadResponses,
 };
 use crate::{
-    admission::{ClientShare, Refusal, Reservation, Resource},
+    admission::{ClientShare, ColdPermit, Refusal, Reservation, Resource},
     metrics::{METRICS, SentKind},
     relay::DRAIN_REQUEST_TIMEOUT,
 };
@@ -72,6 +72,7 @@ pub(crate) struct Established {
     pub(super) client_address: IpAddr,
     pub(super) client: ClientShare,
     pub(super) unread: UnreadResponses,
+    pub(super) cold_permits: Vec<ColdPermit>,
     pub(super) outcomes: OutcomeTracker,
     pub(super) phase: Phase,
     /// Only in [`Phase::Closing`].
@@ -104,6 +105,7 @@ impl Established {
             transport,
             client_address,
             unread: UnreadResponses::new(&client),
+            cold_permits: Vec::new(),
             input_memory: client.create_reservation(Resource::Memory),
             client,
             outcomes: OutcomeTracker::new(handshake_duration),
@@ -146,6 +148,7 @@ impl Established {
         let progress = self.transport.apply_credit(drained_length, context)?;
         if progress > 0 {
             self.unread.apply_credit(drained_length);
+            self.release_cold_permits(context.now);
             self.record_progress(context);
             let interval = context.now - std::mem::replace(&mut self.progressed_at, context.now);
             let remaining_seconds = interval.as_secs_f64()
@@ -175,6 +178,11 @@ impl Established {
                 Phase::Sending(body) => !body.is_last,
                 _ => true,
             }
+    }
+
+    fn release_cold_permits(&mut self, now: Instant) {
+        let drained_length = self.transport.get_drained_length();
+        (self.cold_permits).retain(|permit| !permit.has_ended(drained_length, now));
     }
 
     /// Ends the delay of a deferred request.
@@ -238,6 +246,8 @@ impl Established {
     pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
         self.record_progress(context);
         self.update_descriptor(context)?;
+        self.release_cold_permits(context.now);
+        self.cold_permits.shrink_to_fit();
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
         }

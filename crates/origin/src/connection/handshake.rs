@@ -11,7 +11,7 @@ use super::{
     output::OutputLengths, pipeline::compute_burst_length, transport::Alert,
 };
 use crate::{
-    admission::{ClientShare, OutageReservePermit, Refusal, Reservation, Resource},
+    admission::{ClientShare, OutageReservePermit, Refusal, Reservation},
     metrics::SentKind,
 };
 
@@ -25,10 +25,9 @@ pub(super) struct Handshaking {
     ciphertext: Vec<u8>,
     input_window: InputWindow,
     lengths: OutputLengths,
-    /// When the handshake began. It ends one round trip to the client later.
+    /// When the connection opened, and then when the handshake had its first turn. It ends one round
+    /// trip to the client later.
     started_at: Instant,
-    /// When the connection opened, the handshake began or the client last made progress.
-    progressed_at: Instant,
 }
 
 impl Handshaking {
@@ -41,14 +40,13 @@ impl Handshaking {
         Self {
             id,
             client_address,
-            handshake_memory: client.create_reservation(Resource::Memory),
+            handshake_memory: client.reserve_handshake_memory(),
             client,
             handshake: None,
             ciphertext: Vec::new(),
             input_window: InputWindow::default(),
             lengths: OutputLengths::default(),
             started_at: now,
-            progressed_at: now,
         }
     }
 
@@ -67,16 +65,13 @@ impl Handshaking {
         self.input_window.has_ended = true;
     }
 
-    pub fn handle_credit(&mut self, drained_length: u64, context: &Context) -> Transition {
-        if self.lengths.apply_credit(drained_length)? > 0 {
-            self.progressed_at = context.now;
-        }
-        Ok(())
+    pub fn handle_credit(&mut self, drained_length: u64) -> Transition {
+        self.lengths.apply_credit(drained_length).map(drop)
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) -> Transition {
         let timeout = context.environment.site.get_config().request_timeout;
-        if context.has_elapsed(self.progressed_at, timeout) {
+        if context.has_elapsed(self.started_at, timeout) {
             return self.fail("handshake_timeout", context);
         }
         Ok(())
@@ -100,7 +95,7 @@ impl Handshaking {
         context: &mut Context,
     ) -> Transition<Option<Established>> {
         let handshake = self.handshake.take().unwrap_or_else(|| {
-            (self.started_at, self.progressed_at) = (context.now, context.now);
+            self.started_at = context.now;
             Handshake::new(&context.environment.certificates)
         });
         let (output, progress) = handshake.advance(&mem::take(&mut self.ciphertext));

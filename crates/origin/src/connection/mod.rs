@@ -17,6 +17,7 @@ mod pipeline;
 mod push;
 mod requests;
 mod sealing;
+mod served;
 mod sha256_cache;
 mod transport;
 mod unread;
@@ -37,6 +38,7 @@ pub(crate) use self::{
     outcomes::Ending,
     output::RecordOutput,
     push::{Lookup, LookupRequest},
+    served::ServedBlobs,
     transport::Transport,
 };
 use crate::{admission::ConnectionPermit, metrics::METRICS};
@@ -210,7 +212,7 @@ impl Connection {
 
     pub fn handle_credit(&mut self, drained_length: u64, context: &mut Context) -> Transition {
         match &mut self.state {
-            State::Handshaking(handshaking) => handshaking.handle_credit(drained_length, context),
+            State::Handshaking(handshaking) => handshaking.handle_credit(drained_length),
             State::Established(established) => established.handle_credit(drained_length, context),
             State::Attached(attached) => attached.handle_credit(drained_length, context),
         }

@@ -10,7 +10,7 @@ use splitkey_link::{
     fill::is_bulk,
 };
 use splitkey_store::Segment;
-use splitkey_tagging::{INLINE_LIMIT, LONG_DOWNLOAD_LENGTH};
+use splitkey_tagging::{INLINE_LIMIT, LONG_DOWNLOAD_LENGTH, Source};
 use splitkey_tls::Mode;
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
     transport::Alert,
     unread::{HEAD_COST, SMALL_LISTING_LENGTH, estimate_cost},
 };
-use crate::admission::{BodyPermit, Queue, Refusal, Stage, Work};
+use crate::admission::{BodyPermit, ColdBody, Queue, Refusal, Stage, Work};
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;
@@ -287,7 +287,7 @@ impl Established {
     }
 
     fn admit_body(
-        &self,
+        &mut self,
         body: &Body,
         keep_alive: &mut bool,
         lookups: &[Lookup],
@@ -305,7 +305,8 @@ impl Established {
             Stage::FirstRequest
         };
         let mut work = Work::for_response(stage, length);
-        let (is_sent_by_origin, cold_blob) = match body {
+        let mut source = Source::Memory;
+        let (is_sent_by_origin, blob, is_unknown) = match body {
             Body::None | Body::Text(_) => {
                 // A 503 would cost as much. The client's next connection is refused instead.
                 let (controller, prefix) = (&mut peer.controller, self.client.prefix);
@@ -313,7 +314,7 @@ impl Established {
                 controller.record_work(prefix, &work);
                 return Ok(None);
             }
-            Body::Listing(_) => (length > SMALL_LISTING_LENGTH, None),
+            Body::Listing(_) => (length > SMALL_LISTING_LENGTH, None, false),
             Body::Blob(blob, parts) => {
                 // Each range may need a load of its own, and has a text part before it.
                 work.add_cost(parts.len() as u64 / 2);
@@ -321,7 +322,8 @@ impl Established {
                     work.add_queue(Queue::Tags);
                 }
                 if mode == Mode::Split && length > INLINE_LIMIT {
-                    let lateness = environment.handle.get_lateness(peer.tag_link);
+                    source = environment.handle.predict_source(*blob);
+                    let lateness = environment.handle.get_lateness(peer.tag_link, source);
                     peer.controller.report_delay(Queue::BulkTags, lateness);
                     if !lateness.is_zero()
                         && (length > LONG_DOWNLOAD_LENGTH
@@ -330,35 +332,32 @@ impl Established {
                         work.add_queue(Queue::BulkTags);
                     }
                 }
-                let response_count = (environment.served_blobs.get(blob))
-                    .map(|count| count.replace(count.get().saturating_add(1)));
+                let response_count = environment.served_blobs.count_response(*blob);
                 if mode != Mode::Passthrough
                     && response_count.is_some_and(|count| count < MAX_HOLDER_FRAME_COUNT)
                 {
                     peer.name_holder(*blob, environment);
                 }
-                let is_cold = response_count.is_none();
-                (mode == Mode::Passthrough, is_cold.then_some(*blob))
+                let is_unknown = response_count.is_none();
+                (mode == Mode::Passthrough, Some(*blob), is_unknown)
             }
         };
-        if let Some(blob) = cold_blob {
-            let is_bulk = is_bulk(&Segment { blob, index: 0 });
-            let queue = if is_bulk {
-                Queue::BulkFill
-            } else {
-                Queue::SmallFill
-            };
-            peer.controller
-                .report_delay(queue, peer.share.get_fill_delay(is_bulk, *now));
-            work.add_queue(queue);
+        let cold_blob = blob.filter(|blob| !environment.served_blobs.is_warm(*blob, *now));
+        let cold_body = cold_blob.map(|blob| ColdBody {
+            length,
+            is_bulk: is_bulk(&Segment { blob, index: 0 }),
+            needs_fill: !is_sent_by_origin && !environment.sent_blobs.contains(blob),
+        });
+        if let Some(body) = cold_body {
+            self.client.check_cold_body(body, *now)?;
         }
         peer.controller
             .check_work(self.client.prefix, &work, *now)?;
         let is_long_download = mode == Mode::Split && length > LONG_DOWNLOAD_LENGTH;
         if is_long_download {
-            peer.commitment.check_download()?;
+            peer.commitment.check_download(source)?;
         }
-        if let Some(blob) = cold_blob {
+        if let Some(blob) = blob.filter(|_| is_unknown) {
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
             match lookups.iter().find(|lookup| lookup.blob == blob) {
                 None => {
@@ -377,12 +376,19 @@ impl Established {
             if mode == Mode::Split && length >= blob.size {
                 peer.send_fill_hint(blob);
             }
-            environment.served_blobs.insert(blob, 1.into());
+            environment.served_blobs.insert(blob, 1);
         }
         let permit = is_sent_by_origin
             .then(|| self.client.admit_body(length, *now))
             .transpose()?;
         peer.controller.record_work(self.client.prefix, &work);
+        if let Some(body) = cold_body {
+            let start_offset = self.transport.get_queued_length();
+            (self.cold_permits).extend(self.client.record_cold_body(body, start_offset, *now));
+        }
+        if let Some(blob) = blob.filter(|_| !is_sent_by_origin) {
+            environment.served_blobs.record_delivery(blob, length, *now);
+        }
         if is_long_download {
             peer.commitment.add_download(None);
         }

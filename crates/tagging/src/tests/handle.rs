@@ -469,3 +469,22 @@ fn loaders_run_at_most_64_chunks_ahead_of_a_handle() {
     assert!((10..200).all(|token| checker.get_client(token).received == 1000));
     assert_eq!(handle.count_queued_streams(link), 0);
 }
+
+#[test]
+fn queued_loads_of_closed_streams_are_dropped() {
+    let fixture = Fixture::new(&[1000]);
+    let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
+    let (mut handle, now) = (tagging.create_handle(Waker::noop().clone()), Instant::now());
+    let (mut checker, link) = (Checker::new(&fixture), handle.open_link("edge"));
+    for token in 0..200 {
+        checker.open_client(&mut handle, link, token);
+        checker.push_range(&mut handle, token, fixture.get_first_blob(), 0, 1000);
+    }
+    while handle.run(now, &mut checker) {}
+    handle.close_link(link);
+    for expected_count in [64, 0] {
+        let loads = std::iter::from_fn(|| tagging.run_background_work(now).then_some(()));
+        assert_eq!(loads.count(), expected_count);
+        handle.run(now, &mut checker);
+    }
+}

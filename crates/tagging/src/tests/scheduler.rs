@@ -1,7 +1,7 @@
 //! Runs the scheduler on a virtual clock, with paced clients and a model of the hashing cost.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     task::Waker,
     time::{Duration, Instant},
 };
@@ -12,7 +12,7 @@ use splitkey_store::{BlobHash, BlobRef};
 
 use super::create_tagger;
 use crate::{
-    CHUNK_SIZE, StreamId, TaggingConfig,
+    CHUNK_SIZE, Source, StreamId, TaggingConfig,
     demand::{DrainMeter, OUTAGE_RESERVE_FACTOR},
     mailbox::{Mailbox, Recipient},
     scheduler::{Download, Queue, Scheduler},
@@ -242,7 +242,7 @@ fn false_credits_take_only_spare_capacity_from_other_edges() {
         );
         assert!(simulation.sum_drained(100..16_100) > 60e9);
         assert_eq!(
-            flags.map(|flag| flag.load(Ordering::Relaxed) >= 2000),
+            flags.map(|flag| flag.get_milliseconds(Source::Disk) >= 2000),
             [false, true]
         );
     }
@@ -262,15 +262,13 @@ fn sharing_recovers_from_overload() {
 #[test]
 fn new_download_overtakes_fast_downloads_on_a_saturated_origin() {
     let mut simulation = Simulation::new(10e9);
-    let lateness_milliseconds = Arc::default();
-    let link_index = simulation
-        .scheduler
-        .add_link("edge", Arc::clone(&lateness_milliseconds));
+    let lateness = Arc::default();
+    let link_index = simulation.scheduler.add_link("edge", Arc::clone(&lateness));
     simulation.add_clients(100, link_index, 1 << 44, 1e12);
     simulation.run_seconds(30);
     assert!(
         simulation.scheduler.has_work(Queue::Memory)
-            && lateness_milliseconds.load(Ordering::Relaxed) == 0
+            && lateness.get_milliseconds(Source::Disk) == 0
     );
     simulation.add_clients(1, link_index, 1 << 40, 1e12);
     simulation.run_seconds(1);
@@ -285,14 +283,12 @@ fn saturated_origin_reports_overload_and_stalls_no_download_for_long() {
             scan_cost,
             ..Simulation::new(1.5e9)
         };
-        let lateness_milliseconds = Arc::default();
-        let link_index = simulation
-            .scheduler
-            .add_link("edge", Arc::clone(&lateness_milliseconds));
+        let lateness = Arc::default();
+        let link_index = simulation.scheduler.add_link("edge", Arc::clone(&lateness));
         simulation.add_clients(2000, link_index, 4 << 30, 1.25e6);
         let totals = simulation.run_seconds(300);
         assert!(totals.longest_stall < Duration::from_secs(6), "{totals:?}");
-        assert!(lateness_milliseconds.load(Ordering::Relaxed) >= 2000);
+        assert!(lateness.get_milliseconds(Source::Disk) >= 2000);
     }
 }
 
@@ -354,13 +350,13 @@ fn outage_reserves_take_only_spare_capacity() {
         starts_at_zero: true,
         ..Simulation::new(2.5e9)
     };
-    let lateness_milliseconds = Arc::default();
-    let link_index = (simulation.scheduler).add_link("edge", Arc::clone(&lateness_milliseconds));
+    let lateness = Arc::default();
+    let link_index = (simulation.scheduler).add_link("edge", Arc::clone(&lateness));
     for _ in 0..50 {
         simulation.add_clients(10, link_index, 4 << 30, 1.25e6);
         let totals = simulation.run_seconds(1);
         assert!(totals.shortfall == 0.0, "{totals:?}");
-        assert_eq!(lateness_milliseconds.load(Ordering::Relaxed), 0);
+        assert_eq!(lateness.get_milliseconds(Source::Disk), 0);
     }
 }
 

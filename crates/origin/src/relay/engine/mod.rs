@@ -16,6 +16,7 @@ use splitkey_link::{
     PeerIdentity,
     frame::{ConnectionId, LINK_ID, OriginFrame, OriginLoad, ReadTime, SUCCESSOR_PONG},
 };
+use splitkey_tagging::Source;
 
 use super::{
     DRAIN_NOTICE_PERIOD, Dependencies,
@@ -30,7 +31,7 @@ use crate::{
     admission::{Admission, EdgeIndex, Queue, Stage, count_items_ahead},
     connection::{
         Connection, Context, Ending, Environment, Established, InputOffset, LookupRequest, Peer,
-        Transition, WorkerAction,
+        ServedBlobs, Transition, WorkerAction,
     },
     metrics::{METRICS, SentKind, add_link_overhead},
 };
@@ -49,6 +50,11 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The delay before another attempt at a deferred request or a paced body.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// An edge pings an idle link every 5 s. After this silence, its cache counts as lost.
+const EDGE_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
+/// Responses to a lost edge's last input are assumed to have started within this time.
+const MAX_ANSWER_DELAY: Duration = Duration::from_secs(1);
 
 slotmap::new_key_type! {
     pub(super) struct ConnectionKey;
@@ -110,7 +116,7 @@ impl Engine {
                 log: LogBuffer::new(&dependencies.access_log),
                 evidence: dependencies.evidence.clone(),
                 response_counts: Default::default(),
-                served_blobs: quick_cache::unsync::Cache::new(Environment::MAX_SERVED_BLOB_COUNT),
+                served_blobs: ServedBlobs::new(),
                 listing_lengths: quick_cache::unsync::Cache::new(
                     Environment::MAX_LISTING_LENGTH_COUNT,
                 ),
@@ -183,6 +189,7 @@ impl Engine {
     /// Drops the link's connections and their keys. Their descriptors remain.
     pub fn remove_link(&mut self, index: LinkIndex) {
         let mut link = self.links.remove(index);
+        (self.environment.served_blobs).record_cache_loss(link.received_at + MAX_ANSWER_DELAY);
         let context = &mut Context {
             now: link.received_at,
             peer: &mut link.peer,
@@ -345,7 +352,9 @@ impl Engine {
 
     fn measure_demand(&mut self, now: Instant) {
         let handle = &self.environment.handle;
-        (self.admission.tag_demand).set_capacity(handle.measure_capacity(now));
+        for source in [Source::Memory, Source::Disk] {
+            (self.admission.tag_demand).set_capacity(source, handle.measure_capacity(source, now));
+        }
         for (_, link) in &mut self.links {
             let commitment = handle.measure_commitment(link.peer.tag_link, now);
             link.peer.commitment.set_commitment(commitment);
@@ -531,6 +540,12 @@ impl Engine {
         }
         self.tick_at = now + TICK_INTERVAL;
         self.measure_demand(now);
+        for (_, link) in &self.links {
+            if now >= link.received_at + EDGE_SILENCE_TIMEOUT {
+                let served_blobs = &mut self.environment.served_blobs;
+                served_blobs.record_cache_loss(link.received_at + MAX_ANSWER_DELAY);
+            }
+        }
         let mut buffered_lengths = vec![0; self.links.capacity()];
         for key in self.connections.keys().collect::<Vec<_>>() {
             let index = self.connections[key].0;

@@ -1,0 +1,9 @@
+# B5: fairness stopped at the edge
+
+- **Found** by the fleet tester (a model). One address held 886 of 900 connections through 8 edges. Its cold downloads at one edge got a light client of the others refused 20 times in 25.
+- **Cause.** Prefixes were counted within each edge. Fill is requested by a segment's owner, so its delay counted against that edge's clients.
+- **Fix.** Every budget also counts a prefix through all edges. Cold bytes are attributed to the prefix that was admitted for them ([H4](bug-h4-no-refusal-after-edges-die.md)).
+- **What cannot be exact.** An origin cannot tell a prefix at two edges from one edge that states a false address. With an exact 8/9, that edge could exclude its victim everywhere. So a prefix's largest usage through one edge counts at another only up to 64 times its usage there. An even flood gets 8/9, and one that first fills a single edge at most 80/81. A first attempt left the victim one connection, and failed `flood_of_handshakes_is_refused_while_another_edge_is_served`.
+- **Wrong guess.** Bounding the flood's backlog at 2 s should have kept delays under the 4 s at which light clients were refused. The backlog gathers at one owner, which gets a quarter of the cap; the limit is now 8 s.
+- **Cost.** One more table lookup for each charge.
+- **Test.** `tests/regressions/cases/b5.txt`.
