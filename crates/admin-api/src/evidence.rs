@@ -1,6 +1,6 @@
 //! What origins count of each edge's responses, and what DNS servers report about each edge.
 
-use std::{ops::AddAssign, time::Duration};
+use std::{collections::BTreeSet, net::IpAddr, ops::AddAssign, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
@@ -55,6 +55,27 @@ impl Rpc for GetCutEvidence {
     };
     type Request = ();
     type Reply = Vec<(String, CutEvidence)>;
+}
+
+pub struct GetSteeringReport;
+
+impl Rpc for GetSteeringReport {
+    const ROUTE: Route = Route {
+        path: "/steering/report",
+        roles: &[Role::Steering],
+        limits: STEERING_LIMITS,
+    };
+    type Request = ();
+    type Reply = SteeringReport;
+}
+
+/// What a DNS server cannot observe by itself.
+#[derive(Serialize, Deserialize)]
+pub struct SteeringReport {
+    /// The edges through which this origin has recently refused a connection or a request.
+    pub refused_edges: BTreeSet<String>,
+    /// The members' IP addresses, as this origin resolves their names.
+    pub origin_addresses: BTreeSet<IpAddr>,
 }
 
 /// Registers a DNS server's token, and the states of at most [`Self::MAX_EDGE_COUNT`] edges.

@@ -24,7 +24,7 @@ pub(crate) struct Health {
     pub last_success_time: Option<Instant>,
     /// The latest failure, until the address is healthy again.
     pub error: Option<String>,
-    /// The address was healthy, and has failed only by refusals since.
+    /// The address is not healthy, and its latest failure was a refusal outside a quarantine.
     pub is_refusing: bool,
     /// Consecutive probes, up to the latest, that got an authentic 503.
     origin_failure_count: u32,
@@ -52,8 +52,7 @@ impl Health {
         let is_origin_failure = matches!(result, Err(ProbeError::OriginUnavailable));
         self.origin_failure_count = (self.origin_failure_count + 1) * u32::from(is_origin_failure);
         if !is_origin_failure && let Err(error) = &result {
-            self.is_refusing =
-                matches!(error, ProbeError::Refused(_)) && (self.is_refusing || self.is_healthy());
+            self.is_refusing = matches!(error, ProbeError::Refused(_)) && !self.is_quarantined();
         }
         let (penalty, error) = match result {
             Ok(()) | Err(ProbeError::OriginUnavailable) => {
@@ -111,9 +110,11 @@ mod tests {
         let (mut health, now) = (Health::default(), Instant::now());
         let create_refusal = || Err(ProbeError::Refused(anyhow!("reset")));
         for (result, is_refusing) in [
-            (create_refusal(), false),
+            (create_refusal(), true),
+            (Ok(()), true),
             (Ok(()), false),
-            (Ok(()), false),
+            (create_refusal(), true),
+            (Err(ProbeError::Unavailable(anyhow!("timeout"))), false),
             (create_refusal(), true),
             (Ok(()), true),
             (create_refusal(), true),

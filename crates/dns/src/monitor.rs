@@ -1,7 +1,7 @@
 //! Learns the edges from the origins and probes each of their addresses.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Duration, Instant},
@@ -9,9 +9,10 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use splitkey_admin_api::evidence::{GetSteeringReport, SteeringReport};
 use splitkey_link::{
-    Role,
-    fleet::{EdgeStatus, GetFleetStatus},
+    AddressCache, Endpoint, Role,
+    fleet::{EdgeStatus, FleetStatus, GetFleetStatus},
     revocation::follow_revocations,
     rpc,
 };
@@ -27,16 +28,29 @@ use crate::{
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const REPLY_LIFETIME: Duration = POLL_INTERVAL.saturating_add(POLL_TIMEOUT);
+/// Younger heartbeats count as equally new, so that an edge's entry does not alternate between origins.
+const FRESH_HEARTBEAT_SECONDS: f64 = 3.0;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const TABLE_INTERVAL: Duration = Duration::from_millis(100);
-/// A restarted origin lists few edges at first, so an edge is dropped only when this many
-/// consecutive replies omit it.
-const MAX_OMISSION_COUNT: u32 = 10;
+/// A restarted origin lists few edges at first, so an edge is dropped only when the replies omit it
+/// for this many table intervals.
+const MAX_OMISSION_COUNT: u32 = 100;
 
 pub(crate) struct Monitor {
     state: Arc<SteeringState>,
     exchange: Arc<EvidenceExchange>,
+    origin_addresses: AddressCache,
+    /// By the origin's name.
+    replies: Mutex<BTreeMap<String, Reply>>,
     targets: Mutex<HashMap<(String, SocketAddr), Target>>,
+}
+
+struct Reply {
+    time: Instant,
+    fleet: FleetStatus,
+    /// Origins before release 0.4.0 send none.
+    report: Option<SteeringReport>,
 }
 
 struct Target {
@@ -51,14 +65,16 @@ impl Monitor {
         let monitor = Self {
             exchange: EvidenceExchange::new(state.clone(), client.clone()),
             state,
+            origin_addresses: AddressCache::default(),
+            replies: Mutex::default(),
             targets: Mutex::default(),
         };
         tokio::join!(
             monitor.follow_revocations(&client),
             (monitor.exchange.membership)
                 .follow_removed_origins(&client, || monitor.exchange.list_origins()),
-            monitor.poll_origins(&client),
-            monitor.publish_tables(),
+            (monitor.origin_addresses).follow_endpoints(|| monitor.list_origin_endpoints()),
+            monitor.publish_tables(&client),
             monitor.exchange.run()
         );
     }
@@ -68,14 +84,15 @@ impl Monitor {
             let origins = self.exchange.list_origins();
             let wait_for_other_origins = async {
                 while self.exchange.list_origins() == origins {
-                    sleep(POLL_INTERVAL).await;
+                    sleep(TABLE_INTERVAL).await;
                 }
             };
             let follow_origin = async |origin| {
                 let list_origins = || self.exchange.list_origins();
                 tokio::join!(
                     follow_revocations(client, origin),
-                    (self.exchange.membership).follow_origin(client, origin, list_origins)
+                    (self.exchange.membership).follow_origin(client, origin, list_origins),
+                    self.poll_origin(client, origin)
                 )
             };
             tokio::select! {
@@ -85,47 +102,74 @@ impl Monitor {
         }
     }
 
-    /// Asks one origin until it fails, then the next.
-    async fn poll_origins(&self, client: &rpc::Client) {
-        let mut origin_index = rand::random_range(0..self.state.settings.load().origins.len());
-        // Addresses are only added, so that a failed name lookup cannot expose an origin.
-        let mut origin_addresses = HashSet::new();
+    /// An origin's configured address can differ from the one that it has as a member.
+    fn list_origin_endpoints(&self) -> Vec<Endpoint> {
+        let members = self.exchange.origins.lock().clone();
+        [self.state.settings.load().origins.clone(), members].concat()
+    }
+
+    async fn poll_origin(&self, client: &rpc::Client, origin: &Endpoint) {
+        let mut has_failed = false;
         loop {
-            let settings = self.state.settings.load_full();
-            let origins = self.exchange.list_origins();
-            let origin = &origins[origin_index % origins.len()];
-            let call = client.invoke(GetFleetStatus, origin, &());
-            match async { anyhow::Ok(timeout(POLL_TIMEOUT, call).await??) }.await {
-                Ok(fleet) => {
-                    for origin in settings.origins.iter().chain(&fleet.origins) {
-                        let addresses = tokio::net::lookup_host(&origin.address).await;
-                        origin_addresses.extend(
-                            addresses
-                                .into_iter()
-                                .flatten()
-                                .map(|address| address.ip().to_canonical()),
-                        );
-                    }
-                    let known_origins =
-                        std::mem::replace(&mut *self.exchange.origins.lock(), fleet.origins);
-                    if known_origins.is_empty() {
-                        // The origins must know the probe token before the first probe.
-                        self.exchange.report_states().await;
-                    }
-                    self.update_targets(fleet.edges, &origin_addresses);
-                    (self.targets.lock())
-                        .retain(|(name, _), _| !client.credentials().is_revoked(Role::Edge, name));
-                }
-                Err(error) => {
-                    tracing::warn!(%origin, "cannot list the edges: {error:#}");
-                    origin_index += 1;
-                }
+            let (fleet, report) = tokio::join!(
+                timeout(POLL_TIMEOUT, client.invoke(GetFleetStatus, origin, &())),
+                timeout(POLL_TIMEOUT, client.invoke(GetSteeringReport, origin, &()))
+            );
+            let result = fleet.map_err(anyhow::Error::from).and_then(|fleet| {
+                let reply = Reply {
+                    time: Instant::now(),
+                    fleet: fleet?,
+                    report: report.ok().and_then(Result::ok),
+                };
+                self.replies.lock().insert(origin.name.clone(), reply);
+                Ok(())
+            });
+            if let (Err(error), false) = (&result, has_failed) {
+                tracing::warn!(%origin, "cannot list the edges: {error:#}");
             }
+            has_failed = result.is_err();
             sleep(POLL_INTERVAL).await;
         }
     }
 
+    /// Drops obsolete replies, and takes the members from the others. Returns whether they are the first.
+    fn update_members(&self) -> bool {
+        let (origins, mut replies) = (self.exchange.list_origins(), self.replies.lock());
+        replies.retain(|name, reply| {
+            reply.time.elapsed() < REPLY_LIFETIME
+                && origins.iter().any(|origin| origin.name == *name)
+        });
+        let members = replies.values().flat_map(|reply| &reply.fleet.origins);
+        let members = BTreeMap::from_iter(members.map(|member| (&member.name, member)));
+        let members = Vec::from_iter(members.into_values().cloned());
+        !members.is_empty()
+            && std::mem::replace(&mut *self.exchange.origins.lock(), members).is_empty()
+    }
+
+    /// Returns each edge as the origin with its newest heartbeat lists it.
+    fn merge_edges(&self) -> Vec<EdgeStatus> {
+        let (replies, mut newest) = (self.replies.lock(), HashMap::new());
+        for reply in replies.values() {
+            let reply_age = reply.time.elapsed().as_secs_f64();
+            for edge in &reply.fleet.edges {
+                let age = (edge.heartbeat_age_seconds + reply_age).max(FRESH_HEARTBEAT_SECONDS);
+                let entry = newest.entry(&edge.name).or_insert((age, edge));
+                if age < entry.0 {
+                    *entry = (age, edge);
+                }
+            }
+        }
+        newest.into_values().map(|(_, edge)| edge.clone()).collect()
+    }
+
+    fn is_refused_by_origins(&self, edge_name: &str) -> bool {
+        self.replies.lock().values().any(|reply| {
+            (reply.report.as_ref()).is_none_or(|report| report.refused_edges.contains(edge_name))
+        })
+    }
+
     fn update_targets(&self, edges: Vec<EdgeStatus>, origin_addresses: &HashSet<IpAddr>) {
+        let is_resolved = (self.origin_addresses).has_results(&self.list_origin_endpoints());
         let mut targets = self.targets.lock();
         // An origin that no edge can reach is no reason to forget the whole fleet.
         let omission = u32::from(!edges.is_empty());
@@ -148,38 +192,59 @@ impl Monitor {
             for address in addresses.filter(|address| {
                 !origin_addresses.contains(&address.ip()) && !address.ip().is_unspecified()
             }) {
-                let target = targets
-                    .entry((edge.name.clone(), address))
-                    .or_insert_with(|| {
-                        let health = Arc::default();
-                        let task = splitkey_link::spawn_supervised(run_probes(
-                            self.state.clone(),
-                            edge.name.clone(),
-                            address,
-                            Arc::clone(&health),
-                        ));
-                        Target {
-                            edge: edge.clone(),
-                            omission_count: 0,
-                            health,
-                            _probe_task: AbortOnDropHandle::new(task),
-                        }
-                    });
+                let key = (edge.name.clone(), address);
+                // The address may be that of an origin whose name is still being resolved.
+                if !is_resolved && !targets.contains_key(&key) {
+                    continue;
+                }
+                let target = targets.entry(key).or_insert_with(|| {
+                    let health = Arc::default();
+                    let task = splitkey_link::spawn_supervised(run_probes(
+                        self.state.clone(),
+                        edge.name.clone(),
+                        address,
+                        Arc::clone(&health),
+                    ));
+                    Target {
+                        edge: edge.clone(),
+                        omission_count: 0,
+                        health,
+                        _probe_task: AbortOnDropHandle::new(task),
+                    }
+                });
                 target.edge = edge.clone();
                 target.omission_count = 0;
             }
         }
     }
 
-    async fn publish_tables(&self) {
+    async fn publish_tables(&self, client: &rpc::Client) {
+        // Addresses are only added, so that a silent origin cannot expose another.
+        let mut origin_addresses = HashSet::new();
+        let is_revoked = |name: &str| client.credentials().is_revoked(Role::Edge, name);
         loop {
+            if self.update_members() {
+                // The origins must know the probe token before the first probe.
+                self.exchange.report_states().await;
+            }
+            origin_addresses.extend(self.origin_addresses.list_addresses());
+            origin_addresses.extend(
+                (self.replies.lock().values().flat_map(|reply| &reply.report))
+                    .flat_map(|report| &report.origin_addresses),
+            );
+            let mut edges = self.merge_edges();
+            edges.retain(|edge| !is_revoked(&edge.name));
+            self.update_targets(edges, &origin_addresses);
+            (self.targets.lock()).retain(|(name, _), _| !is_revoked(name));
             let candidates = self
                 .targets
                 .lock()
                 .iter()
                 .map(|((_, address), target)| {
                     let verdict = self.exchange.verdicts.lock().get_verdict(&target.edge.name);
-                    Candidate::new(&target.edge, *address, &target.health.lock(), verdict)
+                    let is_refused = self.is_refused_by_origins(&target.edge.name);
+                    let health = target.health.lock();
+                    Candidate::new(&target.edge, *address, &health, verdict, is_refused)
                 })
                 .collect();
             self.state.table.store(Arc::new(EdgeTable::new(candidates)));

@@ -47,10 +47,21 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
-    pub fn new(edge: &EdgeStatus, address: SocketAddr, health: &Health, verdict: Verdict) -> Self {
+    pub fn new(
+        edge: &EdgeStatus,
+        address: SocketAddr,
+        health: &Health,
+        verdict: Verdict,
+        is_refused_by_origins: bool,
+    ) -> Self {
         let is_near_limit = |value: u64, limit: u64| {
             limit > 0 && value as f64 >= SATURATION_THRESHOLD * limit as f64
         };
+        let saturated = is_near_limit(edge.load.connection_count, edge.load.connection_limit)
+            || is_near_limit(
+                edge.sent_bytes_per_second,
+                edge.capacity_bytes_per_second.unwrap_or(0),
+            );
         let is_unverified = verdict == Verdict::Unverified;
         let exclusion = match verdict {
             Verdict::Excluded(reason) => Some(reason),
@@ -64,18 +75,14 @@ impl Candidate {
             in_dns: false,
             healthy: health.is_healthy(),
             has_usable_origin: health.has_usable_origin(),
-            saturated: is_near_limit(edge.load.connection_count, edge.load.connection_limit)
-                || is_near_limit(
-                    edge.sent_bytes_per_second,
-                    edge.capacity_bytes_per_second.unwrap_or(0),
-                ),
+            saturated,
             draining: edge.load.is_draining,
             cuts_downloads: exclusion.is_some(),
             error: exclusion.or_else(|| health.error.clone()),
             is_unverified,
-            // An edge whose heartbeats are missing resets clients because it is cut off, not because
-            // the origins are overloaded.
-            is_refusing: (health.is_refusing || health.is_healthy() && !health.has_usable_origin())
+            // Without an overload to explain its resets, or without heartbeats, an edge is faulty.
+            is_refusing: (health.is_refusing && (is_refused_by_origins || saturated)
+                || health.is_healthy() && !health.has_usable_origin())
                 && edge.is_live,
             is_quarantined: health.is_quarantined(),
             last_success_time: health.last_success_time,
@@ -124,44 +131,46 @@ impl EdgeTable {
                 }
             }
         }
+        let latest_success_time = (candidates.iter())
+            .filter_map(|edge| edge.last_success_time)
+            .max();
+        // Overloaded origins refuse probes at random. The few edges whose probes pass are no
+        // better than the others, and could not serve every client.
+        let count_edges = |condition: fn(&Candidate) -> bool| {
+            let edges = candidates.chunk_by(|left, right| left.name == right.name);
+            edges
+                .filter(|addresses| addresses.iter().any(condition))
+                .count()
+        };
+        let serving_count = count_edges(Candidate::is_serving);
+        let is_fleet_overloaded =
+            latest_success_time.is_some() && count_edges(|edge| edge.is_refusing) > serving_count;
+        // The first condition that any edge meets applies, so that the site always has an address.
+        let conditions: [&dyn Fn(&Candidate) -> bool; 6] = [
+            &|edge| {
+                is_fleet_overloaded && (edge.is_serving() || edge.is_refusing) && !edge.draining
+            },
+            &|edge| edge.is_serving() && !edge.draining && !edge.saturated,
+            &|edge| edge.is_serving() && !edge.draining,
+            &|edge| edge.is_serving(),
+            &|edge| serving_count == 0 && edge.healthy,
+            &|edge| {
+                serving_count == 0
+                    && (edge.last_success_time)
+                        .is_some_and(|time| Some(time + FALLBACK_PERIOD) >= latest_success_time)
+            },
+        ];
         let families = [false, true].map(|is_ipv6| {
+            // Clients fall back from IPv6 to IPv4, so an IPv6 address must be as good as any other.
+            let compared = (candidates.iter()).filter(|edge| is_ipv6 || edge.address.is_ipv4());
+            let condition =
+                (conditions.into_iter()).find(|condition| compared.clone().any(condition));
             let mut family: Vec<_> = candidates
                 .iter_mut()
                 .filter(|edge| edge.address.is_ipv6() == is_ipv6)
                 .collect();
-            let latest_success_time = family
-                .iter()
-                .filter_map(|edge| edge.last_success_time)
-                .max();
-            // Overloaded origins refuse probes at random. The few edges whose probes pass are no
-            // better than the others, and could not serve every client.
-            let count_edges = |condition: fn(&Candidate) -> bool| {
-                let edges = family.chunk_by(|left, right| left.name == right.name);
-                edges
-                    .filter(|addresses| addresses.iter().any(|edge| condition(edge)))
-                    .count()
-            };
-            let is_fleet_overloaded =
-                count_edges(|edge| edge.is_refusing) > count_edges(Candidate::is_serving);
-            // The first condition that any edge meets applies, so that an answer is never empty.
-            let conditions: [&dyn Fn(&Candidate) -> bool; 6] = [
-                &|edge| {
-                    is_fleet_overloaded && (edge.is_serving() || edge.is_refusing) && !edge.draining
-                },
-                &|edge| edge.is_serving() && !edge.draining && !edge.saturated,
-                &|edge| edge.is_serving() && !edge.draining,
-                &|edge| edge.is_serving(),
-                &|edge| edge.healthy,
-                &|edge| {
-                    edge.last_success_time
-                        .is_some_and(|time| Some(time + FALLBACK_PERIOD) >= latest_success_time)
-                },
-            ];
             let mut regions = BTreeMap::<_, Vec<_>>::new();
-            if let Some(condition) = conditions
-                .into_iter()
-                .find(|condition| family.iter().any(|edge| condition(edge)))
-            {
+            if let Some(condition) = condition {
                 family.retain(|edge| condition(edge));
                 family.iter_mut().for_each(|edge| edge.in_dns = true);
                 for addresses in family.chunk_by(|left, right| left.name == right.name) {
@@ -180,6 +189,11 @@ impl EdgeTable {
     /// Returns whether no edge has ever passed a probe.
     pub fn is_empty(&self) -> bool {
         self.families.iter().all(BTreeMap::is_empty)
+    }
+
+    /// Returns whether edges have IPv4 addresses, of which none can be named.
+    pub fn is_ipv4_failing(&self) -> bool {
+        self.families[0].is_empty() && self.candidates.iter().any(|edge| edge.address.is_ipv4())
     }
 
     fn iterate_edges(&self) -> impl Iterator<Item = &[Candidate]> {
@@ -287,6 +301,18 @@ mod tests {
         (0..6)
             .filter(|&index| answer.contains(&[192, 0, 2, index].into()))
             .collect()
+    }
+
+    #[test]
+    fn ipv4_answer_has_a_draining_edge_but_no_failed_one_while_ipv6_is_served() {
+        let select_ipv4_edges = |is_healthy| {
+            select_edges(|index, edge| match index {
+                0 => (edge.healthy, edge.draining) = (is_healthy, true),
+                _ => edge.address = [0x2001, 0xdb8, 0, 0, 0, 0, 0, u16::from(index)].into(),
+            })
+        };
+        assert_eq!(select_ipv4_edges(true), [0]);
+        assert!(select_ipv4_edges(false).is_empty());
     }
 
     #[test]

@@ -171,7 +171,8 @@ impl DnsServer {
             return Ok((zone.soa.clone(), zone.find_answer(name, record_type)));
         }
         // A resolver would cache an empty answer. After SERVFAIL it asks the next name server.
-        if !self.is_ready() {
+        if !self.is_ready() || record_type == RecordType::A && self.0.table.load().is_ipv4_failing()
+        {
             return Err(ResponseCode::ServFail);
         }
         let addresses = self

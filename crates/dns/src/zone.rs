@@ -93,6 +93,16 @@ impl Zone {
             );
         }
         for record in &records {
+            let has_same_name = |other: &&Record| other.name == record.name;
+            ensure!(
+                record.record_type() != RecordType::CNAME
+                    || records
+                        .iter()
+                        .filter(has_same_name)
+                        .all(|other| other == record),
+                "key `zone.records`: {} has a CNAME record and another record",
+                record.name
+            );
             if let RData::CAA(caa) = &record.data
                 && let Some(weakness) = find_caa_weakness(caa)
             {
@@ -205,6 +215,18 @@ mod tests {
         Zone::create_all(&config)
             .err()
             .map(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn cname_beside_another_record_is_refused() {
+        for records in [
+            &["www CNAME a.example.", "www CNAME b.example."][..],
+            &["www CNAME a.example.\nwww CNAME b.example."],
+            &["www TXT \"text\"", "www CNAME a.example."],
+        ] {
+            assert!(find_error(SAFE_VALUE, records).is_some(), "{records:?}");
+        }
+        assert_eq!(find_error(SAFE_VALUE, &["www CNAME a.example."]), None);
     }
 
     #[test]

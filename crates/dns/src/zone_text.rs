@@ -69,7 +69,14 @@ pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Resu
             let records = sets.values().flat_map(|set| set.records_without_rrsigs());
             anyhow::Ok(Vec::from_iter(records.cloned()))
         };
-        records = parse_with_entry(&fields)?;
+        let earlier_records = std::mem::replace(&mut records, parse_with_entry(&fields)?);
+        // The library keeps only the last CNAME or SOA record of a name.
+        if let Some(lost) = earlier_records
+            .iter()
+            .find(|record| !records.contains(record))
+        {
+            bail!("{} has two {} records", lost.name, lost.record_type());
+        }
         if let Some((last_field, other_fields)) = fields.split_last() {
             ensure!(
                 !parse_with_entry(other_fields).is_ok_and(|other_records| other_records == records),

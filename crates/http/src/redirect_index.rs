@@ -101,6 +101,14 @@ impl RedirectIndex {
         Some(aliases)
     }
 
+    /// Returns the host name and the path of each exact redirect to `/` that [`Self::find_aliases`]
+    /// omits for other URLs than that.
+    pub fn iterate_home_redirects(&self) -> impl Iterator<Item = (Option<&str>, &[u8])> {
+        (self.redirects_by_target.get(&b""[..]).into_iter().flatten())
+            .filter(|redirect| !redirect.covers_subtree)
+            .map(|redirect| (redirect.host.as_deref(), trim_final_slash(&redirect.path)))
+    }
+
     fn find_direct_aliases<'a>(&'a self, url: &Alias<'a>) -> Option<Vec<Alias<'a>>> {
         let mut aliases = Vec::new();
         for (prefix, rest) in iterate_prefixes(&url.path) {

@@ -28,6 +28,9 @@ pub(super) struct UrlHistory {
     other_host_paths: Vec<Vec<u8>>,
     /// The URL may have had content that no list shows.
     is_incomplete: bool,
+    /// The same, for content below the target of a parent's exact redirect. This needs the resume guard
+    /// but advances no date, or each move of a redirect of `/` would redate the whole site.
+    pub has_unexamined_targets: bool,
 }
 
 /// A URL to which the examined one has led.
@@ -77,6 +80,7 @@ impl UrlHistory {
                 let is_catalog_only =
                     url.is_catalog_only || (is_exact && rest.len() + redirect_length > path.len());
                 if urls.len() + history.external_urls.len() >= MAX_URL_COUNT {
+                    history.has_unexamined_targets = true;
                     if !is_catalog_only {
                         // The target's own rules may have changed later.
                         history.is_incomplete = true;

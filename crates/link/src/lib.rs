@@ -3,6 +3,7 @@
 //! Each node listens on one port. ALPN selects the [`Protocol`], and the peer's certificate
 //! gives its [`Role`] and name.
 
+mod address_cache;
 mod authority;
 mod capacity;
 mod credentials;
@@ -27,6 +28,7 @@ mod supervision;
 mod tcp_option;
 mod trust;
 
+pub use address_cache::AddressCache;
 pub use authority::{Authority, IssuedCredential};
 pub use capacity::release_spare_capacity;
 pub use credentials::{

@@ -8,6 +8,7 @@ mod report;
 mod requests;
 mod revocation;
 mod settings;
+mod steering;
 mod traffic;
 mod window;
 

@@ -60,7 +60,10 @@ impl Reporter {
         splitkey_link::spawn_supervised(reporter.clone().exchange_periodically());
         let (health_reporter, request_archive) = (reporter.clone(), reporter.archive.clone());
         let (evidence_reporter, archive) = (reporter.clone(), reporter.archive.clone());
+        let steering_routes =
+            super::steering::create_routes(&reporter.catalog, reporter.admission.clone());
         Ok((reporter.evidence.create_routes())
+            .merge(steering_routes)
             .add_rpc(GetReport, async move |_, ()| {
                 Ok(reporter.create_report().await)
             })

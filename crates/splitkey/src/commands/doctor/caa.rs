@@ -7,7 +7,11 @@ use anyhow::{Context, bail, ensure};
 use hickory_resolver::{
     TokioResolver,
     config::{NameServerConfig, ResolverConfig},
-    proto::rr::{Name, RData, RecordType},
+    net::{DnsError, NetError, NoRecords},
+    proto::{
+        op::ResponseCode,
+        rr::{Name, RData, RecordType},
+    },
 };
 use splitkey_dns::caa::{find_caa_weakness, is_issue_record};
 
@@ -79,6 +83,15 @@ async fn query_records(
                 .filter(|record| record.record_type() == record_type);
             Ok(answers.map(|record| record.data.clone()).collect())
         }
+        // Name servers without an SOA record are a referral (RFC 2308, section 2.2).
+        Err(NetError::Dns(DnsError::NoRecordsFound(NoRecords {
+            ns: Some(_),
+            soa: None,
+            response_code: ResponseCode::NoError,
+            ..
+        }))) => bail!(
+            "the {record_type} query for {name} got a referral; pass a recursive resolver as --resolver"
+        ),
         Err(error) if error.is_no_records_found() => Ok(Vec::new()),
         Err(error) => bail!("the {record_type} query for {name} failed: {error}"),
     }

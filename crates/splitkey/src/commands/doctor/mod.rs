@@ -134,7 +134,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             );
             certificates.extend(origin.certificates);
         }
-        if certificates.is_empty() && arguments.hostname.is_empty() {
+        if (certificates.iter()).all(|certificate| certificate.host_names.is_empty())
+            && arguments.hostname.is_empty()
+        {
             findings.report(
                 Severity::Failure,
                 "CAA",

@@ -1,0 +1,52 @@
+//! The IP addresses of endpoints, resolved in the background.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{Endpoint, resolver::resolve_address};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Holds every IP address that a listed endpoint has had, so a failed lookup removes none.
+#[derive(Default)]
+pub struct AddressCache(Mutex<BTreeMap<String, BTreeSet<IpAddr>>>);
+
+impl AddressCache {
+    /// Resolves what `list_endpoints` returns, until the future is dropped.
+    pub async fn follow_endpoints(&self, list_endpoints: impl Fn() -> Vec<Endpoint>) {
+        loop {
+            let endpoints = list_endpoints();
+            (self.0.lock()).retain(|key, _| endpoints.iter().any(|other| other.address == *key));
+            join_all(endpoints.iter().map(|other| self.resolve_endpoint(other))).await;
+            let refresh_time = Instant::now() + REFRESH_INTERVAL;
+            while Instant::now() < refresh_time && list_endpoints() == endpoints {
+                sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn resolve_endpoint(&self, endpoint: &Endpoint) {
+        let addresses = resolve_address(&endpoint.address).await;
+        let addresses = addresses.into_iter().flatten();
+        (self.0.lock().entry(endpoint.address.clone()).or_default())
+            .extend(addresses.map(|address| address.ip().to_canonical()));
+    }
+
+    /// Returns whether a lookup of each of `endpoints` has ended, with or without a result.
+    pub fn has_results(&self, endpoints: &[Endpoint]) -> bool {
+        let results = self.0.lock();
+        (endpoints.iter()).all(|endpoint| results.contains_key(&endpoint.address))
+    }
+
+    pub fn list_addresses(&self) -> BTreeSet<IpAddr> {
+        self.0.lock().values().flatten().copied().collect()
+    }
+}
