@@ -8,8 +8,9 @@
 
 **Fix.** A worker forgets its served blobs when a barrier shows that the takedowns have changed.
 
-**Open.** A rollback to a generation with such a file still fails, because its commit needs the blob on a majority. The catalog does not
-record lifted takedowns, so an origin cannot tell that blob from one that was never uploaded. There was no time to add that record. Roll back before the lift.
+**Two more symptoms.** A rollback to a generation with such a file failed, and a restarted origin stayed unready while another was
+down. An origin could not tell the deleted blob from a lost one. Catalog format 5 records a lifted blob until a majority has stored it
+again, and neither check waits for it. A takedown that was lifted before format 5 must be made and lifted again for that.
 
 **Cost.** One more lookup for each popular blob after a takedown.
 

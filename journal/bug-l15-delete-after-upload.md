@@ -3,8 +3,9 @@
 - **Found by:** the publishing tester (a model).
 - **Symptom:** after an upload of 20 s, paths with a period of 15 s vanished at the commit.
 - **Cause:** the expiry time was computed while planning.
-- **Fix:** it is computed and staged after the upload, the replication and the prefetch.
-- **Open:** the period still includes the staging of those times and the commit, with any failover or pause of the publisher
-  during it. Closing that needs a staged duration which the state machine converts at the commit. That was not attempted.
-- **Cost:** one more request.
-- **Test:** `publishing/delete_after_counts_upload_time.py`.
+- **Fix:** in catalog format 5 the publisher stages the duration, and the state machine adds the commit's time.
+- **Failed attempt:** computing the time after the upload still counted the staging, and any failover or pause before the commit. It
+  remains for earlier formats.
+- **Limit:** a log entry cannot know when it will commit, so the period includes the replication of that one entry.
+- **Cost:** one more request, and a pass over the directories with expiring paths at the commit.
+- **Test:** `publishing/delete_after_counts_upload_time.py`, also with `--staging`.

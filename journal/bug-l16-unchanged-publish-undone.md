@@ -5,19 +5,19 @@
 **How it showed.** An older scan, or a killed command repeated with `--if-generation`, committed over a later publish that had
 found nothing to change.
 
-**Cause.** In format 3 such a commit makes no generation, and both checks compare generations.
+**Cause.** In format 3 such a commit leaves the generation number as it is, and both checks compare numbers.
 
-**Fix.** In format 4 it makes a generation with no changes, which alters no date. Such generations count toward no limit of the
-others, and have `max_generations` of their own.
+**Fix.** In format 5 it takes the next number, which becomes another name for the current generation. It has no row in `history` and
+no effect on retention. The catalog keeps the prefixes of the last 16,384 such numbers.
 
-**Rejected.** A marker beside the unchanged number N: a repeat and a new job both pass `--if-generation N`, so it would refuse
-both, forever. A generation only if an open publication is superseded: a job that is killed while it scans has opened none.
+**Why the number must advance.** A job can be killed before any origin has heard of it. The origins then see only an unchanged
+publish at N, and a publish with `--if-generation N`. That is also a new job which read N afterwards. A marker beside N would refuse
+both, and would stop a loop that reads the number and then publishes for good.
 
-**Cost.** The promise that a command with nothing to change makes no generation gave way to the promise that a repeat undoes
-nothing. `unchanged_publishes_make_no_generation_and_use_no_quota` asserted the former, and is replaced by
-`unchanged_publishes_displace_no_generation_and_use_no_quota`.
+**Failed attempt.** Format 4 made a generation with no changes. Those filled `history`, and once one had expired, another archive's older
+`--if-generation` exited with 3, as the persistence tester (a model) showed.
 
-**Test.** `publishing/older_scan_undoes_unchanged_publish.py`, `history/repeat_with_if_generation_undoes_unchanged_publish.py`.
+**Cost.** The printed number and that of `status` advance without a change, so
+`unchanged_publishes_make_no_generation_and_use_no_quota` expects an unchanged history, but no longer an unchanged number.
 
-**Open.** Once such a generation has expired, another archive's older `--if-generation` exits with 3, which in release 0.3.0 only an
-expired change caused: `operations/unchanged_publishes_fail_other_publisher.py`, by the persistence tester (a model).
+**Test.** `cases/l16.txt`; `confirmation_takes_a_number_and_makes_no_generation`.

@@ -5,8 +5,11 @@
 - **Cause:** expiry read only the wall clock.
 - **Fix:** an origin also computes the time from `CLOCK_BOOTTIME`. Until a step has lasted 24 h, expiry uses the earlier of the
   two times, and a commit the later.
-- **Limit:** a process that starts with a wrong clock cannot tell that from having been stopped for that long, and a lasting step
-  cannot be told from a correction.
-- **Open:** peers report only their wall clocks, so a step on a majority of several origins at once is still believed.
-- **Cost:** after a right correction of a sole origin's clock, expiry can be late by the step.
-- **Test:** `followups/known_k13_clock_ahead_expires_early.py`; `clock::steady::tests`.
+  Peers report both times, so a step on a majority is ignored too. The file `blobs/clock` carries a sole origin's steady time across
+  a restart; after a reboot, the downtime counts as a step.
+- **Failed attempt:** using that file on several origins overruled a majority that had started with a new time, which must decide.
+- **Limit:** a step that lasts 24 h cannot be told from a correction, and the first start on an empty disk has nothing to compare
+  with. If a sole origin's clock was ahead at that start, `history` has later times for 24 h after the correction.
+- **Cost:** after a right correction on a majority, or a sole origin's reboot, expiry is late by the step or the downtime, for at
+  most 24 h.
+- **Test:** `followups/known_k13_clock_ahead_expires_early.py`, also with `--restart`; `clock::steady::tests`.

@@ -7,6 +7,7 @@
 | Cause | Fix |
 |---|---|
 | A listing of the store had only names | Listings check each file's size. Before a removal, each origin lists its store again |
+| A packed blob counted toward a commit although its pack had been truncated since the last listing | The count checks the pack's size |
 | Damage entered an origin's report only after its repair had failed, through a channel that drops entries | The store records it at the failed read, in a set that every report takes |
 | Known corruption was only in memory | An empty marker in `blobs/corrupt/`, which earlier releases ignore |
 

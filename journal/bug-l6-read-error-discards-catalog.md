@@ -20,3 +20,9 @@ A start with an unreadable file takes 4 s longer for each.
 ## Test
 
 `rejected_files_stay_until_the_log_changes`, and the case in `tests/regressions/cases/l6.txt`.
+
+## Missed at first
+
+A change of the election timeout, an announcement and a leader's `ReserveLogSpace` reached the log's writer without changing the
+log, and so replaced the files. They no longer do: `restart_of_raft_replaces_no_rejected_file`. A fence still does, because it must
+store its epoch, and it follows only a plan with an intact majority or an operator's consent.

@@ -20,9 +20,14 @@ While no added voter can reach it, the origin serves the old content. Its disk, 
 it receives are then those of a site of one origin after a crash, which must resume by itself. No rule can refuse in one
 case and serve in the other. A longer wait would only trade that site's downtime for a smaller window.
 
-One fixable case is open too. The recovery tester (a model) once got old responses while one added voter ran and the other
-was paused. By reading, a voter polls all members in one round, so a silent one delays the announcement by as long as the
-restarted origin waits. Polling each member independently should close that window; it was not built.
+## Later finds
+
+The recovery tester (a model) got old responses while one added voter ran and the other was paused. A voter polled all
+members in one round, so a silent one delayed the announcement by as long as the restarted origin waits. Each member is now
+polled independently.
+
+An origin that has committed alone does get the intact majority marked as damaged. That is right: clients have seen its history, so
+the majority must record the loss with `recover --accept-data-loss`. It keeps all of its own publishes.
 
 ## Cost
 

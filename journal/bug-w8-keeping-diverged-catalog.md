@@ -23,3 +23,8 @@ epochs of their own, keeping either needs the command;
 
 `diverged_majority_waits_until_the_loss_is_accepted`, `running_cluster_records_an_accepted_loss`, and the first case in
 `tests/regressions/cases/w8.txt`.
+
+## Missed at first
+
+On a running cluster, a delayed or repeated request recorded the loss again, which advanced every date. It is now ordered like
+other administrative requests: `running_cluster_records_an_accepted_loss_once_for_each_command`.

@@ -6,8 +6,9 @@
 - **Cause:** only new paths below the prefix were tested, and a path inherited the exclusion of its parent.
 - **Fix:** `rollback` tests every component of each path that it writes or omits. `publish` tests the paths below an excluded
   directory, unless another archive owns them.
-- **Open:** `rollback` still restores a file that has become private. The catalog would have to record why a path was withdrawn;
-  that was not attempted.
+- **Private files:** `rollback` also restored a file that had become private. In catalog format 5 a publish records the paths that it
+  withdraws for that reason, and a rollback across it skips them without `--include-private`. It fails if such a path is public again
+  with other content. A withdrawal before format 5, or by a publisher of release 0.3.0, leaves no record.
 - **Cost:** none.
 - **Test:** `publishing/rollback_prefix_restores_secret.py`, `publishing/rollback_delete_after_keeps_secret.py`; `plans.rs` in the
   publishing tests.

@@ -11,8 +11,8 @@ use std::{
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_catalog::state::{
-    CatalogPath, Change, Content, Entry, FileAttributes, GenerationSummary, Provenance,
-    PublicationId, Rejection,
+    CatalogPath, Change, Content, Entry, FileAttributes, FormatVersion, GenerationSummary,
+    Provenance, PublicationId, Rejection,
 };
 use splitkey_link::{
     Role,
@@ -151,12 +151,12 @@ define_requests! {
     /// Has the edges fetch the blobs of an open publication.
     "prefetch": Prefetch { id: PublicationId, timeout: Duration } -> PrefetchReport;
     /// Returns the new generation, once its blobs and its log entry are durable on a majority. If
-    /// nothing differs, it returns the current one.
+    /// nothing differs, it returns a number that names the current one.
     "commit": Commit { id: PublicationId, batch_count: usize, description: String } -> u64;
     /// Settles a publication: returns its generation if it had been committed.
     "abort": Abort { id: PublicationId } -> Option<u64>;
     "capabilities": GetCapabilities {} -> Capabilities;
-    /// Omits the generations that were made in catalog format 1.
+    /// Includes the commits that changed nothing, and omits the generations of catalog format 1.
     "provenances": GetProvenances { first_generation: u64 } -> BTreeMap<u64, Provenance>;
     "takedowns": GetTakedowns {} -> BTreeSet<BlobRef>;
     "attributes": GetAttributes { generation: u64, paths: Vec<CatalogPath> } -> Vec<FileAttributes>;
@@ -174,6 +174,12 @@ define_requests! {
     "holds": GetHolds {} -> BTreeSet<CatalogPath>;
     /// Returns the paths of `blobs` after path `after`, in pages like those of [`List`].
     "paths": FindPaths { generation: u64, blobs: Vec<BlobRef>, after: CatalogPath } -> Vec<CatalogPath>;
+
+    // Origins of release 0.3.0 answer the following requests with status 404 too.
+
+    "format": GetFormatVersion {} -> FormatVersion;
+    /// Returns the paths that overlap `prefix` and were withdrawn as private after `generation`.
+    "private-paths": GetPrivatePaths { generation: u64, prefix: CatalogPath } -> BTreeSet<CatalogPath>;
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

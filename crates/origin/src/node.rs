@@ -255,6 +255,7 @@ impl OriginNode {
             (self.certificates.describe().iter()).any(|certificate| certificate.expires_at > now),
             "every certificate in `tls.certificates` has expired"
         );
+        self.replicator.check_disk()?;
         Ok(self.catalog.check_ready().await?)
     }
 

@@ -55,6 +55,8 @@ pub struct Plan {
     pub(super) expiry_delay: Duration,
     /// The outermost published paths that stay as they are because they are excluded or skipped.
     pub kept_paths: Vec<CatalogPath>,
+    /// The outermost paths that `changes` withdraw because they have become private.
+    pub(super) private_paths: Vec<CatalogPath>,
     /// Replaces the description in the `PublishRequest`.
     pub description: Option<String>,
 }
@@ -249,8 +251,9 @@ impl Planner<'_> {
             confidential,
             exempt,
             kept_paths,
+            private_paths,
         } = classify_omitted(omitted, directories, scanner, deletion, &archives);
-        plan.kept_paths = kept_paths;
+        (plan.kept_paths, plan.private_paths) = (kept_paths, private_paths);
         let root = &directories[0];
         if root.children.is_empty()
             && (root.skipped_children.iter()).any(|(_, reason)| reason.is_confidential())
@@ -358,6 +361,8 @@ struct OmittedPaths {
     exempt: Vec<PathEntry>,
     /// See [`Plan::kept_paths`].
     kept_paths: Vec<CatalogPath>,
+    /// See [`Plan::private_paths`].
+    private_paths: Vec<CatalogPath>,
 }
 
 /// Fails, as rsync does, if a directory that a file or a symlink replaces has an excluded path.
@@ -421,6 +426,11 @@ fn classify_omitted(
         };
         if is_directory {
             reasons.insert(path.clone(), reason);
+        }
+        if parent_reason != Some(reason)
+            && matches!(reason, SkipReason::Private | SkipReason::PrivateAndEmpty)
+        {
+            classified.private_paths.push(path.clone());
         }
         match (parent_reason == Some(reason), reason.is_confidential()) {
             (true, _) => {}

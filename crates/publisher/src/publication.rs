@@ -14,10 +14,12 @@ use splitkey_admin_api::{
     pack,
     publishing::{
         Abandon, Abort, BeginScoped, Call, CheckSpace, Commit, FindMissing, GetCapabilities,
-        GetGeneration, Prefetch, Replicate, Stage, get_unix_time, split_changes,
+        GetFormatVersion, GetGeneration, Prefetch, Replicate, Stage, get_unix_time, split_changes,
     },
 };
-use splitkey_catalog::state::{CatalogPath, Change, PublicationId, Rejection};
+use splitkey_catalog::state::{
+    CatalogPath, Change, FormatVersion, MAX_EXPIRY_DELAY, PublicationId, Rejection,
+};
 use splitkey_link::rpc;
 use splitkey_store::BlobRef;
 
@@ -230,6 +232,10 @@ impl Publication<'_> {
                 let _ = begin().await;
             }
         };
+        let has_fifth_format = async || {
+            let format = session.call_if_supported(GetFormatVersion {}).await;
+            format.map(|format| format >= Some(FormatVersion::FIFTH))
+        };
         let steps = async {
             let mut batch_count = self.stage_changes(id, 0, &plan.changes).await?;
             if !plan.sources.is_empty() {
@@ -252,9 +258,22 @@ impl Publication<'_> {
                     report.requested_segment_count
                 );
             }
+            if !plan.private_paths.is_empty() && has_fifth_format().await? {
+                let changes = Vec::from_iter(plan.private_paths.drain(..).map(Change::MarkPrivate));
+                batch_count = self.stage_changes(id, batch_count, &changes).await?;
+            }
             if !plan.expiring.is_empty() {
+                let own_time = get_unix_time();
                 let origin_time = session.call(GetCapabilities {}).await?.time;
-                let changes = plan.create_expiry_changes(origin_time.max(get_unix_time()));
+                // The origins add the time of the commit to a delay.
+                let lead = own_time.saturating_sub(origin_time);
+                let is_delay = lead.saturating_add(plan.expiry_delay.as_secs())
+                    < u64::from(MAX_EXPIRY_DELAY - 1);
+                let start_time = match is_delay && has_fifth_format().await? {
+                    true => lead,
+                    false => origin_time.max(get_unix_time()),
+                };
+                let changes = plan.create_expiry_changes(start_time);
                 batch_count = self.stage_changes(id, batch_count, &changes).await?;
                 plan.changes.extend(changes);
             }

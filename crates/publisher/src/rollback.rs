@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use splitkey_admin_api::publishing::{GetAttributes, GetProvenances, Scope};
+use splitkey_admin_api::publishing::{GetAttributes, GetPrivatePaths, GetProvenances, Scope};
 use splitkey_catalog::state::{CatalogPath, Change, Content};
 
 use super::{
@@ -19,6 +19,7 @@ impl Planner<'_> {
         prefix: Option<&CatalogPath>,
         deletion: Deletion,
         included_secrets: &PatternSet,
+        includes_private: bool,
     ) -> Result<Plan> {
         let Self {
             session,
@@ -68,6 +69,18 @@ impl Planner<'_> {
         let attributes = session.call_in_batches(&paths, request).await?;
         let (mut plan, mut replaced, mut omitted) = (Plan::default(), Vec::new(), Vec::new());
         let (mut skipped_secrets, mut differing_secrets) = (BTreeSet::new(), BTreeSet::new());
+        let request = GetPrivatePaths {
+            generation: target_generation,
+            prefix: prefix.clone(),
+        };
+        let private_paths = match includes_private {
+            true => BTreeSet::new(),
+            false => session
+                .call_if_supported(request)
+                .await?
+                .unwrap_or_default(),
+        };
+        let mut skipped_private_paths = BTreeSet::new();
         let now = self.get_latest_time();
         for (((path, target), current), attributes) in
             differences.into_iter().zip(current_entries).zip(attributes)
@@ -91,6 +104,11 @@ impl Planner<'_> {
                 skipped_secrets.insert(secret);
                 continue;
             }
+            let mut candidates = std::iter::once(path.clone()).chain(path.iter_ancestors());
+            if let Some(private) = candidates.find(|candidate| private_paths.contains(candidate)) {
+                skipped_private_paths.insert(private);
+                continue;
+            }
             if let Some(current) = current
                 && current.content == Content::Directory
                 && target.content != Content::Directory
@@ -101,6 +119,8 @@ impl Planner<'_> {
         }
         differing_secrets.extend(skipped_secrets.iter().cloned());
         self.refuse_changed_secrets(target_generation, &Vec::from_iter(differing_secrets))
+            .await?;
+        self.report_private_paths(&Vec::from_iter(skipped_private_paths))
             .await?;
         report_paths(skipped_secrets.iter(), |path| {
             format!("skipped {path}: only --include-secret restores a well-known secret")
@@ -115,6 +135,27 @@ impl Planner<'_> {
             self.check_single_archive(target_generation, &plan).await?;
         }
         Ok(plan)
+    }
+
+    /// Fails if one of `skipped_paths` is public again, because it would keep its newer content.
+    async fn report_private_paths(self, skipped_paths: &[CatalogPath]) -> Result<()> {
+        let entries = self
+            .session
+            .get_entries(self.generation, skipped_paths)
+            .await?;
+        if let Some(index) = entries.iter().position(Option::is_some) {
+            return Err(PublishError::InvalidRequest(format!(
+                "{} was withdrawn as private and has been published again with other content; restore \
+                 the earlier content with --include-private, or roll back to a later generation",
+                skipped_paths[index]
+            )));
+        }
+        report_paths(skipped_paths.iter(), |path| {
+            format!(
+                "skipped {path}: it has since become private, so only --include-private restores it"
+            )
+        });
+        Ok(())
     }
 
     /// Fails if both generations have one of `differing_secrets`. Either version may be the leaked one.

@@ -15,6 +15,7 @@ fn get_action_name(change: &Change) -> &'static str {
         Change::SetImmutable(_, false) => "mutable",
         Change::SetHeld(_, true) => "hold",
         Change::SetHeld(_, false) => "release",
+        Change::MarkPrivate(_) => "private",
         Change::AllowReplacement(_) => "replace",
         Change::SetTakenDown(_, true) => "takedown",
         Change::SetTakenDown(_, false) => "lift",

@@ -1,4 +1,5 @@
-//! Fails requests while the disk completes no write, so that their senders move to another origin.
+//! Fails requests and readiness while the disk completes no write, so that clients move to another
+//! origin.
 
 use std::{
     io,
@@ -10,9 +11,11 @@ use parking_lot::Mutex;
 use splitkey_store::BlobStore;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// A probe is one small write, so a disk that is only busy with a large blob completes it sooner.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 
+#[derive(Clone)]
 pub(super) struct DiskProbe {
     store: BlobStore,
     /// The start of the probe in progress.
@@ -27,25 +30,37 @@ impl DiskProbe {
         }
     }
 
+    /// Fails while a probe has timed out.
+    pub fn check_progress(&self) -> io::Result<()> {
+        match *self.started_at.lock() {
+            Some(start) if start.elapsed() >= PROBE_TIMEOUT => Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("this origin's disk has not completed a write within {PROBE_TIMEOUT:?}"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Probes the disk while `operation` runs, and drops it once a probe has timed out.
     pub async fn run_unless_stalled<T>(&self, operation: impl Future<Output = T>) -> io::Result<T> {
         let wait_for_stall = async {
-            while self
-                .started_at
-                .lock()
-                .is_none_or(|start| start.elapsed() < PROBE_TIMEOUT)
-            {
+            loop {
+                self.check_progress()?;
                 tokio::time::sleep(PROBE_INTERVAL).await;
                 self.start_probe();
             }
         };
         tokio::select! {
             biased;
-            () = wait_for_stall => Err(io::Error::new(
-                io::ErrorKind::TimedOut,
-                format!("this origin's disk has not completed a write within {PROBE_TIMEOUT:?}"),
-            )),
+            failure = wait_for_stall => failure,
             output = operation => Ok(output),
+        }
+    }
+
+    pub async fn probe_periodically(self) {
+        loop {
+            tokio::time::sleep(IDLE_PROBE_INTERVAL).await;
+            self.start_probe();
         }
     }
 

@@ -14,7 +14,7 @@ use splitkey_catalog::{
 use super::{
     PublishingConfig, Replicator,
     admin::{self, RequestError},
-    clock::{read_steady_time, read_time_bounds},
+    clock::{ClusterTime, read_time_bounds},
     retention::{Archives, create_expiry_command},
 };
 
@@ -51,7 +51,7 @@ pub(super) async fn expire_periodically(replicator: Replicator) {
     let mut expirer = Expirer::default();
     loop {
         // A follower must see the steps of its clock too.
-        read_steady_time();
+        replicator.read_clocks();
         tokio::time::sleep(CHECK_INTERVAL).await;
         if let Err(error) = expirer.expire_due_items(&replicator).await {
             tracing::info!("expiry is postponed: {error:#}");
@@ -88,6 +88,12 @@ fn retain_first_archive(state: &CatalogState, paths: &mut Vec<CatalogPath>) {
 impl Expirer {
     async fn expire_due_items(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
         let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
+        let is_leader = replicator.get_cluster_view().leader.as_ref() == Some(&replicator.0.name);
+        let checked_at = Instant::now();
+        // After a pause, this origin may lack the renewals that another leader has committed.
+        if is_leader && !self.renewals.is_empty() {
+            catalog.read_barrier().await?;
+        }
         let state = catalog.subscribe().borrow().clone();
         self.renewals = BTreeMap::from_iter(state.iter_publications().map(|renewal| {
             (
@@ -98,13 +104,14 @@ impl Expirer {
                     .unwrap_or_else(Instant::now),
             )
         }));
-        if replicator.get_cluster_view().leader.as_ref() != Some(&replicator.0.name) {
+        if !is_leader {
             return Ok(());
         }
         for (&(id, _), first_seen) in &self.renewals {
-            if first_seen.elapsed() > config.publication_timeout {
+            let age = checked_at.saturating_duration_since(*first_seen);
+            if age > config.publication_timeout {
                 catalog.propose(Command::Abort { id }).await??;
-            } else if first_seen.elapsed() > ABANDONMENT_TIMEOUT
+            } else if age > ABANDONMENT_TIMEOUT
                 && state.get_publication_provenance(id).is_some()
                 && !state.is_abandoned(id)
                 && self.removal.is_none_or(|removal| removal.id != id)
@@ -113,7 +120,8 @@ impl Expirer {
             }
         }
         // Without the clocks of a majority, only `max_generations` takes effect.
-        let now = (read_time_bounds(replicator).await).map_or(0, |time| time.steady.earliest);
+        let time = read_time_bounds(replicator, ClusterTime::is_expiry_time_precise).await;
+        let now = time.map_or(0, |time| time.steady.earliest);
         if let Some(command) = create_expiry_command(&state, config, now) {
             catalog.propose(command).await??;
         }
@@ -134,7 +142,7 @@ impl Expirer {
                 batch_count,
                 description,
             };
-            match admin::commit_publication(replicator, commit, &[]).await {
+            match admin::commit_publication(replicator, commit, None).await {
                 Ok(_) => {
                     self.removal = None;
                     return Ok(());

@@ -176,8 +176,7 @@ impl Inventory {
     fn find_unlisted(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut listed = self
             .store
-            .list()
-            .filter(|blob| !matches!(blob, Ok(blob) if !self.store.contains(*blob)))
+            .list_intact()
             .map(|blob| blob.map(abbreviate_blob))
             .collect::<io::Result<Vec<_>>>()?;
         listed.sort_unstable();

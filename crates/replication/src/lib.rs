@@ -10,6 +10,7 @@ mod exchange;
 mod expiry;
 mod free_space;
 mod inventory;
+mod lifted_blobs;
 mod peer_api;
 mod progress;
 mod repair;
@@ -36,6 +37,11 @@ pub struct PublishingConfig {
     pub max_generations: u64,
     /// Paths that the open publishes of one `publisher` credential may change together.
     pub max_staged_paths: u64,
+    /// Distinct paths that one `publisher` credential may replace or remove. Each keeps 24 bytes.
+    pub max_former_paths: u64,
+    /// Size of the symlinks that one `publisher` credential may replace or remove. They are kept.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
+    pub max_former_symlink_size: ByteSize,
     /// Time for which the uploads of an interrupted publish are kept for its retry.
     #[serde(with = "humantime_serde")]
     pub publication_timeout: Duration,
@@ -58,6 +64,8 @@ impl Default for PublishingConfig {
             minimum_retention: Duration::from_hours(48),
             max_generations: 1000,
             max_staged_paths: 25_000_000,
+            max_former_paths: 100_000_000,
+            max_former_symlink_size: ByteSize::mib(256),
             publication_timeout: Duration::from_hours(24),
             audit_interval: Duration::from_mins(10),
             scrub_rate: ByteSize::mib(16),

@@ -7,7 +7,7 @@ use splitkey_link::{
 };
 use splitkey_store::BlobRef;
 
-use super::exchange::Availability;
+use super::{clock::ClockReading, exchange::Availability};
 
 const fn declare_route(path: &'static str) -> Route {
     Route {
@@ -76,4 +76,13 @@ impl Rpc for GetTime {
     const ROUTE: Route = declare_route("/origin/publishing/time");
     type Request = ();
     type Reply = u64;
+}
+
+/// Releases up to 0.3.0 lack it.
+pub(super) struct GetClocks;
+
+impl Rpc for GetClocks {
+    const ROUTE: Route = declare_route("/origin/publishing/clocks");
+    type Request = ();
+    type Reply = ClockReading;
 }

@@ -379,7 +379,8 @@ pub(super) async fn check_voters(
     replicator: Replicator,
     request: BlobCheckRequest,
 ) -> anyhow::Result<()> {
-    let generation = replicator.0.catalog.read_barrier().await?.generation();
+    let state = replicator.0.catalog.read_barrier().await?;
+    let generation = state.generation();
     let mut replies = request_reports(&replicator, generation, request.is_removal);
     let (voters, mut silent_members) = (request.voters, request.required_members);
     let lost_incarnations = &replicator.0.lost_incarnations;
@@ -393,6 +394,18 @@ pub(super) async fn check_voters(
         }
         if has_majority_of_copies(&voters, &reports, false) {
             return Ok(());
+        }
+    }
+    // The origins have deleted such a blob, so it is no reason to wait for a silent one.
+    for blob in state.get_lifted_blobs() {
+        if (reports.values()).all(|report| {
+            report
+                .as_ref()
+                .is_some_and(|missing| missing.contains(blob))
+        }) {
+            for missing in reports.values_mut().flatten() {
+                missing.remove(blob);
+            }
         }
     }
     let is_complete = silent_members.is_empty();

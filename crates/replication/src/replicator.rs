@@ -33,12 +33,16 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::{
     PublishingConfig,
     admin::{CommitQueue, RequestError},
+    clock::{self, SavedClock},
     disk_probe::DiskProbe,
     exchange::Exchange,
     expiry,
     free_space::FreeSpace,
     inventory::Inventory,
-    peer_api::{ExamineStore, GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs},
+    lifted_blobs,
+    peer_api::{
+        ExamineStore, GetClocks, GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs,
+    },
     progress::{self, RepairProgress},
     repair,
 };
@@ -70,6 +74,7 @@ pub(super) struct ReplicatorState {
     pub commit_queue: CommitQueue,
     pub inventory: Inventory,
     pub disk_probe: DiskProbe,
+    pub steady_clock: SavedClock,
     pub exchange: Arc<Exchange>,
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
@@ -129,6 +134,7 @@ impl Replicator {
             config,
             commit_queue: CommitQueue::default(),
             disk_probe: DiskProbe::new(store.clone()),
+            steady_clock: SavedClock::load(store.get_directory()),
             client_permits: Mutex::default(),
             inventory: Inventory::new(store.clone()),
             store,
@@ -160,11 +166,19 @@ impl Replicator {
             repair::scrub_periodically(replicator.clone()).boxed(),
             expiry::expire_periodically(replicator.clone()).boxed(),
             progress::find_paths_periodically(replicator.clone()).boxed(),
+            lifted_blobs::record_periodically(replicator.clone()).boxed(),
+            replicator.0.disk_probe.clone().probe_periodically().boxed(),
+            clock::save_periodically(replicator.clone()).boxed(),
         ] {
             let stop_signal = replicator.0.stop_signal.clone();
             splitkey_link::spawn_supervised(stop_signal.run_until_cancelled_owned(task).map(drop));
         }
         replicator
+    }
+
+    /// Fails while this origin's disk completes no write.
+    pub fn check_disk(&self) -> io::Result<()> {
+        self.0.disk_probe.check_progress()
     }
 
     /// Ends the background tasks, and then calls [`BlobStore::hand_over`].
@@ -569,7 +583,7 @@ impl Replicator {
     /// Routes for the other origins.
     pub(super) fn create_peer_routes(&self) -> Routes {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
-        let (examiner, loss_recorder) = (self.clone(), self.clone());
+        let (examiner, loss_recorder, clock_reader) = (self.clone(), self.clone(), self.clone());
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_pack(blobs, Some(&SENT_BYTES), None)
         };
@@ -604,6 +618,7 @@ impl Replicator {
                 Ok(())
             })
             .add_rpc(GetTime, async |_, ()| Ok(get_unix_time()))
+            .add_rpc(GetClocks, async move |_, ()| Ok(clock_reader.read_clocks()))
             .add_route(PACK_ROUTE, post(send).with_state(self.clone()))
     }
 }

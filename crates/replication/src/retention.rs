@@ -125,7 +125,8 @@ fn list_expiries(
         )
     }));
     let mut expiries = BTreeMap::new();
-    // Generations without changes have a limit of their own, so that they displace no others.
+    // The generations without changes of catalog format 4 have a limit of their own, so that they
+    // displace no others.
     let [mut changed, mut unchanged] = <[GenerationsByArchive; 2]>::default();
     for (index, &(summary, prefix)) in history.iter().enumerate() {
         let (generation, has_changes) = (summary.generation, summary.change_count > 0);

@@ -7,12 +7,13 @@ use std::{
 
 use anyhow::Context;
 use serde::Deserialize;
-use splitkey_catalog::admin::create_request_id;
+use splitkey_catalog::admin::{cancel_request, create_request_id};
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, rpc};
 use splitkey_publisher::{PublishError, Session};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, load_config, validate_origins},
+    exit_code::{UNKNOWN_PUBLISH_OUTCOME, attach_exit_code},
     renewal::{load_credentials, renew_if_due},
 };
 
@@ -124,20 +125,47 @@ impl Admin {
             timeout: DEFAULT_TIMEOUT,
             failures: format!("\n  {error:#}"),
         })?;
-        Ok(PendingChange { session, id })
+        Ok(PendingChange {
+            session,
+            origins: self.origins.clone(),
+            id,
+        })
     }
 }
 
 pub(crate) struct PendingChange {
     pub session: Session,
+    origins: Vec<Endpoint>,
     id: Option<rpc::RequestId>,
 }
 
 impl PendingChange {
-    pub async fn submit_request<R: rpc::Rpc>(
+    /// Submits `request`, which changes `subject`. An attempt that has failed may still commit, so it
+    /// is then cancelled.
+    pub async fn submit_or_cancel<R: rpc::Rpc>(
         self,
+        subject: &str,
         request: &R::Request,
     ) -> anyhow::Result<R::Reply> {
+        match self.submit_request::<R>(request).await {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(PublishError::Unavailable { .. })) =>
+            {
+                if let Some(id) = self.id
+                    && (cancel_request(&self.session.client, &self.origins, id, subject).await)
+                        .is_ok()
+                {
+                    return Err(error.context("nothing was changed"));
+                }
+                let error =
+                    error.context("the outcome is unknown, and the change may still take effect");
+                Err(attach_exit_code(UNKNOWN_PUBLISH_OUTCOME, error))
+            }
+            result => result,
+        }
+    }
+
+    async fn submit_request<R: rpc::Rpc>(&self, request: &R::Request) -> anyhow::Result<R::Reply> {
         let (client, id) = (&self.session.client, self.id);
         let attempt =
             |origin| async move { Ok(client.invoke_with_id::<R>(origin, id, request).await?) };

@@ -5,7 +5,7 @@ use splitkey_publisher::PublishError;
 /// Exit code of an error that selects none. Code 2 is a usage error.
 const GENERAL_FAILURE: u8 = 1;
 const PUBLISH_CONFLICT: u8 = 3;
-const UNKNOWN_PUBLISH_OUTCOME: u8 = 4;
+pub(crate) const UNKNOWN_PUBLISH_OUTCOME: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{error:#}")]

@@ -30,6 +30,12 @@ pub(crate) fn get_file_size(blob: BlobRef) -> u64 {
     blob.size.saturating_add(node_count * NODE_SIZE as u64)
 }
 
+/// A network file system may report a write error only here, and not to a later `fsync` of another
+/// descriptor.
+pub(crate) fn close_file(file: File) -> io::Result<()> {
+    Ok(nix::unistd::close(file)?)
+}
+
 /// Receives the content of one blob. Dropping it deletes what was written.
 pub struct BlobWriter<Output = NamedTempFile> {
     blob: BlobRef,
@@ -60,10 +66,9 @@ impl BlobWriter {
 
     /// Fails with [`io::ErrorKind::InvalidData`] unless the content has the blob's size and hash.
     pub fn finish(self) -> io::Result<StagedBlob> {
-        Ok(StagedBlob {
-            blob: self.blob,
-            path: self.finish_output()?.into_temp_path(),
-        })
+        let (blob, (file, path)) = (self.blob, self.finish_output()?.into_parts());
+        close_file(file)?;
+        Ok(StagedBlob { blob, path })
     }
 
     /// Like [`Self::finish`], and syncs the descriptor that was written. A network file system may

@@ -172,7 +172,9 @@ impl BlobStore {
         create: impl FnOnce(&Path) -> io::Result<T>,
     ) -> io::Result<T> {
         let _guard = self.0.ownership.begin_change()?;
-        create(&self.get_staging_directory())
+        let directory = self.get_staging_directory();
+        self.restore_directory(&directory)?;
+        create(&directory)
     }
 
     /// Durably creates the store's subdirectory `path` if it has vanished.
@@ -180,7 +182,7 @@ impl BlobStore {
         if path.try_exists()? {
             return Ok(());
         }
-        fs::create_dir(path)?;
+        fs::create_dir_all(path)?;
         self.0.directory_file.sync_all()
     }
 
@@ -267,9 +269,12 @@ impl BlobStore {
 
     /// Tells, with at most one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
     pub fn contains(&self, blob: BlobRef) -> bool {
-        (self.0.packs.find_blob(blob).is_some()
-            || self.read_file_size(blob) == Ok(get_file_size(blob)))
-            && self.is_reliable(blob)
+        let has_full_length = match self.0.packs.find_blob(blob) {
+            Some(location) => (self.read_size(&location.format_pack_path()))
+                .is_ok_and(|size| size >= location.get_offset() + get_file_size(blob)),
+            None => self.read_file_size(blob) == Ok(get_file_size(blob)),
+        };
+        has_full_length && self.is_reliable(blob)
     }
 
     /// Tells whether `blob` is stored, even if it is corrupt.
@@ -278,7 +283,11 @@ impl BlobStore {
     }
 
     fn read_file_size(&self, blob: BlobRef) -> Result<u64, Errno> {
-        let path = format_relative_path(blob);
+        self.read_size(&format_relative_path(blob))
+    }
+
+    /// `path` is relative to the store's directory.
+    fn read_size(&self, path: &str) -> Result<u64, Errno> {
         Ok(statat(&self.0.directory_file, path, AtFlags::empty())?.st_size as u64)
     }
 
@@ -295,13 +304,25 @@ impl BlobStore {
 
     /// Lists every copy of a blob, corrupt ones included, one directory or pack at a time.
     pub fn list(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
-        let files = (0..=u8::MAX).flat_map(|prefix| {
-            match list_directory(&self.get_shard_directory(prefix)) {
+        self.list_files().chain(self.0.packs.list_blobs())
+    }
+
+    /// Lists the blobs for which [`Self::contains`] holds, with one `stat` for each pack.
+    pub fn list_intact(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
+        let files =
+            (self.list_files()).filter(|blob| !matches!(blob, Ok(blob) if !self.contains(*blob)));
+        let packed = (self.0.packs.list_blobs())
+            .filter(|blob| !matches!(blob, Ok(blob) if !self.is_reliable(*blob)));
+        files.chain(packed)
+    }
+
+    fn list_files(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
+        (0..=u8::MAX).flat_map(
+            |prefix| match list_directory(&self.get_shard_directory(prefix)) {
                 Ok(blobs) => blobs.into_iter().map(Ok).collect(),
                 Err(error) => vec![Err(error)],
-            }
-        });
-        files.chain(self.0.packs.list_blobs())
+            },
+        )
     }
 
     /// Protects `blob` from removal, whether or not it is present. Makes no system call.

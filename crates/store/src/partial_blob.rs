@@ -8,7 +8,7 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     BlobRef, GROUP_SIZE, Proof, Segment, StagedBlob,
-    blob_file::{get_node_offset, get_segment_node},
+    blob_file::{close_file, get_node_offset, get_segment_node},
     proof::compute_node,
 };
 
@@ -103,9 +103,11 @@ impl PartialBlob {
     }
 
     /// Returns the complete blob to the first caller. Its segments stay readable.
-    pub fn finish(&self) -> Option<StagedBlob> {
+    pub fn finish(&self) -> Option<io::Result<StagedBlob>> {
         let path = self.path.lock().take_if(|_| self.is_complete())?;
         let blob = self.blob;
-        Some(StagedBlob { blob, path })
+        // Closing a duplicate reports the write errors of the open file.
+        let result = self.file.try_clone().and_then(close_file);
+        Some(result.map(|()| StagedBlob { blob, path }))
     }
 }

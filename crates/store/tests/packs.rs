@@ -304,3 +304,17 @@ fn store_opens_while_the_replaced_process_discards_its_unfinished_writes() {
         });
     }
 }
+
+#[test]
+fn blob_that_a_truncation_has_cut_is_no_copy() {
+    let (_directory, store, contents, blobs) = create_store();
+    let (file, offset) = search_packs(&store, &contents[2]).remove(0);
+    file.set_len(offset + 1).unwrap();
+    let presence = Vec::from_iter(blobs.iter().map(|blob| store.contains(*blob)));
+    assert_eq!(
+        presence,
+        Vec::from_iter((0..BLOB_COUNT).map(|index| index < 2))
+    );
+    store.insert(&contents[2]).unwrap();
+    assert!(store.contains(blobs[2]));
+}

@@ -372,7 +372,9 @@ fn segments_in_any_order_make_the_same_file_as_a_sequential_write() {
             assert!(partial.read_segment(segment.index).unwrap() == Some(encoded));
         }
         assert!(!store.contains(blob));
-        store.commit(vec![partial.finish().unwrap()]).unwrap();
+        store
+            .commit(vec![partial.finish().unwrap().unwrap()])
+            .unwrap();
         assert!(
             fs::read(store.get_path(blob)).unwrap() == fs::read(reference.get_path(blob)).unwrap()
         );

@@ -4,24 +4,29 @@ Trigger: all origins restart together twice (for a sole origin, any two restarts
 `edges set`, backs the site up, loses all origins and restores.
 Expected: both commands work on the restored site; docs/backup.md tells the operator to repeat later changes of settings.
 Got: each attempt exits 1 with "another command has changed ... since this one began", and the backup's settings stay.
+With --upgrade, release 0.3.0 restores the site, which is then upgraded node by node.
 --control leaves out the backup and the restore.
 """
 
+import sys
 import time
 
-from harness import Cluster, log_line, report_result, require_condition
+from harness import BINARY, Cluster, log_line, report_result, require_condition
 from procedures import (
     IS_CONTROL,
     apply_settings,
     crash_and_start_origins,
     fetch_when_available,
+    get_release_binary,
+    install_binary,
     restore_site,
     run_checked,
 )
 
 LOCATION = '[[location]]\nprefix = "/"\n'
+IS_UPGRADE = "--upgrade" in sys.argv
 
-with Cluster(origin_count=3) as cluster:
+with Cluster(origin_count=3, binary=get_release_binary("SPLITKEY_0_3") if IS_UPGRADE else BINARY) as cluster:
     for _ in range(2):
         crash_and_start_origins(cluster)
     require_condition(fetch_when_available(cluster, "/")[0] == 200, "the listing is not served")
@@ -33,6 +38,10 @@ with Cluster(origin_count=3) as cluster:
     if not IS_CONTROL:
         run_checked(cluster, "backup", cluster.directory / "backup")
         restore_site(cluster, cluster.directory / "backup")
+    if IS_UPGRADE:
+        install_binary(cluster, BINARY)
+        for origin in cluster.origins:
+            run_checked(cluster, "restart", config=origin["config"])
     for attempt in range(5):
         time.sleep(2)
         for index in range(10):

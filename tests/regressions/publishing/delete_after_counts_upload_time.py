@@ -4,9 +4,12 @@ Trigger: `publish --delete-after 15s` whose upload takes 20 s (40 MB over a link
 `--delete-after 1h` on a day with 80 minutes of uploads.
 Expected: the package that the previous index names is served for 15 s after the publish has replaced that index.
 Got: it is 404 within a second of the confirmation. The expiry time is computed before the upload.
+With --staging, nothing is uploaded, and the list of the omitted paths takes 8 s to send.
 --control leaves the throttling out.
 """
 
+import shutil
+import sys
 import time
 
 from harness import Cluster, create_content, log_line, report_result, write_files
@@ -14,15 +17,20 @@ from site_helpers import IS_CONTROL, ThrottledLinks, get_status, run_checked
 
 DELETE_AFTER_SECONDS = 15
 TOLERANCE_SECONDS = 3
+IS_STAGING_SLOW = "--staging" in sys.argv
 
 with Cluster(origin_count=3) as cluster:
     source_directory = cluster.directory / "debian"
     write_files(source_directory, {"Packages": b"pool/a_1.deb\n", "pool/a_1.deb": b"version 1"})
+    if IS_STAGING_SLOW:
+        write_files(source_directory, {f"old/{'d' * 250}/{'e' * 250}/{index:0250}": b"" for index in range(10_000)})
     run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
 
     (source_directory / "pool/a_1.deb").unlink()
-    write_files(source_directory, {"Packages": b"pool/a_2.deb\n", "pool/a_2.deb": create_content(2, 40_000_000)})
-    config = None if IS_CONTROL else ThrottledLinks(cluster, 2e6).config
+    shutil.rmtree(source_directory / "old", ignore_errors=True)
+    content = create_content(2, 1 if IS_STAGING_SLOW else 40_000_000)
+    write_files(source_directory, {"Packages": b"pool/a_2.deb\n", "pool/a_2.deb": content})
+    config = None if IS_CONTROL else ThrottledLinks(cluster, 1e6 if IS_STAGING_SLOW else 2e6).config
     result = run_checked(
         cluster,
         "publish",
@@ -31,6 +39,7 @@ with Cluster(origin_count=3) as cluster:
         "/debian",
         "--delete-after",
         f"{DELETE_AFTER_SECONDS}s",
+        *(["--max-delete", "20000"] if IS_STAGING_SLOW else []),
         config=config,
     )
     confirmation_time = time.monotonic()

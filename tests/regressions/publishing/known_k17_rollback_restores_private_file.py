@@ -20,4 +20,6 @@ with Cluster() as cluster:
     run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
     result = run_logged(cluster, "rollback", generation + IS_CONTROL, "--prefix", "/debian")
     status = get_status(cluster, "/debian/signing.key")
+    run_checked(cluster, "rollback", generation, "--prefix", "/debian", "--include-private")
+    require_condition(get_status(cluster, "/debian/signing.key") == 200, "--include-private restored nothing")
     report_result(status == 404, f"rollback exited {result.returncode}, and the private file gives {status}")

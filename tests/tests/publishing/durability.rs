@@ -23,13 +23,13 @@ fn start_collecting_cluster(origin_count: usize, publication_timeout: &str) -> R
     )
 }
 
-/// Without its staging directory, an origin fails every blob write, as with a full disk.
+/// With a file in place of its staging directory, an origin fails every blob write, as with a full disk.
 fn set_store_writable(origin: &Node, is_writable: bool) -> Result<()> {
     let directory = origin.data_directory.join("blobs/staging");
     Ok(if is_writable {
-        fs::create_dir(directory)
+        fs::remove_file(directory)
     } else {
-        fs::remove_dir_all(directory)
+        fs::remove_dir_all(&directory).and_then(|()| fs::write(directory, ""))
     }?)
 }
 

@@ -29,7 +29,7 @@ fn publisher_cannot_stage_more_than_its_quota() -> Result<()> {
 }
 
 #[test]
-fn unchanged_publishes_displace_no_generation_and_use_no_quota() -> Result<()> {
+fn unchanged_publishes_make_no_generation_and_use_no_quota() -> Result<()> {
     let cluster = start_cluster("publishing.max_generations=10")?;
     let source = Source::create(&cluster, &[("index", "1"), ("pool/a", "1")])?;
     let run_publisher = |command_line| {
@@ -39,18 +39,19 @@ fn unchanged_publishes_displace_no_generation_and_use_no_quota() -> Result<()> {
     };
     let publish = "publish . --prefix debian --immutable debian/pool --delete-after 1d";
     run_publisher(publish)?;
+    let history = run_admin(&cluster, "history")?;
     for generation in 2..14 {
         assert!(
             run_publisher(publish)?
                 .starts_with(&format!("generation {generation} confirmed: 0 paths"))
         );
     }
-    // Generation 1 remains, with 10 that have no changes.
-    wait_until("generation 3 has expired", || {
-        run_admin(&cluster, "ls --generation 3").is_err()
-    })?;
     run_publisher("rollback 1 --prefix debian --replace-immutable debian/pool")?;
+    assert_eq!(run_admin(&cluster, "history")?, history);
     assert!(run_publisher("remove debian/index")?.starts_with("generation 15 confirmed"));
+    // The number of a publish without changes names the generation that it has confirmed.
+    run_publisher("rollback 2 --prefix debian")?;
+    assert_eq!(fetch_text(&cluster, "/debian/index")?, "1");
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow};
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
-    Endpoint, Role,
+    Endpoint, PeerIdentity, Role,
     rpc::{self, Client, Limits, RequestId, Route, Routes, Rpc},
 };
 use tokio::time::Instant;
@@ -18,15 +18,16 @@ use tokio::time::Instant;
 use super::{
     catalog::Catalog,
     errors::{ProposeError, Reply},
+    messages::LeaderRequest,
     node::Node,
     recovery::report::{find_cluster_report, list_diverged_origins},
     transport::{retry_until, run_with_timeout},
-    types::{NodeId, get_newest_members},
+    types::{NodeId, Proposal, get_newest_members},
 };
 pub use super::{
     messages::{MemberChange, RecoveryOverride},
     recovery::{Recovered, SiteHistory},
-    request_order::format_origin_subject,
+    request_order::{SETTINGS_SUBJECT, format_origin_subject, format_placement_subject},
     storage::DiskCondition,
 };
 use crate::state::GroupMember;
@@ -70,6 +71,8 @@ declare_rpcs! {
     "request-id": CreateRequestId(()) -> RequestId;
     "node-id": GetNodeId(()) -> NodeId;
     "recover-incarnation": RecoverIncarnation((NodeId, RecoveryOverride)) -> Recovered;
+    // Release 0.3.0 lacks this.
+    "cancel": CancelRequest((RequestId, String)) -> ();
 }
 
 /// One origin's survey of the cluster. It needs no quorum.
@@ -103,6 +106,11 @@ pub enum OriginRole {
     Nonmember,
     /// It keeps entries that the cluster has dropped, and is not admitted.
     Diverged,
+}
+
+struct RequestContext {
+    author: PeerIdentity,
+    id: Option<RequestId>,
 }
 
 impl Node {
@@ -166,11 +174,23 @@ impl Node {
 
     async fn change_members(
         &self,
-        id: Option<RequestId>,
+        RequestContext { author, id }: RequestContext,
         change: MemberChange,
     ) -> anyhow::Result<()> {
-        let request = change.into_request(self.resolve_request_id(id).await?);
-        match self.call_leader(request).await {
+        let id = self.resolve_request_id(id).await?;
+        let state = self.storage.state.get_applied().catalog.clone();
+        let submit_change = async {
+            // The leader checks the recorded author before each step.
+            if let Some(id) = id.filter(|_| state.has_fifth_format()) {
+                let command = state.attach_author(&author, change.create_command(id));
+                let request = LeaderRequest::Propose(Proposal::new(&command, None));
+                if let Some(Err(rejection)) = self.call_leader(request).await? {
+                    return Err(ProposeError::NotCommitted(rejection.to_string()));
+                }
+            }
+            self.call_leader(change.into_request(id)).await
+        };
+        match submit_change.await {
             Ok(_) => Ok(()),
             Err(ProposeError::NotCommitted(cause)) => Err(anyhow!(cause)),
             Err(error) => Err(anyhow!("{error}; run the command again")),
@@ -202,30 +222,36 @@ impl Catalog {
                 node.bootstrap(&origins, SiteHistory::Lost).await
             }),
             self.create_route(Recover, |node, _, options| async move {
-                node.recover(node.get_position().node_id, &options).await
+                node.recover(node.get_position().node_id, None, &options)
+                    .await
             }),
             self.create_route(GetNodeId, |node, _, ()| async move {
                 Ok(node.get_report()?.node_id)
             }),
             self.create_route(
                 RecoverIncarnation,
-                |node, _, (node_id, options)| async move { node.recover(node_id, &options).await },
+                |node, context, (node_id, options)| async move {
+                    node.recover(node_id, context.id, &options).await
+                },
             ),
             self.create_route(CreateRequestId, |node, _, ()| async move {
                 Ok(node.create_request_id().await?)
             }),
-            self.create_route(AddOrigin, |node, id, endpoint| async move {
-                node.change_members(id, MemberChange::AddOrigin(endpoint))
+            self.create_route(CancelRequest, |node, _, (id, subject)| async move {
+                node.cancel_request(id, subject).await
+            }),
+            self.create_route(AddOrigin, |node, context, endpoint| async move {
+                node.change_members(context, MemberChange::AddOrigin(endpoint))
                     .await
             }),
-            self.create_route(RemoveOrigin, |node, id, name| async move {
-                node.change_members(id, MemberChange::RemoveOrigin(name))
+            self.create_route(RemoveOrigin, |node, context, name| async move {
+                node.change_members(context, MemberChange::RemoveOrigin(name))
                     .await
             }),
             self.create_route(GetReadGroups, |node, _, ()| async move {
                 Ok(node.list_read_groups())
             }),
-            self.create_route(DeclareStopped, |node, id, regions| async move {
+            self.create_route(DeclareStopped, |node, context, regions| async move {
                 node.wait_for_barrier().await?;
                 let groups = node.list_read_groups();
                 if let Some(region) = regions.iter().find(|region| !groups.contains_key(*region)) {
@@ -233,7 +259,7 @@ impl Catalog {
                         "the region {region} has no read group; see `splitkey origins list`"
                     );
                 }
-                node.change_members(id, MemberChange::DeclareStopped(regions))
+                node.change_members(context, MemberChange::DeclareStopped(regions))
                     .await
             }),
         ]
@@ -245,7 +271,7 @@ impl Catalog {
     fn create_route<R, Output, Handling>(
         &self,
         rpc: R,
-        handle: fn(Arc<Node>, Option<RequestId>, R::Request) -> Handling,
+        handle: fn(Arc<Node>, RequestContext, R::Request) -> Handling,
     ) -> Routes
     where
         R: Rpc<Reply = Reply<Output>>,
@@ -253,10 +279,12 @@ impl Catalog {
         Handling: Future<Output = anyhow::Result<Output>> + Send + 'static,
     {
         let catalog = self.clone();
-        Routes::default().add_rpc_with_id(rpc, move |_, id, request| async move {
-            let task = catalog
-                .runtime
-                .spawn(handle(catalog.node.clone(), id, request));
+        Routes::default().add_rpc_with_id(rpc, move |author, id, request| async move {
+            let task = catalog.runtime.spawn(handle(
+                catalog.node.clone(),
+                RequestContext { author, id },
+                request,
+            ));
             let result = task.await.context("the origin is stopping").flatten();
             Ok(result.map_err(Into::into))
         })
@@ -351,6 +379,21 @@ pub async fn create_request_id(
         .await
         .context("no origin has a quorum")?
         .0)
+}
+
+/// Succeeds if the request `id` for `subject` has not taken effect and never will.
+pub async fn cancel_request(
+    client: &Client,
+    origins: &[Endpoint],
+    id: RequestId,
+    subject: &str,
+) -> anyhow::Result<()> {
+    let request = (id, subject.to_owned());
+    run_with_timeout(
+        2 * CONNECT_TIMEOUT,
+        call_any_origin(client, origins, CancelRequest, &request),
+    )
+    .await
 }
 
 /// Creates a cluster of `origins` unless any of them has a catalog. Returns whether it created one.
@@ -469,10 +512,12 @@ pub async fn recover(
     let origin = choose_origin(client, origins).await?;
     match allow_unknown_route(call_origin(client, origin, GetNodeId, &()).await)? {
         Some(node_id) => {
-            call_origin(
+            let id = call_origin(client, origin, CreateRequestId, &()).await.ok();
+            call_origin_with_id(
                 client,
                 origin,
                 RecoverIncarnation,
+                id,
                 &(node_id, options.clone()),
             )
             .await

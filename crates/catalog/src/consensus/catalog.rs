@@ -6,7 +6,7 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, select},
 };
-use splitkey_link::{Credentials, Endpoint, ServerStream, rpc::RequestId};
+use splitkey_link::{Credentials, Endpoint, PeerIdentity, ServerStream, rpc::RequestId};
 use tokio::sync::watch;
 use tokio_util::{
     sync::{CancellationToken, DropGuard},
@@ -24,7 +24,7 @@ use super::{
     types::Proposal,
     view::ClusterView,
 };
-use crate::state::{CatalogState, Command, FormatVersion, OrderedCommand, Outcome};
+use crate::state::{CatalogState, Command, FormatVersion, Outcome};
 
 /// A catalog state that includes every command confirmed before its read barrier began.
 pub struct FreshState(Arc<Applied>);
@@ -178,6 +178,11 @@ impl Catalog {
         result.map_err(|error| ProposeError::NotCommitted(format!("{error:#}")))
     }
 
+    /// See [`CatalogState::attach_author`].
+    pub fn attach_author(&self, author: &PeerIdentity, command: Command) -> Command {
+        self.subscribe().borrow().attach_author(author, command)
+    }
+
     /// Commits `command` through the leader, once it is durable on a majority of the voters. It
     /// first calls [`Self::require_format`] for the command's format.
     pub async fn propose(&self, command: Command) -> Result<Outcome, ProposeError> {
@@ -193,19 +198,11 @@ impl Catalog {
         subject: &str,
         command: Command,
     ) -> Result<Outcome, ProposeError> {
-        let node = self.node.clone();
-        let task = (self.runtime).spawn(async move { node.resolve_request_id(id).await });
+        let (node, subject) = (self.node.clone(), subject.to_owned());
+        let task =
+            (self.runtime).spawn(async move { node.order_command(id, &subject, command).await });
         let result = task.await.map_err(anyhow::Error::from).flatten();
-        let command = match result {
-            Ok(Some(id)) => OrderedCommand {
-                id,
-                subject: subject.into(),
-                command: Some(command.into()),
-            }
-            .into(),
-            Ok(None) => command,
-            Err(error) => return Err(ProposeError::NotCommitted(format!("{error:#}"))),
-        };
+        let command = result.map_err(|error| ProposeError::NotCommitted(format!("{error:#}")))?;
         self.propose(command).await
     }
 

@@ -198,7 +198,7 @@ impl Node {
     /// and the log stay in memory.
     pub async fn set_election_timeout(&self, timeout: Duration) -> anyhow::Result<()> {
         // Raft would stay stopped for as long as the disk refuses writes.
-        self.storage.log.flush().await;
+        self.storage.log.flush_changes().await;
         let set_timeout = async {
             *self.election_timeout.lock() = timeout;
             // A request that arrives during a write may have to wait for an election.
@@ -246,7 +246,7 @@ impl Node {
         drop(self.storage.state.acquire_state_machine().await);
         let output = change.await;
         // Raft takes every entry that it finds at startup to be durable.
-        self.storage.log.flush().await;
+        self.storage.log.flush_changes().await;
         self.start_raft().await;
         Ok(output)
     }

@@ -89,7 +89,8 @@ impl Node {
                 Request::Recover(options) => {
                     send_reply(
                         output,
-                        self.recover(self.get_position().node_id, &options).await,
+                        self.recover(self.get_position().node_id, None, &options)
+                            .await,
                     )
                     .await?
                 }
@@ -117,6 +118,18 @@ impl Node {
         applied.progress.history.has_prefix(log_id)
     }
 
+    fn is_voter(&self, node_id: NodeId) -> bool {
+        let applied = self.storage.state.get_applied();
+        (applied.progress.membership.voter_ids()).any(|voter| voter == node_id)
+    }
+
+    /// A learner must not pass for caught up, so only a voter acknowledges `log_id` without its disk.
+    async fn wait_unless_voter(&self, node_id: NodeId, log_id: Option<LogId>) {
+        if !self.is_voter(node_id) {
+            self.storage.log.wait_until_durable(log_id).await;
+        }
+    }
+
     /// After a new vote, openraft accepts entries that are not durable yet.
     async fn append_entries(
         &self,
@@ -127,6 +140,7 @@ impl Node {
         let (vote, leader_commit) = (request.vote, request.leader_commit);
         let acknowledge_applied = async |log_id: Option<LogId>| {
             let result = submit_heartbeat(&raft, vote, leader_commit).await?;
+            self.wait_unless_voter(node_id, log_id).await;
             anyhow::Ok(AppendReply::from(result.map(|_| log_id)))
         };
         if request.entries.is_empty() && self.has_applied(request.prev_log_id) {
@@ -140,22 +154,17 @@ impl Node {
         let write_entries = async {
             let result = raft.append_entries(request).await?;
             if let Ok(log_id) = result
-                && !self.has_applied(log_id)
+                && !(self.has_applied(log_id) && self.is_voter(node_id))
             {
                 self.storage.log.wait_until_durable(log_id).await;
             }
             Ok(result.into())
         };
-        // A new leader sends nothing more before the reply to its probe. A learner must not pass for
-        // caught up, so only a voter replies without its disk.
+        // A new leader sends nothing more before the reply to its probe.
         let wait_for_commit = async {
-            let is_voter = || {
-                let applied = self.storage.state.get_applied();
-                (applied.progress.membership.voter_ids()).any(|voter| voter == node_id)
-            };
             loop {
                 tokio::time::sleep(self.config.election_timeout).await;
-                if is_voter() && self.has_applied(last_log_id) {
+                if self.is_voter(node_id) && self.has_applied(last_log_id) {
                     break;
                 }
             }
@@ -195,7 +204,7 @@ impl Node {
                 send_reply(output, self.handle_fence(node_id, fence).await).await?
             }
             IncarnationRequest::Recover(options) => {
-                send_reply(output, self.recover(node_id, &options).await).await?
+                send_reply(output, self.recover(node_id, None, &options).await).await?
             }
             IncarnationRequest::DiscardStorage => {
                 send_reply(output, self.discard_storage(node_id).await).await?
@@ -212,11 +221,11 @@ impl Node {
                 };
                 let applied;
                 (applied, stream) = tokio::task::spawn_blocking(read_snapshot).await?;
-                send_reply(
-                    &mut stream,
-                    self.install_snapshot(&raft, vote, applied?).await,
-                )
-                .await?
+                let applied = applied?;
+                let log_id = applied.progress.log_id;
+                let reply = self.install_snapshot(&raft, vote, applied).await;
+                self.wait_unless_voter(node_id, log_id).await;
+                send_reply(&mut stream, reply).await?
             }
         }
         Ok(stream)
@@ -270,7 +279,7 @@ mod tests {
     use splitkey_link::{Authority, Endpoint, Role};
 
     use super::*;
-    use crate::consensus::{Catalog, transport::retry_until, types::Entry};
+    use crate::consensus::{Catalog, storage::Storage, transport::retry_until, types::Entry};
 
     fn create_log_id(term: u64, index: u64) -> LogId {
         LogId::new(Vote::new(term, 1).leader_id, index)
@@ -353,6 +362,25 @@ mod tests {
         }
         fs::remove_dir(blocking_path)?;
         assert!(matches!(reply.await?, AppendReply::Accepted(Some(_))));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn restart_of_raft_replaces_no_rejected_file() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        drop(Storage::open(directory.path(), Default::default())?);
+        let paths = ["log", "snapshot"].map(|name| directory.path().join(name));
+        for path in &paths {
+            fs::write(path, "unreadable")?;
+        }
+        let (catalog, raft, _listener) = start_follower(directory.path()).await?;
+        let node = &catalog.node;
+        node.set_election_timeout(Duration::from_secs(1)).await?;
+        node.await_origin(*raft.node_id(), Endpoint::default())
+            .await?;
+        for path in paths {
+            assert_eq!(fs::read(path)?, b"unreadable");
+        }
         Ok(())
     }
 

@@ -1,9 +1,10 @@
 //! Starts a replica's background tasks, and keeps its view current and its Raft running.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+use splitkey_link::Endpoint;
 
 use super::{
     metrics::METRICS,
@@ -28,6 +29,7 @@ impl Node {
             self.run_monitor(),
             self.run_supervisor(),
             self.run_recovery(),
+            self.run_announcements(),
             self.run_blob_check(),
             self.run_admission(),
             self.run_promotion(),
@@ -36,6 +38,34 @@ impl Node {
             self.run_leader_placement(),
             self.run_timeout_adjustment(),
         );
+    }
+
+    /// At each tick, starts `poll` for those of `list_origins` whose previous poll has ended. So a
+    /// silent origin delays no other. Never returns.
+    pub(super) async fn poll_origins(
+        &self,
+        list_origins: impl Fn() -> Vec<Endpoint>,
+        poll: impl AsyncFn(&Endpoint),
+    ) {
+        let (mut polls, mut pending_names) = (FuturesUnordered::new(), BTreeSet::new());
+        let run_poll = async |origin: Endpoint| {
+            poll(&origin).await;
+            origin.name
+        };
+        loop {
+            let mut tick = pin!(self.wait_for_tick());
+            loop {
+                tokio::select! {
+                    () = &mut tick => break,
+                    Some(name) = polls.next() => pending_names.remove(&name),
+                };
+            }
+            for origin in list_origins() {
+                if pending_names.insert(origin.name.clone()) {
+                    polls.push(run_poll(origin));
+                }
+            }
+        }
     }
 
     /// Keeps the view and the metrics current, and reacts to applied entries.

@@ -24,10 +24,14 @@ impl Content {
     }
 }
 
+/// In seconds. As a Unix time it is in 2001.
+pub const MAX_EXPIRY_DELAY: u32 = 1_000_000_000;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub content: Content,
-    /// Unix time after which the leader removes the path in a new generation.
+    /// Unix time after which the leader removes the path in a new generation. From catalog format 5,
+    /// a staged value up to [`MAX_EXPIRY_DELAY`] counts from the time of the commit.
     pub expires_at: Option<NonZeroU32>,
 }
 
@@ -65,6 +69,8 @@ pub enum Change {
     SetTakenDown(BlobRef, bool),
     /// Keeps the publishes of archives from changing anything at or below this path, or ends that.
     SetHeld(CatalogPath, bool),
+    /// Records that the publication withdraws this path, and all below it, as private.
+    MarkPrivate(CatalogPath),
 }
 
 impl Change {
@@ -75,6 +81,7 @@ impl Change {
             | Self::Remove(path)
             | Self::SetImmutable(path, _)
             | Self::SetHeld(path, _)
+            | Self::MarkPrivate(path)
             | Self::AllowReplacement(path) => Some(path),
             Self::SetTakenDown(..) => None,
         }
@@ -94,6 +101,7 @@ impl Change {
                 FormatVersion::SECOND
             }
             Self::SetHeld(..) => FormatVersion::THIRD,
+            Self::MarkPrivate(_) => FormatVersion::FIFTH,
         }
     }
 
@@ -151,8 +159,8 @@ pub enum Command {
         batch_index: usize,
         changes: Arc<[Change]>,
     },
-    /// Makes the private tree current. If nothing differs, it makes no generation in format 3, and
-    /// from format 4 one whose `change_count` is zero.
+    /// Makes the private tree current. If nothing differs, it makes no generation in format 3, one
+    /// whose `change_count` is zero in format 4, and a confirmation from format 5.
     Commit {
         id: PublicationId,
         batch_count: usize,

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, FormatVersion, Rejection,
+    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, FormatVersion, HistoryUsage,
+    Rejection,
     former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
@@ -13,7 +14,7 @@ use super::{
     site::Site,
     sorted_map::SortedMap,
     symlink_dates::TrackingLimits,
-    tree::{Kind, Node},
+    tree::{Kind, Node, is_expiry_delay},
 };
 
 /// Each this many bytes of a change's path and target count as one more staged path.
@@ -34,6 +35,8 @@ pub(super) struct Draft {
     /// Changes of immutable, replaceable and held prefixes.
     prefix_change_count: usize,
     takedowns: BTreeMap<BlobRef, bool>,
+    has_expiry_delays: bool,
+    pub history_usage: HistoryUsage,
 }
 
 impl Draft {
@@ -47,6 +50,8 @@ impl Draft {
             replaceable_prefixes: PrefixSet::default(),
             prefix_change_count: 0,
             takedowns: BTreeMap::new(),
+            has_expiry_delays: false,
+            history_usage: HistoryUsage::default(),
         }
     }
 
@@ -182,6 +187,7 @@ impl Draft {
                 self.prefix_change_count += 1;
                 self.replaceable_prefixes.set_membership(prefix, true);
             }
+            Change::MarkPrivate(_) => {}
             Change::SetTakenDown(blob, is_taken_down) => {
                 self.takedowns.insert(*blob, *is_taken_down);
             }
@@ -212,6 +218,19 @@ impl Draft {
         Ok(blob)
     }
 
+    /// Turns the staged expiry delays into times, for a commit at Unix time `time`.
+    pub fn start_expiry_delays(&mut self, time: u64) {
+        if self.has_expiry_delays {
+            let time = u32::try_from(time).unwrap_or(u32::MAX);
+            Arc::make_mut(&mut self.site.tree.0).start_expiry_delays(time);
+        }
+    }
+
+    /// Returns for each blob that a change names whether it is to be taken down.
+    pub fn get_takedowns(&self) -> &BTreeMap<BlobRef, bool> {
+        &self.takedowns
+    }
+
     pub fn lifts_takedown(&self) -> bool {
         self.takedowns.values().any(|is_taken_down| !is_taken_down)
     }
@@ -230,7 +249,10 @@ impl Draft {
     fn record_removal(&mut self, path: &CatalogPath, node: &Node) {
         let (draft_date, records_dates) = (self.date, self.time.is_some());
         let get_date = |node: &Node| get_final_date(node, draft_date).filter(|_| records_dates);
-        for path in self.site.record_removed_subtree(path, node, get_date) {
+        for path in self
+            .site
+            .record_removed_subtree(path, node, get_date, &mut self.history_usage)
+        {
             Arc::make_mut(&mut self.symlink_paths).insert(path, ());
         }
     }
@@ -241,6 +263,7 @@ impl Draft {
         entry: &Entry,
         attributes: &FileAttributes,
     ) -> Result<Option<BlobRef>, Rejection> {
+        self.has_expiry_delays |= entry.expires_at.is_some_and(is_expiry_delay);
         let old = self.site.tree.0.get_node(path.as_bytes()).cloned();
         if let Some(old) = &old
             && old.to_entry().content == entry.content
@@ -275,7 +298,10 @@ impl Draft {
                 } else {
                     Arc::make_mut(&mut self.symlink_paths).insert(path.clone(), ());
                 }
-                self.site.record_symlink_target(path, target);
+                if !self.site.record_symlink_target(path, target) {
+                    self.history_usage.symlink_size -=
+                        HistoryUsage::measure_symlink(path.as_bytes(), target);
+                }
             }
             Content::Directory => {}
         }

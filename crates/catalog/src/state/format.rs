@@ -20,8 +20,9 @@ impl FormatVersion {
     /// The format of release 0.3.0.
     pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
+    pub const FIFTH: Self = Self(5);
     /// The newest format that this build reads and writes.
-    pub const LATEST: Self = Self::FOURTH;
+    pub const LATEST: Self = Self::FIFTH;
 
     pub(crate) fn iter_known() -> impl DoubleEndedIterator<Item = Self> {
         (Self::FIRST.0..=Self::LATEST.0).map(Self)

@@ -71,10 +71,11 @@ impl CatalogState {
         generation: u64,
         paths: &[CatalogPath],
     ) -> Result<&Tree, Rejection> {
-        if generation == self.generation {
+        let resolved = self.resolve_generation(generation);
+        if resolved == self.resolve_generation(self.generation) {
             return Ok(&self.site.tree);
         }
-        let retained = self.generations.get(&generation);
+        let retained = self.generations.get(&resolved);
         let retained = retained.ok_or(Rejection::GenerationNotRetained(generation))?;
         if paths
             .iter()
@@ -101,6 +102,19 @@ impl CatalogState {
     /// Returns `None` if `generation` is not retained, or was made in catalog format 1.
     pub fn get_provenance(&self, generation: u64) -> Option<&Provenance> {
         self.generations.get(&generation)?.provenance.as_ref()
+    }
+
+    /// Iterates over the number, nonce and provenance of each generation and each confirmation after
+    /// `number` that has not expired, in no particular order.
+    pub fn iter_commits_after(
+        &self,
+        number: u64,
+    ) -> impl Iterator<Item = (u64, u128, Option<&Provenance>)> {
+        let generations = (self.generations.iter_after(&number))
+            .map(|(number, later)| (*number, later.nonce, later.provenance.as_ref()));
+        let confirmations = (self.iter_confirmations_after(number))
+            .map(|later| (later.number, later.nonce, later.provenance.as_ref()));
+        generations.chain(confirmations)
     }
 
     /// Returns the part of the site for which `generation` is retained.
@@ -168,9 +182,10 @@ impl CatalogState {
     }
 
     pub(super) fn expire_generations_before(&mut self, oldest_retained: u64) {
+        let current = self.resolve_generation(self.generation);
         let generations = Arc::make_mut(&mut self.generations);
         while let Some(&(oldest, _)) = generations.iter().next()
-            && oldest < oldest_retained.min(self.generation)
+            && oldest < oldest_retained.min(current)
         {
             generations.remove(&oldest);
         }
@@ -179,17 +194,21 @@ impl CatalogState {
     pub(super) fn expire_listed_generations(&mut self, expiries: Vec<(u64, Expiry)>) {
         self.extensions_v3.expiry_count += 1;
         let archives = self.has_fourth_format().then(|| self.list_archives());
+        let (current, mut last_expired) = (self.resolve_generation(self.generation), 0);
         let generations = Arc::make_mut(&mut self.generations);
         for (generation, expiry) in expiries {
             match (expiry, generations.get_mut(&generation)) {
-                _ if generation == self.generation => {}
-                (Expiry::Whole, _) => generations.remove(&generation),
+                _ if generation == current => {}
+                (Expiry::Whole, Some(_)) => {
+                    generations.remove(&generation);
+                    last_expired = last_expired.max(generation);
+                }
                 (Expiry::Outside(prefix), Some(retained))
                     if retained.retained_prefix.contains(&prefix) =>
                 {
                     Arc::make_mut(retained).retained_prefix = prefix;
                 }
-                (Expiry::Outside(_), _) => {}
+                _ => {}
             }
         }
         let mut next_tree = self.site.tree.clone();
@@ -206,5 +225,7 @@ impl CatalogState {
         if let Some(archives) = archives {
             self.record_archives(archives);
         }
+        self.expire_confirmations(last_expired);
+        self.expire_private_paths();
     }
 }

@@ -5,7 +5,7 @@ use std::{ops::ControlFlow, rc::Rc, sync::Arc};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Content,
+    CatalogPath, Content, HistoryUsage,
     path::{push_component, split_path},
     resolve::MAX_SYMLINK_COUNT,
     site::Site,
@@ -62,18 +62,22 @@ impl Site {
         (separators.chain([path.len()])).any(|end| self.symlink_targets.get(&path[..end]).is_some())
     }
 
-    pub fn record_symlink_target(&mut self, path: &CatalogPath, target: &[u8]) {
+    /// Returns whether `target` is new at `path`.
+    pub fn record_symlink_target(&mut self, path: &CatalogPath, target: &[u8]) -> bool {
         let mut targets = self.symlink_targets.get(path).cloned().unwrap_or_default();
+        let is_new = targets.get(target).is_none();
         Arc::make_mut(&mut targets).insert(target.into(), ());
         Arc::make_mut(&mut self.symlink_targets).insert(path.clone(), targets);
+        is_new
     }
 
-    /// Records `node` and all below it as former content, and returns the symlinks among them.
+    /// Records `node` and all below it as former content, adds them to `usage`, and returns the symlinks among them.
     pub fn record_removed_subtree(
         &mut self,
         path: &CatalogPath,
         node: &Node,
         get_date: impl Fn(&Node) -> Option<u64>,
+        usage: &mut HistoryUsage,
     ) -> Vec<CatalogPath> {
         let mut symlink_paths = Vec::new();
         let mut record_node = |path: &[u8], node: &Node| {
@@ -83,9 +87,13 @@ impl Site {
                     get_date(node).unwrap_or_default(),
                 ),
                 Kind::Directory(..) => (DIRECTORY_FINGERPRINT, 0),
-                Kind::Symlink(..) => return symlink_paths.push(CatalogPath::from_tree(path)),
+                Kind::Symlink(target, _) => {
+                    usage.symlink_size += HistoryUsage::measure_symlink(path, target);
+                    return symlink_paths.push(CatalogPath::from_tree(path));
+                }
             };
-            self.record_former_content(path, FormerContent { fingerprint, date });
+            usage.path_count +=
+                u64::from(self.record_former_content(path, FormerContent { fingerprint, date }));
         };
         record_node(path.as_bytes(), node);
         if let Some(directory) = node.as_directory() {
@@ -99,13 +107,15 @@ impl Site {
         symlink_paths
     }
 
-    fn record_former_content(&mut self, path: &[u8], mut content: FormerContent) {
+    /// Returns whether `path` had no record.
+    fn record_former_content(&mut self, path: &[u8], mut content: FormerContent) -> bool {
         let path_hash = hash_path(path);
-        let earlier = self.former_contents.get(path_hash);
+        let earlier = self.former_contents.get(path_hash).copied();
         if earlier.is_some_and(|earlier| earlier.fingerprint != content.fingerprint) {
             content.fingerprint |= SEVERAL_CONTENTS;
         }
         Arc::make_mut(&mut self.former_contents).insert(path_hash, content);
+        earlier.is_none()
     }
 
     /// Tells whether `request_path` may ever have returned anything but `ignored_blob`, and returns

@@ -27,11 +27,11 @@ use std::{
 };
 
 pub use command::{
-    Change, Command, CommitRequest, Content, Entry, FileAttributes, Outcome, Provenance,
-    PublicationId, Rejection,
+    Change, Command, CommitRequest, Content, Entry, FileAttributes, MAX_EXPIRY_DELAY, Outcome,
+    Provenance, PublicationId, Rejection,
 };
 pub use extensions::*;
-use extensions::{Extensions, ExtensionsV3, ExtensionsV4};
+use extensions::{Extensions, ExtensionsV3, ExtensionsV4, ExtensionsV5};
 pub use format::FormatVersion;
 use generations::Generation;
 pub use generations::{Expiry, GenerationSummary, sanitize_description};
@@ -71,9 +71,11 @@ pub struct CatalogState {
     extensions: Extensions,
     extensions_v3: ExtensionsV3,
     extensions_v4: ExtensionsV4,
+    extensions_v5: ExtensionsV5,
 }
 
 impl CatalogState {
+    /// Returns the number of the last commit, which may be that of a confirmation.
     pub fn generation(&self) -> u64 {
         self.generation
     }
@@ -90,6 +92,11 @@ impl CatalogState {
     /// Whether commands have their effect of format 4, and may change `extensions_v4`.
     pub fn has_fourth_format(&self) -> bool {
         self.format_version >= FormatVersion::FOURTH
+    }
+
+    /// Whether commands have their effect of format 5, and may change `extensions_v5`.
+    pub fn has_fifth_format(&self) -> bool {
+        self.format_version >= FormatVersion::FIFTH
     }
 
     /// Returns a date that no response has exceeded so far.

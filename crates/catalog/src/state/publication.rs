@@ -143,16 +143,15 @@ impl CatalogState {
 
     /// Returns `None` if `id` has certainly not been committed.
     fn find_committed_generation(&self, id: PublicationId) -> Option<Outcome> {
-        let mut later_generations = self.generations.iter_after(&id.base_generation);
-        if let Some((generation, _)) = later_generations.find(|(_, later)| later.nonce == id.nonce)
-        {
-            return Some(Ok(*generation));
+        let mut later_commits = self.iter_commits_after(id.base_generation);
+        if let Some((number, ..)) = later_commits.find(|(_, nonce, _)| *nonce == id.nonce) {
+            return Some(Ok(number));
         }
         let mut unchanged_commits = self.extensions_v3.unchanged_commits.iter();
         if let Some((_, generation)) = unchanged_commits.find(|(nonce, _)| *nonce == id.nonce) {
             return Some(Ok(*generation));
         }
-        let retained_count = self.generations.iter_after(&id.base_generation).count() as u64;
+        let retained_count = self.iter_commits_after(id.base_generation).count() as u64;
         (retained_count < self.generation.saturating_sub(id.base_generation))
             .then(|| Err(Rejection::GenerationNotRetained(id.base_generation + 1)))
     }
@@ -194,13 +193,8 @@ impl CatalogState {
             })
         });
         if id.base_generation > self.generation
-            || (self.generations.iter_after(&id.base_generation)).any(|(_, later)| {
-                is_conflict(
-                    later.provenance.as_ref(),
-                    provenance.as_ref(),
-                    self.format_version,
-                )
-            })
+            || (self.iter_commits_after(id.base_generation))
+                .any(|(.., later)| is_conflict(later, provenance.as_ref(), self.format_version))
         {
             return Err(self.describe_conflict(id));
         }
@@ -369,12 +363,14 @@ impl CatalogState {
         if batch_count != staged_count {
             return Err(Rejection::BatchMismatch { staged_count });
         }
-        let draft = publication.draft.ok_or(self.describe_conflict(id))?;
+        let mut draft = publication.draft.ok_or(self.describe_conflict(id))?;
         if self.has_third_format() {
             if !draft.differs_from(&self.site, prefix) {
                 self.close_publication(id, provenance.as_ref());
+                if self.has_fifth_format() {
+                    return Ok(self.append_confirmation(id.nonce, provenance));
+                }
                 if self.has_fourth_format() {
-                    // Only a new number makes a command conflict that compared an earlier one.
                     return Ok(self.append_generation(id, provenance, time, description, 0));
                 }
                 let commits = Arc::make_mut(&mut self.extensions_v3.unchanged_commits);
@@ -406,10 +402,18 @@ impl CatalogState {
         } else {
             0
         };
+        if self.has_fifth_format() {
+            draft.start_expiry_delays(time);
+            self.update_lifted_blobs(draft.get_takedowns());
+            let author = provenance.as_ref().map_or("", |own| &own.author);
+            self.add_history_usage(author, draft.history_usage);
+        }
         let format = self.format_version;
         self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, &limits, format));
         let change_count = (publication.batches.iter()).map(|batch| batch.len() as u64);
-        Ok(self.append_generation(id, provenance, time, description, change_count.sum()))
+        self.append_generation(id, provenance, time, description, change_count.sum());
+        self.record_private_paths(&publication.batches);
+        Ok(self.generation)
     }
 
     /// Retains the current tree as the generation of publication `id`, and returns its number.

@@ -15,7 +15,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, CatalogState, Coordination, Entry, Extensions, ExtensionsV3, ExtensionsV4,
-    FormatVersion, Generation, Provenance, PublicationId, Tree,
+    ExtensionsV5, FormatVersion, Generation, Provenance, PublicationId, Tree,
     history::{FormerContent, SymlinkTargets},
     prefix_set::PrefixSet,
     publication::PublicationDetails,
@@ -25,8 +25,8 @@ use super::{
 
 const BATCH_SIZE: usize = 256 * 1024;
 
-/// The variants after `End` need format 2, those after `Extensions` format 3, and those after
-/// `Holds` format 4.
+/// The variants after `End` need format 2, those after `Extensions` format 3, those after
+/// `Holds` format 4, and those after `ExtensionsV4` format 5.
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
     /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
@@ -71,6 +71,7 @@ enum Record<'a> {
     OpenedInEpoch(u64),
     Holds(PrefixSet),
     ExtensionsV4(Box<ExtensionsV4>),
+    ExtensionsV5(Box<ExtensionsV5>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -215,6 +216,9 @@ impl CatalogState {
         if self.has_fourth_format() {
             writer.write_record(&Record::ExtensionsV4(self.extensions_v4.clone().into()))?;
         }
+        if self.has_fifth_format() {
+            writer.write_record(&Record::ExtensionsV5(self.extensions_v5.clone().into()))?;
+        }
         writer.write_record(&Record::End {
             immutable_prefixes: self.site.immutable_prefixes.clone(),
             coordination: self.coordination.clone(),
@@ -344,6 +348,11 @@ impl CatalogState {
             }
             Record::Holds(holds) => site.holds = holds,
             Record::ExtensionsV4(extensions) => self.extensions_v4 = *extensions,
+            Record::ExtensionsV5(extensions) => {
+                self.extensions_v5 = *extensions;
+                let last = self.iter_confirmations_after(self.generation).next_back();
+                self.generation = last.map_or(self.generation, |last| last.number);
+            }
             Record::End {
                 immutable_prefixes,
                 coordination,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Content, Entry, FileAttributes,
+    CatalogPath, Content, Entry, FileAttributes, MAX_EXPIRY_DELAY,
     path::{push_component, split_path},
     sorted_map::SortedMap,
 };
@@ -59,6 +59,10 @@ pub(super) struct Node {
     pub date: u64,
     /// All zero if it is unknown.
     pub sha256: [u8; 32],
+}
+
+pub(super) fn is_expiry_delay(expires_at: NonZeroU32) -> bool {
+    expires_at.get() <= MAX_EXPIRY_DELAY
 }
 
 impl Node {
@@ -129,6 +133,15 @@ impl Node {
         let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
             self.kind;
         expiry
+    }
+
+    /// Tells whether this node or one below it has an expiry delay.
+    fn has_expiry_delay(&self) -> bool {
+        self.get_expiry().is_some_and(is_expiry_delay)
+            || self.as_directory().is_some_and(|directory| {
+                directory.totals.expiring_count > 0
+                    && (directory.children.iter()).any(|(_, child)| child.has_expiry_delay())
+            })
     }
 
     pub fn with_expiry(mut self, expires_at: Option<NonZeroU32>) -> Self {
@@ -259,6 +272,18 @@ impl Directory {
             |node| node.get_modified() == old_date,
             |node| node.replace_date(old_date, new_date),
         );
+    }
+
+    /// Adds `time` to each expiry delay, at every depth.
+    pub fn start_expiry_delays(&mut self, time: u32) {
+        self.children.update_values(Node::has_expiry_delay, |node| {
+            if let Kind::Directory(directory, _) = &mut node.kind {
+                Arc::make_mut(directory).start_expiry_delays(time);
+            }
+            if let Some(delay) = node.get_expiry().filter(|value| is_expiry_delay(*value)) {
+                *node = node.clone().with_expiry(Some(delay.saturating_add(time)));
+            }
+        });
     }
 
     /// Returns whether every child is due.

@@ -1,6 +1,7 @@
 //! Administrative requests that arrive again, or after a later one.
 
 use splitkey_catalog::admin::{self, MemberChange};
+use splitkey_link::rpc;
 
 use crate::{
     cluster::{Cluster, create_write, wait_until},
@@ -98,4 +99,68 @@ async fn delayed_request_does_not_force_a_later_recovery() {
         error.contains("recovered since this command began"),
         "{error}"
     );
+}
+
+struct RecoverIncarnation;
+
+impl rpc::Rpc for RecoverIncarnation {
+    const ROUTE: rpc::Route = rpc::Route {
+        path: "/admin/consensus/recover-incarnation",
+        roles: &[splitkey_link::Role::Admin],
+        limits: rpc::Limits::TRUSTED,
+    };
+    type Request = (u64, admin::RecoveryOverride);
+    type Reply = Result<admin::Recovered, String>;
+}
+
+#[tokio::test]
+async fn running_cluster_records_an_accepted_loss_once_for_each_command() {
+    let cluster = Cluster::start_bootstrapped(1).await;
+    let catalog = cluster.get_catalog(0);
+    let node_id = catalog.subscribe_cluster().borrow().members[0].node_id;
+    let options = admin::RecoveryOverride {
+        accept_data_loss: true,
+        ..Default::default()
+    };
+    let request = (node_id, options);
+    let send_request = async |id| {
+        let call = (cluster.client).invoke_with_id::<RecoverIncarnation>(
+            &cluster.endpoints[0],
+            id,
+            &request,
+        );
+        let is_accepted = call.await.unwrap().is_ok();
+        (
+            is_accepted,
+            catalog.read_barrier().await.unwrap().get_latest_date(),
+        )
+    };
+    let (overtaken_id, id) = (
+        cluster.create_request_id().await,
+        cluster.create_request_id().await,
+    );
+    let (is_accepted, date) = send_request(id).await;
+    assert!(is_accepted && date > 0);
+    assert_eq!(send_request(id).await, (true, date));
+    assert_eq!(send_request(overtaken_id).await, (false, date));
+    // A command that began without a quorum has no ID.
+    assert_eq!(send_request(None).await, (false, date));
+}
+
+#[tokio::test]
+async fn request_is_either_applied_or_cancelled() {
+    let cluster = Cluster::start_bootstrapped(1).await;
+    let id = cluster.create_request_id().await;
+    let cancel_request =
+        |subject| admin::cancel_request(&cluster.client, &cluster.endpoints, id.unwrap(), subject);
+    let propose_write = |subject| {
+        cluster
+            .get_catalog(0)
+            .propose_in_order(id, subject, create_write(subject))
+    };
+    assert!(propose_write("x").await.unwrap().is_ok());
+    assert!(cancel_request("x").await.is_err());
+    assert!(cancel_request("y").await.is_ok());
+    assert!(propose_write("y").await.unwrap().is_err());
+    assert!(!cluster.has_key(0, "y").await);
 }

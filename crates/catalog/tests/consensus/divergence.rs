@@ -90,8 +90,18 @@ async fn catalog_from_before_a_new_bootstrap_does_not_replace_the_new_one() {
     cluster.erase_disk(2);
     cluster.start_origins([2]).await;
     assert_refused(&cluster, 0, "half or more of the voters").await;
-    force_recovery(&cluster, &[], true).await.unwrap();
+    // Clients have seen the other catalog, so its loss must be recorded. Nothing else may change.
+    assert!(force_recovery(&cluster, &[], false).await.is_err());
+    assert_ne!(
+        force_recovery(&cluster, &[], true).await.unwrap(),
+        "origin-2"
+    );
     cluster.assert_key_everywhere("c").await;
+    for index in 0..3 {
+        let state = cluster.get_catalog(index).read_barrier().await.unwrap();
+        assert_eq!(*state.get_revoked_edges(), ["c".into()].into());
+        assert!(state.get_latest_date() > 0, "the loss is recorded");
+    }
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use crate::{
     cluster::{Cluster, wait_until},
     divergence::assert_diverged,
     membership::{add_origin, wait_for_voters},
-    restarts::assert_refused,
+    restarts::{assert_refused, force_recovery},
 };
 
 /// Returns a cluster of the first `member_count` origins, which know of no others.
@@ -148,7 +148,18 @@ async fn added_origins_stop_one_that_has_recovered_alone() {
         })
         .await;
         match has_own_write {
-            true => assert_refused(&cluster, 0, "have diverged from that of origin-0").await,
+            true => {
+                for index in 0..3 {
+                    assert_refused(&cluster, index, "have diverged from that of origin-0").await;
+                }
+                // Clients have seen "b", so the intact majority continues only with a recorded loss.
+                cluster.stop_origins([0]).await;
+                cluster.erase_disk(0);
+                cluster.start_origins([0]).await;
+                assert_refused(&cluster, 1, "half or more of the voters").await;
+                force_recovery(&cluster, &[], true).await.unwrap();
+                cluster.assert_key_everywhere("a").await;
+            }
             false => cluster.assert_key_everywhere("a").await,
         }
     }

@@ -158,6 +158,7 @@ async fn run_random_faults(count: usize, regions: &[&'static str], seed: u64, pe
         }
         // One disk may lose data in each period between two moments when all origins are ready.
         let unreliable_index = random.random_range(0..count);
+        let mut has_lost_data = false;
         for is_last_step in [false, false, false, false, false, false, true] {
             let links = (0..count * count).map(|link| (link / count, link % count));
             let blocked_share = [0.0, 0.0, 0.1, 0.4][random.random_range(0..4)];
@@ -169,7 +170,9 @@ async fn run_random_faults(count: usize, regions: &[&'static str], seed: u64, pe
                     stop_clients(clients).await;
                     cluster.stop_origins([index]).await;
                     let has_file = |name| cluster.get_directory(index).join(name).exists();
-                    match random.random_range(0..6) {
+                    let fault = random.random_range(0..6);
+                    has_lost_data |= fault > 0 && index == unreliable_index;
+                    match fault {
                         0 => cluster.back_up_disk(index),
                         _ if index != unreliable_index => {}
                         1 => cluster.erase_disk(index),
@@ -187,7 +190,7 @@ async fn run_random_faults(count: usize, regions: &[&'static str], seed: u64, pe
             }
             sleep(Duration::from_millis(1 << random.random_range(2..10))).await;
         }
-        if count == 2 {
+        if count == 2 && has_lost_data {
             stop_clients(&mut clients[unreliable_index]).await;
             accept_loss_of_one_disk(&mut cluster, unreliable_index).await;
             clients[unreliable_index] =

@@ -1,8 +1,11 @@
 //! Bootstrap, rejoin and recovery.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use splitkey_catalog::admin::{self, RecoveryOverride};
+use splitkey_catalog::{
+    admin::{self, RecoveryOverride},
+    state::FormatVersion,
+};
 
 use crate::{
     clients::read_through_handle,
@@ -203,4 +206,17 @@ async fn stopped_replica_refuses_and_frees_its_directory() {
         assert!(read_through_handle(&old_catalog).await.is_err());
         assert!(old_catalog.propose(create_write("b")).await.is_err());
     }
+}
+
+/// An earlier format would give the next commit the number of a lost generation.
+#[tokio::test]
+async fn second_bootstrap_starts_in_the_latest_format() {
+    let mut cluster = Cluster::create(3, Some(Duration::from_millis(40))).await;
+    cluster.start_origins(0..3).await;
+    let history = admin::SiteHistory::Lost;
+    (admin::create_cluster(&cluster.client, &cluster.endpoints, history, TIMEOUT).await).unwrap();
+    cluster.block_links([(0, 2), (1, 2)]);
+    assert!(!cluster.has_key(0, "a").await);
+    let state = cluster.get_catalog(0).subscribe().borrow().clone();
+    assert_eq!(state.get_format_version(), FormatVersion::LATEST);
 }

@@ -101,13 +101,17 @@ impl Fleet {
                 }
                 Ok(reply)
             })
-            .add_rpc_with_id(AssignPlacement, async move |_, id, (edge, placement)| {
-                (validate_name(&edge).and(placement.validate())).map_err(reject_as_invalid)?;
-                let subject = format!("the placement of {edge}");
-                let command =
-                    Command::Extension(ExtensionCommand::AssignPlacement(edge, placement));
-                propose_in_order(&placement_fleet.catalog, id, &subject, command).await
-            })
+            .add_rpc_with_id(
+                AssignPlacement,
+                async move |author, id, (edge, placement)| {
+                    (validate_name(&edge).and(placement.validate())).map_err(reject_as_invalid)?;
+                    let subject = splitkey_catalog::admin::format_placement_subject(&edge);
+                    let command =
+                        Command::Extension(ExtensionCommand::AssignPlacement(edge, placement));
+                    let command = placement_fleet.catalog.attach_author(&author, command);
+                    propose_in_order(&placement_fleet.catalog, id, &subject, command).await
+                },
+            )
             .add_rpc(GetAssignedPlacement, async move |_, edge: String| {
                 let state = catalog
                     .read_barrier()

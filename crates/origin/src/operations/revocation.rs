@@ -175,7 +175,7 @@ async fn revoke_credential(
             )));
         }
     }
-    let command = Command::Revoke { edge: key.clone() };
+    let command = catalog.attach_author(&caller, Command::Revoke { edge: key.clone() });
     if role == Role::Origin {
         // The origin may be added between the check above and the commit.
         propose_in_order(&catalog, id, &format_origin_subject(name), command).await?;

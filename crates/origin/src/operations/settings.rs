@@ -5,10 +5,14 @@ use std::time::Duration;
 use splitkey_admin_api::settings::{GetSettings, SetSettings};
 use splitkey_catalog::{
     Catalog, Command,
+    admin::SETTINGS_SUBJECT,
     state::{ExtensionCommand, FormatVersion},
 };
 use splitkey_http::Settings;
-use splitkey_link::rpc::{Rejection, RequestId, Routes};
+use splitkey_link::{
+    PeerIdentity,
+    rpc::{Rejection, RequestId, Routes},
+};
 use splitkey_replication::Replicator;
 
 use super::{propose_in_order, reject_as_invalid, reject_as_unavailable};
@@ -21,8 +25,8 @@ pub(super) fn add_routes(routes: Routes, catalog: Catalog, replicator: Replicato
     let read_catalog = catalog.clone();
     routes
         .add_rpc(GetSettings, |_, ()| get_settings(read_catalog))
-        .add_rpc_with_id(SetSettings, |_, id, text| {
-            set_settings(catalog, replicator, id, text)
+        .add_rpc_with_id(SetSettings, |author, id, text| {
+            set_settings(catalog, replicator, author, id, text)
         })
 }
 
@@ -37,6 +41,7 @@ async fn get_settings(catalog: Catalog) -> Result<String, Rejection> {
 async fn set_settings(
     catalog: Catalog,
     replicator: Replicator,
+    author: PeerIdentity,
     id: Option<RequestId>,
     text: String,
 ) -> Result<(), Rejection> {
@@ -49,7 +54,8 @@ async fn set_settings(
                 .ok_or_else(|| reject_as_unavailable(error))?,
         },
     };
-    propose_in_order(&catalog, id, "the settings", Command::Extension(command)).await?;
+    let command = catalog.attach_author(&author, Command::Extension(command));
+    propose_in_order(&catalog, id, SETTINGS_SUBJECT, command).await?;
     tracing::info!("replaced the site settings");
     Ok(())
 }
@@ -61,6 +67,7 @@ async fn create_update(
 ) -> Result<ExtensionCommand, Rejection> {
     let (state, time) = tokio::join!(catalog.read_barrier(), replicator.read_majority_time());
     let state = state.map_err(reject_as_unavailable)?;
+    let time = time.map_err(reject_as_unavailable)?;
     let mut update = Settings::create_update(&state, text, time).map_err(reject_as_invalid)?;
     if state.get_latest_date() >= update.max_date {
         tokio::time::sleep(DATE_LEAD_DELAY).await;

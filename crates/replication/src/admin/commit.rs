@@ -14,10 +14,11 @@ use splitkey_catalog::{
         CatalogPath, CommitLimits, CommitRequest, MAX_DATE_LEAD, Rejection, sanitize_description,
     },
 };
+use splitkey_link::PeerIdentity;
 use tokio::{sync::Mutex, time::sleep};
 
 use super::{Replicator, Reply, RequestError};
-use crate::clock::read_time_bounds;
+use crate::clock::{ClusterTime, read_time_bounds};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
@@ -43,32 +44,36 @@ impl CommitQueue {
 }
 
 /// Counts the copies afresh: since the upload, a voter may have returned with an older disk.
-/// `granted_prefixes` are those of a publisher's credential.
+/// `peer` is `None` for this origin's own publication.
 pub(crate) async fn commit_publication(
     replicator: &Replicator,
     commit: Commit,
-    granted_prefixes: &[CatalogPath],
+    peer: Option<&PeerIdentity>,
 ) -> Reply<Commit> {
     let (id, catalog) = (commit.id, &replicator.0.catalog);
     let started_at = Instant::now();
-    let (state, time) =
-        tokio::try_join!(catalog.read_barrier(), read_time_bounds(replicator).map(Ok))?;
+    let (state, time) = tokio::try_join!(
+        catalog.read_barrier(),
+        read_time_bounds(replicator, ClusterTime::is_commit_time_precise).map(Ok)
+    )?;
     let clocks_read_at = Instant::now();
     if let Some(outcome) = state.get_outcome(id) {
         return Ok(outcome?);
     }
-    let time = time.ok_or_else(|| {
-        RequestError::from_transient("cannot read the clocks of a majority of the voters")
-    })?;
+    let time = time.map_err(RequestError::from_transient)?;
     let view = replicator.get_cluster_view();
     let batches = (state.get_reserved_blobs(id)).ok_or(Rejection::UnknownPublication)?;
+    let provenance = state.get_publication_provenance(id);
+    // Only the publish of a directory can upload a blob again.
+    let can_upload = provenance.is_none_or(|provenance| provenance.is_archive);
     futures::stream::iter(batches.to_vec())
         .map(Ok)
         .try_for_each_concurrent(COMMIT_CONCURRENCY, |blobs| {
             // The origins delete a blob that was taken down after it was staged.
             let served = blobs
                 .iter()
-                .filter(|blob| !state.get_takedowns().contains(blob));
+                .filter(|blob| !state.get_takedowns().contains(blob))
+                .filter(|blob| can_upload || !state.get_lifted_blobs().contains(blob));
             replicator.store_on_majority(&view, served.copied().collect())
         })
         .await?;
@@ -76,9 +81,11 @@ pub(crate) async fn commit_publication(
     // The previous generation's retention counts from this time, so it must not be too early.
     let get_commit_time = || time.steady.latest + started_at.elapsed().as_secs();
     let get_max_date = || time.wall.earliest + clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD;
-    let provenance = state.get_publication_provenance(id);
     let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
-    let granted_prefix = (granted_prefixes.iter())
+    let granted_prefixes = peer
+        .and_then(PeerIdentity::get_prefixes)
+        .unwrap_or_default();
+    let granted_prefix = (granted_prefixes.iter().flat_map(CatalogPath::parse))
         .filter(|granted| prefix.is_some_and(|prefix| granted.contains(prefix)))
         .min();
     let mut request = CommitRequest {
@@ -89,11 +96,13 @@ pub(crate) async fn commit_publication(
         description: sanitize_description(&commit.description),
         limits: CommitLimits {
             max_date: get_max_date(),
-            granted_prefix: granted_prefix.cloned(),
+            granted_prefix,
             ..CommitLimits::default()
         },
     };
-    if let Some(generation) = propose_commit(catalog, request.clone(), view.voters_version).await? {
+    if let Some(generation) =
+        propose_commit(catalog, peer, request.clone(), view.voters_version).await?
+    {
         return Ok(generation);
     }
     let author = provenance.map_or("", |provenance| &provenance.author);
@@ -106,7 +115,7 @@ pub(crate) async fn commit_publication(
         request.limits.max_date = get_max_date().max(next_date);
         request.time = get_commit_time();
         if let Some(generation) =
-            propose_commit(catalog, request.clone(), view.voters_version).await?
+            propose_commit(catalog, peer, request.clone(), view.voters_version).await?
         {
             return Ok(generation);
         }
@@ -116,6 +125,7 @@ pub(crate) async fn commit_publication(
 /// Returns `None` if the catalog's latest date has reached the request's `max_date`.
 async fn propose_commit(
     catalog: &Catalog,
+    peer: Option<&PeerIdentity>,
     request: CommitRequest,
     voters_version: u64,
 ) -> Result<Option<u64>, RequestError> {
@@ -132,6 +142,10 @@ async fn propose_commit(
             time: request.time,
             description: request.description,
         }
+    };
+    let command = match peer {
+        Some(peer) => state.attach_author(peer, command),
+        None => command,
     };
     match catalog.propose_for_voters(command, voters_version).await? {
         Err(Rejection::DateLimitReached) => Ok(None),

@@ -139,10 +139,12 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
     RouteBuilder { replicator, routes }
         .add_handler(queries::get_generation)
         .add_handler(queries::get_capabilities)
+        .add_handler(queries::get_format_version)
         .add_handler(queries::get_history)
         .add_handler(queries::get_provenances)
         .add_handler(queries::get_retained_prefixes)
         .add_handler(queries::get_holds)
+        .add_handler(queries::get_private_paths)
         .add_handler(queries::get_takedowns)
         .add_handler(queries::find_paths)
         .add_handler(queries::get_directory_hashes)

@@ -48,6 +48,24 @@ impl Context {
         Some(Quota::new(self.replicator.0.config.max_staged_paths))
     }
 
+    /// Fails if this publisher has replaced or removed more than the origins remember for one.
+    fn check_history_usage(&self) -> Result<(), Rejection> {
+        let (inner, author) = (&self.replicator.0, &self.peer.name);
+        let usage = inner.catalog.subscribe().borrow().get_history_usage(author);
+        let key = if usage.path_count > inner.config.max_former_paths {
+            "max_former_paths"
+        } else if usage.symlink_size as u64 > inner.config.max_former_symlink_size.as_u64() {
+            "max_former_symlink_size"
+        } else {
+            return Ok(());
+        };
+        Err(Rejection::Refused(format!(
+            "publisher {author} has replaced or removed {} paths and {} bytes of symlinks, which the \
+             origins keep in memory; raise publishing.{key} on them",
+            usage.path_count, usage.symlink_size
+        )))
+    }
+
     async fn propose(&self, command: Command) -> Result<u64, RequestError> {
         let replicator = &self.replicator;
         let wait_for_full_disk = async {
@@ -81,6 +99,9 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
     } = request;
     let provenance = context.create_provenance(prefix, is_archive)?;
     let time = limit_time(time);
+    if is_archive {
+        (context.replicator.0.catalog.check_reserved_log_space(false)).await?;
+    }
     context
         .propose(Command::BeginScoped {
             id,
@@ -117,6 +138,18 @@ pub(super) async fn stage(context: Context, request: Stage) -> Reply<Stage> {
         changes,
     } = request;
     check_batch(&changes)?;
+    if context.create_quota().is_some() && changes.iter().any(|change| change.get_entry().is_some())
+    {
+        context.check_history_usage()?;
+    }
+    let catalog = &context.replicator.0.catalog;
+    let adds_file = |change: &Change| matches!(change, Change::PutFile(..));
+    if changes.iter().any(adds_file)
+        && (context.read_state().await?.get_publication_provenance(id))
+            .is_some_and(|own| own.is_archive)
+    {
+        catalog.check_reserved_log_space(true).await?;
+    }
     context
         .propose(Command::Stage {
             id,
@@ -148,9 +181,7 @@ pub(super) async fn replicate(context: Context, request: Replicate) -> Reply<Rep
 }
 
 pub(super) async fn commit(context: Context, request: Commit) -> Reply<Commit> {
-    let prefixes = context.peer.get_prefixes().into_iter().flatten();
-    let granted_prefixes = Vec::from_iter(prefixes.flat_map(CatalogPath::parse));
-    commit_publication(&context.replicator, request, &granted_prefixes).await
+    commit_publication(&context.replicator, request, Some(&context.peer)).await
 }
 
 pub(super) async fn abandon(context: Context, Abandon { id }: Abandon) -> Reply<Abandon> {

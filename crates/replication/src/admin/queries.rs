@@ -59,12 +59,17 @@ pub(super) async fn get_provenances(
     request: GetProvenances,
 ) -> Reply<GetProvenances> {
     let state = context.read_state().await?;
-    let generations = state.iter_generations().map(|summary| summary.generation);
-    Ok(
-        (generations.filter(|generation| *generation >= request.first_generation))
-            .filter_map(|generation| Some((generation, state.get_provenance(generation)?.clone())))
-            .collect(),
-    )
+    let commits = state.iter_commits_after(request.first_generation.saturating_sub(1));
+    Ok(commits
+        .filter_map(|(number, _, provenance)| Some((number, provenance?.clone())))
+        .collect())
+}
+
+pub(super) async fn get_format_version(
+    context: Context,
+    _: GetFormatVersion,
+) -> Reply<GetFormatVersion> {
+    Ok(context.read_state().await?.get_format_version())
 }
 
 pub(super) async fn get_retained_prefixes(
@@ -81,6 +86,18 @@ pub(super) async fn get_retained_prefixes(
 
 pub(super) async fn get_holds(context: Context, _: GetHolds) -> Reply<GetHolds> {
     Ok(context.read_state().await?.get_holds().clone())
+}
+
+pub(super) async fn get_private_paths(
+    context: Context,
+    request: GetPrivatePaths,
+) -> Reply<GetPrivatePaths> {
+    let state = context.read_state().await?;
+    let paths = state.iter_private_paths(request.generation);
+    Ok(paths
+        .filter(|path| path.overlaps(&request.prefix))
+        .cloned()
+        .collect())
 }
 
 pub(super) async fn find_paths(context: Context, request: FindPaths) -> Reply<FindPaths> {

@@ -180,7 +180,9 @@ impl Exchange {
         // `incoming` outlives the commit, so peers can read the segments during the `fsync`.
         spawn_blocking(move || {
             let staged = incoming.iter().filter_map(|blob| blob.partial.finish());
-            store.commit(staged.collect()).and(open_result)
+            (staged.collect::<io::Result<_>>())
+                .and_then(|staged| store.commit(staged))
+                .and(open_result)
         })
         .await?
     }

@@ -5,6 +5,7 @@ use splitkey_admin_api::{
     credentials::{AssignPlacement, GetAssignedPlacement},
     status::collect_status,
 };
+use splitkey_catalog::admin::format_placement_subject;
 use splitkey_link::Placement;
 use splitkey_publisher::Session;
 
@@ -54,7 +55,9 @@ pub async fn run(
             false => format!("no running origin has heard from an edge named {name}"),
         })?;
     let request = &(name, placement);
-    change.submit_request::<AssignPlacement>(request).await?;
+    change
+        .submit_or_cancel::<AssignPlacement>(&format_placement_subject(&request.0), request)
+        .await?;
     let (name, placement) = request;
     print_outcome!(
         "{name} is bound to region {}, addresses {:?} and link address {}. Set the same in its edge.toml.",

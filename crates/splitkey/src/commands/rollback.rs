@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Also restore the well-known secrets, such as .git or .htpasswd, that match this rsync pattern
     #[arg(long, value_name = "PATTERN")]
     include_secret: Vec<String>,
+    /// Also restore the paths that a later publish has withdrawn because others could not read them
+    #[arg(long)]
+    include_private: bool,
     #[command(flatten)]
     replacement: ReplacementOptions,
     #[command(flatten)]
@@ -43,6 +46,7 @@ pub async fn run(
         delete_after,
         hold,
         include_secret,
+        include_private,
         replacement,
         commit,
     }: Arguments,
@@ -63,7 +67,13 @@ pub async fn run(
     Ok(publish_plan(&session, &commit, request, async |planner| {
         let deletion = Deletion::from_delay(delete_after.unwrap_or_default());
         let mut plan = planner
-            .plan_rollback(generation, prefix.as_ref(), deletion, &included_secrets)
+            .plan_rollback(
+                generation,
+                prefix.as_ref(),
+                deletion,
+                &included_secrets,
+                include_private,
+            )
             .await?;
         if let Some(prefix) = prefix.as_ref().filter(|_| hold) {
             plan.changes

@@ -4,6 +4,7 @@ use std::{io::Write, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use splitkey_admin_api::settings::{GetSettings, SetSettings};
+use splitkey_catalog::admin::SETTINGS_SUBJECT;
 use splitkey_http::Settings;
 
 use crate::admin::{Admin, AdminArguments};
@@ -35,7 +36,10 @@ pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
         .transpose()?;
     let admin = Admin::load(&admin.config).await?;
     if let Some(text) = &new_text {
-        admin.submit_change::<SetSettings>(text).await?;
+        let change = admin.begin_change().await?;
+        change
+            .submit_or_cancel::<SetSettings>(SETTINGS_SUBJECT, text)
+            .await?;
         print_outcome!("Replaced the settings. Every later response uses them.");
     } else {
         let session = admin.open_session().await;

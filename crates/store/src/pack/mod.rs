@@ -49,6 +49,11 @@ impl Location {
         }
     }
 
+    /// Returns a path relative to the store's directory.
+    pub fn format_pack_path(&self) -> String {
+        format!("{PACK_DIRECTORY}/{}", self.pack)
+    }
+
     pub fn get_offset(&self) -> u64 {
         u64::from(self.first_block) * BLOCK_SIZE
     }
@@ -124,8 +129,7 @@ impl Packs {
         if let Some(file) = self.open_files.get(&location.pack) {
             return Ok(file);
         }
-        let path = format!("{PACK_DIRECTORY}/{}", location.pack);
-        let file = Arc::new(mode.open_file(store_directory, &path)?);
+        let file = Arc::new(mode.open_file(store_directory, &location.format_pack_path())?);
         // Read-ahead would load unrelated blobs.
         fadvise(&file, 0, None, Advice::Random)?;
         self.open_files.insert(location.pack, file.clone());

@@ -19,7 +19,7 @@ use super::{
     transport::RETRY_INTERVAL,
     types::{NodeId, Proposal, RaftMetrics},
 };
-use crate::state::{Command, OrderedCommand, Outcome};
+use crate::state::{Command, Outcome};
 
 /// How long a request waits for a leader to be elected.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -194,16 +194,7 @@ impl Node {
         change: MemberChange,
     ) -> anyhow::Result<()> {
         if let Some(id) = id {
-            let (subject, command) = (change.format_subject(), None);
-            let proposal = Proposal::new(
-                &OrderedCommand {
-                    id,
-                    subject,
-                    command,
-                }
-                .into(),
-                None,
-            );
+            let proposal = Proposal::new(&change.create_command(id), None);
             match write_proposal(raft, proposal).await {
                 LeaderReply::Finished(result) => result?.transpose()?,
                 LeaderReply::NotLeader => anyhow::bail!(LeaderChanged),

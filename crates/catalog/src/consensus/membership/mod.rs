@@ -6,7 +6,6 @@ pub mod plan;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures::future::join_all;
 use openraft::{EntryPayload, Instant as _, LogIdOptionExt, LogIndexOptionExt, Precondition};
 use splitkey_link::{Endpoint, rpc::RequestId};
 use tokio::time::{Instant, sleep, timeout};
@@ -95,26 +94,25 @@ impl Node {
 
     /// Asks each origin that misses heartbeats whether it has restarted.
     pub async fn run_admission(&self) {
-        loop {
-            self.wait_for_tick().await;
+        let list_silent_members = || {
             let interval = self.get_election_timeout() / HEARTBEATS_PER_TIMEOUT;
-            let Some((raft, metrics)) = self.get_leadership() else {
-                continue;
+            let Some((_, metrics)) = self.get_leadership() else {
+                return Vec::new();
             };
             let members = get_newest_members(metrics.membership_config.membership());
             let silent_members = members.into_values().filter(|(node_id, _)| {
                 get_silence(&metrics, *node_id).is_none_or(|silence| silence > 2 * interval)
             });
-            join_all(silent_members.map(async |(_, member)| {
-                if let Err(error) = self
-                    .admit_origin(&raft, &member.endpoint, Admission::Rejoin)
-                    .await
-                {
-                    tracing::debug!(origin = member.endpoint.name, "not admitted: {error:#}");
-                }
-            }))
-            .await;
-        }
+            Vec::from_iter(silent_members.map(|(_, member)| member.endpoint.clone()))
+        };
+        self.poll_origins(list_silent_members, async |origin| {
+            if let Some((raft, _)) = self.get_leadership()
+                && let Err(error) = self.admit_origin(&raft, origin, Admission::Rejoin).await
+            {
+                tracing::debug!(origin = origin.name, "not admitted: {error:#}");
+            }
+        })
+        .await
     }
 
     /// Makes the incarnation that runs at `endpoint` a learner, unless it is a member.

@@ -18,7 +18,7 @@ use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
-use splitkey_link::Endpoint;
+use splitkey_link::{Endpoint, rpc::RequestId};
 use tokio::time::Instant;
 
 use self::{
@@ -78,7 +78,8 @@ impl Node {
                     }
                     _ => false,
                 };
-                let has_announced = self.announce_to_origins(&survey).await;
+                let is_announcement_due = (survey.reports.iter())
+                    .any(|(name, report)| self.needs_announcement(name, report));
                 failure = match plan {
                     _ if self.find_leader().is_some() => None,
                     Ok(_) if Instant::now() < earliest_recovery_time => None,
@@ -97,7 +98,7 @@ impl Node {
                 };
                 // Clients have seen a history that this disk lacks, so a recovery that depends on the
                 // disk must record the loss.
-                if has_missed_history && failure.is_some() && !has_announced {
+                if has_missed_history && failure.is_some() && !is_announcement_due {
                     (self.storage.log).update_metadata(|metadata| {
                         if metadata.condition == DiskCondition::Intact {
                             metadata.condition = DiskCondition::Damaged;
@@ -117,10 +118,11 @@ impl Node {
     /// Runs a recovery with an operator's permissions, on whichever origin must coordinate it.
     ///
     /// The permissions were given to the incarnation `node_id`. Every recovery ends it, so a delayed
-    /// request cannot force a later one.
+    /// request cannot force a later one. The request has an `id` if it began while a quorum ran.
     pub async fn recover(
         &self,
         node_id: NodeId,
+        id: Option<RequestId>,
         options: &RecoveryOverride,
     ) -> anyhow::Result<Recovered> {
         let survey = self.survey_origins(&[]).await;
@@ -144,7 +146,16 @@ impl Node {
             && options.lost_origins.is_empty()
             && let Err(RecoveryError::QuorumIsRunning) = plan_recovery(&survey.reports, options)
         {
-            let proposal = Proposal::new(&create_history_loss_command()?, None);
+            ensure!(
+                id.is_some(),
+                "a majority of the voters has started since this command began; run it again to \
+                 record a loss"
+            );
+            let command = create_history_loss_command()?;
+            let command = self
+                .order_command(id, "the site's history", command)
+                .await?;
+            let proposal = Proposal::new(&command, None);
             let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
             self.wait_for_read_groups().await?;
             return Ok(Recovered {
@@ -226,6 +237,15 @@ impl Node {
             epoch,
             is_bootstrap,
         };
+        let mut commands = Vec::new();
+        if site_history == SiteHistory::Lost {
+            commands.push(create_history_loss_command()?);
+            // In an earlier format, the next commit would take the number of a lost generation.
+            let version = FormatVersion::LATEST;
+            if is_bootstrap && (self.check_format_support(&plan.members, version).await).is_ok() {
+                commands.push(Command::RaiseFormat(version));
+            }
+        }
         let old_node_id = reports[&plan.coordinator].node_id;
         let append_membership = async {
             let fence_origin = async |name: String| {
@@ -266,14 +286,11 @@ impl Node {
                 term: epoch * TERMS_PER_EPOCH,
                 node_id: own_report.node_id,
             };
-            // It precedes the membership, so no log can elect a leader of this epoch without it.
-            if site_history == SiteHistory::Lost {
+            // They precede the membership, so no log can elect a leader of this epoch without them.
+            for command in &commands {
                 self.storage.log.append_entry(Entry {
                     log_id: LogId::new(leader_id, index),
-                    payload: EntryPayload::Normal(Proposal::new(
-                        &create_history_loss_command()?,
-                        None,
-                    )),
+                    payload: EntryPayload::Normal(Proposal::new(command, None)),
                 });
                 index += 1;
             }

@@ -3,14 +3,13 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use splitkey_link::Endpoint;
 
-use super::{FENCE_TIMEOUT, report::Report, survey::Survey};
+use super::{FENCE_TIMEOUT, report::Report};
 use crate::consensus::{
     messages::{IncarnationRequest, Request},
     node::Node,
-    types::NodeId,
+    types::{NodeId, get_newest_members},
 };
 
 impl Node {
@@ -23,27 +22,40 @@ impl Node {
         }
     }
 
-    /// Returns whether any origin needed an announcement. Without a leader, only one that lacks a
-    /// command does: a recovery would adopt any other's log again.
-    pub(super) async fn announce_to_origins(&self, survey: &Survey) -> bool {
+    /// Tells whether the origin `name`, which sent `report`, needs an announcement while there is no
+    /// leader. Only one that lacks a command does: a recovery would adopt any other's log again.
+    pub(super) fn needs_announcement(&self, name: &str, report: &Report) -> bool {
         let own_report = self.build_report();
-        let reports = survey.reports.iter().filter(|(name, report)| {
-            own_report.is_unknown_to(&self.endpoint.name, name, report)
-                && !(report.details.history).has_prefix(own_report.details.last_command)
-        });
-        let announcements = reports.map(async |(name, report)| {
-            let (endpoint, history) = (&survey.endpoints[name], &own_report.details.history);
+        own_report.is_unknown_to(&self.endpoint.name, name, report)
+            && !(report.details.history).has_prefix(own_report.details.last_command)
+    }
+
+    /// Makes the announcements while there is no leader. A leader makes them when it admits origins.
+    pub async fn run_announcements(&self) {
+        let list_peers = || {
+            if self.find_leader().is_some() {
+                return Vec::new();
+            }
+            let membership = self.build_report().membership;
+            let members = get_newest_members(&membership).into_values();
+            let origins = members.map(|(_, member)| member.endpoint.clone());
+            Vec::from_iter(origins.filter(|origin| origin.name != self.endpoint.name))
+        };
+        self.poll_origins(list_peers, async |origin| {
             // If it has recovered alone but committed no command, it can join with an empty log.
-            if self.announce_to_origin(endpoint, report).await
-                && let Ok(report) = self.fetch_report(endpoint).await
+            if let Ok(report) = self.fetch_report(origin).await
+                && self.needs_announcement(&origin.name, &report)
+                && self.announce_to_origin(origin, &report).await
+                && let Ok(report) = self.fetch_report(origin).await
+                && let history = self.build_report().details.history
                 && history.has_prefix(report.details.last_command)
                 && !history.has_prefix(report.last_log_id)
-                && let Err(error) = self.request_discard(endpoint, report.node_id).await
+                && let Err(error) = self.request_discard(origin, report.node_id).await
             {
-                tracing::warn!("{name} keeps its obsolete catalog: {error:#}");
+                tracing::warn!("{} keeps its obsolete catalog: {error:#}", origin.name);
             }
-        });
-        !join_all(announcements).await.is_empty()
+        })
+        .await
     }
 
     /// Returns whether it has stopped the incarnation that sent `report`.

@@ -6,7 +6,7 @@ use std::{
     collections::VecDeque,
     fs::File,
     io::{self, BufReader},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
 };
 
 use rustix::{
@@ -151,10 +151,11 @@ impl LogFile {
         let mut tail = vec![0; (length - durable_length) as usize];
         file.read_exact_at(&mut tail, durable_length)?;
         Ok(Self {
+            // On a full disk, XFS refuses `fallocate` even for the range that is allocated already.
+            allocated_length: file.metadata()?.blocks() * 512,
             file,
             length,
             unconfirmed_tail: Some(tail),
-            allocated_length: length,
         })
     }
 
@@ -184,6 +185,7 @@ impl LogFile {
         if let Some(tail) = &self.unconfirmed_tail {
             if self.file.metadata()?.len() > self.length {
                 self.file.set_len(self.length)?;
+                self.allocated_length = self.length;
             }
             (self.file).write_all_at(tail, self.length - tail.len() as u64)?;
             self.sync_length(self.length)?;

@@ -212,10 +212,24 @@ impl LogStore {
         );
     }
 
-    /// Returns whether the log file has space for `length` more bytes.
+    /// Like [`Self::flush`], but it replaces no rejected file while the log is unchanged.
+    pub async fn flush_changes(&self) {
+        if self.0.lock().deferred_requests.is_empty() {
+            self.flush().await;
+        }
+    }
+
+    /// Returns whether the log file has space for `length` more bytes. Fails while there is no such file.
     pub async fn reserve_space(&self, length: u64) -> anyhow::Result<bool> {
         let (sender, receiver) = oneshot::channel();
-        self.send_request(WriteRequest::Reserve(length, sender));
+        {
+            let mut log = self.0.lock();
+            anyhow::ensure!(
+                log.writer.is_some() && log.deferred_requests.is_empty(),
+                "the log file is not open"
+            );
+            log.send_request(WriteRequest::Reserve(length, sender));
+        }
         Ok(receiver.await?)
     }
 

@@ -131,6 +131,10 @@ impl Storage {
         directory::find_marked_version(&self.directory.path).unwrap_or_default()
     }
 
+    pub fn get_snapshot_length(&self) -> u64 {
+        *self.directory.snapshot_length.lock()
+    }
+
     /// Waits for the log's writes and unlocks the directory. Blocks. Nothing may use the storage
     /// afterwards.
     pub fn close(&self) {

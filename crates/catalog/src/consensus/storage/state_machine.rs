@@ -68,7 +68,16 @@ impl Applied {
             {
                 let command = decode_message(&proposal.command)?;
                 if !self.catalog.get_read_groups().skips(&command) {
-                    return Ok(Some(Arc::make_mut(&mut self.catalog).apply(command)));
+                    let catalog = Arc::make_mut(&mut self.catalog);
+                    let had_fifth_format = catalog.has_fifth_format();
+                    let outcome = catalog.apply(command);
+                    if catalog.has_fifth_format() && !had_fifth_format {
+                        catalog.discard_requests_after((
+                            entry.log_id.leader_id.term,
+                            entry.log_id.index,
+                        ));
+                    }
+                    return Ok(Some(outcome));
                 }
             }
             EntryPayload::Membership(membership) => {

@@ -100,21 +100,28 @@ async fn entries_past_the_durable_length_are_written_again_at_load() {
     let (storage, _directory) = load_files(&[]);
     let versions = write_entries(&storage).await;
     let (durable, unconfirmed) = (&versions[0], &versions[2][versions[0].len()..]);
-    let count_bytes_written_by_load = |content: &[u8]| {
+    // The log's writer must do so before any of the loaded entries is acknowledged.
+    let count_bytes_written_by_load = async |content: &[u8]| {
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join(LOG_FILE), content).unwrap();
         let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
-        let count_before = count_written_bytes();
-        let mut file = LogFile::open(&storage.directory, &mut LogContent::default()).unwrap();
-        file.append(&storage.directory, &[]).unwrap();
-        let count = count_written_bytes() - count_before;
+        storage.load();
+        storage
+            .log
+            .wait_until_durable(Some(create_entry(2).log_id))
+            .await;
         let loaded = fs::read(directory.path().join(LOG_FILE)).unwrap();
         assert_eq!(loaded, versions[2]);
-        count
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let send_count = move || sender.send(count_written_bytes()).map_err(io::Error::other);
+        storage
+            .log
+            .send_request(log_writer::WriteRequest::SaveSnapshot(Box::new(send_count)));
+        receiver.recv().unwrap()
     };
     assert_eq!(
-        count_bytes_written_by_load(&[durable, unconfirmed].concat()),
-        count_bytes_written_by_load(&versions[2]) + unconfirmed.len()
+        count_bytes_written_by_load(&[durable, unconfirmed].concat()).await,
+        count_bytes_written_by_load(&versions[2]).await + unconfirmed.len()
     );
 }
 
@@ -218,4 +225,14 @@ async fn appends_continue_after_a_failed_compaction() {
         inspect_files(&[(LOG_FILE, &log)]),
         (DiskCondition::Intact, Some(3))
     );
+}
+
+#[tokio::test]
+async fn reservation_fails_until_the_log_is_loaded() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+    assert!(storage.log.reserve_space(1).await.is_err());
+    storage.load();
+    storage.log.flush().await;
+    assert!(storage.log.reserve_space(1).await.unwrap());
 }

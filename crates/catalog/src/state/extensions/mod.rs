@@ -7,8 +7,13 @@
 //! postcard encodes by position. The fields and variants of a released [`FormatVersion`] never
 //! change: state goes into the struct of the next format, and commands after the last variant.
 
+mod authorization;
+mod confirmations;
+mod history_usage;
+mod lifted_blobs;
 mod lineage;
 mod placements;
+mod private_paths;
 mod read_groups;
 mod request_order;
 mod site_settings;
@@ -18,12 +23,14 @@ use std::{
     sync::Arc,
 };
 
+pub use history_usage::HistoryUsage;
 use placements::PlacementRecord;
 pub use read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups};
 pub use request_order::OrderedCommand;
 use serde::{Deserialize, Serialize};
 pub use site_settings::{SettingsUpdate, UrlAction, UrlRule, UrlRules};
 use splitkey_link::Placement;
+use splitkey_store::BlobRef;
 
 use super::{CatalogPath, CatalogState, Command, FormatVersion, Outcome};
 
@@ -57,6 +64,18 @@ pub(super) struct ExtensionsV4 {
     pub archives: Arc<BTreeSet<CatalogPath>>,
 }
 
+/// The state that format 5 added. Each field must be cheap to clone, and must keep its default value
+/// until [`CatalogState::has_fifth_format`], because earlier snapshots omit it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ExtensionsV5 {
+    confirmations: confirmations::Confirmations,
+    request_authors: authorization::RequestAuthors,
+    lifted_blobs: Arc<BTreeSet<BlobRef>>,
+    /// By author.
+    history_usage: Arc<BTreeMap<String, HistoryUsage>>,
+    withdrawals: private_paths::Withdrawals,
+}
+
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ExtensionCommand {
@@ -70,6 +89,16 @@ pub enum ExtensionCommand {
     },
     Ordered(OrderedCommand),
     UpdateSiteSettings(SettingsUpdate),
+    /// Applies `command` unless the credential with `revocation_key` is revoked.
+    Authorized {
+        revocation_key: String,
+        command: Box<Command>,
+    },
+    /// Records that a majority of the voters had these lifted blobs at `takedown_version`.
+    RecordStoredBlobs {
+        blobs: Vec<BlobRef>,
+        takedown_version: u64,
+    },
 }
 
 impl ExtensionCommand {
@@ -87,6 +116,10 @@ impl ExtensionCommand {
             | Self::ReadGroups(_)
             | Self::SetSiteSettings { .. } => FormatVersion::SECOND,
             Self::UpdateSiteSettings(_) => FormatVersion::THIRD,
+            Self::Authorized { command, .. } => {
+                command.get_format_version().max(FormatVersion::FIFTH)
+            }
+            Self::RecordStoredBlobs { .. } => FormatVersion::FIFTH,
         }
     }
 
@@ -94,7 +127,10 @@ impl ExtensionCommand {
     /// whole group is silent.
     fn changes_responses(&self) -> bool {
         match self {
-            Self::AssignPlacement(..) | Self::PinPlacement(..) => false,
+            Self::AssignPlacement(..) | Self::PinPlacement(..) | Self::RecordStoredBlobs { .. } => {
+                false
+            }
+            Self::Authorized { command, .. } => command.needs_prepare(),
             Self::Ordered(ordered) => {
                 (ordered.command.as_deref()).is_some_and(Command::needs_prepare)
             }
@@ -113,6 +149,14 @@ impl CatalogState {
             ExtensionCommand::PinPlacement(edge, placement) => {
                 self.record_placement(edge, PlacementRecord::Pinned(placement))
             }
+            ExtensionCommand::Authorized {
+                revocation_key,
+                command,
+            } => self.apply_authorized_command(revocation_key, *command),
+            ExtensionCommand::RecordStoredBlobs {
+                blobs,
+                takedown_version,
+            } => self.record_stored_blobs(&blobs, takedown_version),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),

@@ -30,13 +30,14 @@ impl From<OrderedCommand> for Command {
 }
 
 impl CatalogState {
-    /// Fails if another request, which began no earlier than `id`, has changed `subject`.
+    /// Fails if another request, which began no earlier than `id`, has changed `subject`, or if
+    /// the request's author has been revoked.
     pub fn check_request_order(&self, id: RequestId, subject: &str) -> Result<(), Rejection> {
         match self.extensions_v3.last_requests.get(subject) {
             Some(last) if *last != id && !id.is_after(last) => Err(Rejection::Refused(format!(
                 "another command has changed {subject} since this one began; check the result before you run it again"
             ))),
-            _ => Ok(()),
+            _ => self.check_request_author(id, subject),
         }
     }
 
@@ -44,6 +45,14 @@ impl CatalogState {
     /// refuse every request until the new log has passed them.
     pub fn clear_request_order(&mut self) {
         self.extensions_v3.last_requests = LastRequests::default();
+        self.extensions_v5.request_authors = Arc::default();
+    }
+
+    /// Forgets the requests after the log position `(term, index)`. They are from a lost log, because
+    /// `restore` of release 0.3.0 kept them.
+    pub(crate) fn discard_requests_after(&mut self, position: (u64, u64)) {
+        Arc::make_mut(&mut self.extensions_v3.last_requests)
+            .retain(|_, id| (id.term, id.index) <= position);
     }
 
     pub(super) fn apply_ordered_command(&mut self, ordered: OrderedCommand) -> Outcome {

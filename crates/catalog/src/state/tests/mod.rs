@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use super::*;
 
 mod dates;
+mod fifth_format;
 mod generations;
 mod limits;
 mod lineage;

@@ -47,7 +47,7 @@ impl CatalogState {
         self.apply(self.build_commit(id)).unwrap()
     }
 
-    fn set_taken_down(&mut self, content: &str, is_taken_down: bool) {
+    pub(super) fn set_taken_down(&mut self, content: &str, is_taken_down: bool) {
         let change = Change::SetTakenDown(hash_content(content), is_taken_down);
         let id = self.stage_scoped(None, [change].into(), NOW).unwrap();
         self.apply(self.build_commit(id)).unwrap();

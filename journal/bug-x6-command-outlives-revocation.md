@@ -1,0 +1,9 @@
+# X6: a command took effect after its author's revocation
+
+- **Found by:** the operations and follow-up testers (models).
+- **Symptom:** a publisher's commit, and an administrator's `origins remove`, took effect after `revoke` had returned.
+- **Cause:** the credential was checked only when a request arrived.
+- **Fix:** in catalog format 5 the log entry names its credential, and the state machine refuses it after a revocation. A change
+  of the members records its author, whom the leader checks before each step.
+- **Cost:** one more log entry for each change of the members. Nothing changes until all origins are upgraded.
+- **Test:** `cases/x6.txt`; `revocation_stops_a_commit_but_does_not_hide_an_earlier_one`.
