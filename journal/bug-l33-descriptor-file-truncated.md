@@ -3,7 +3,7 @@
 - **Found by:** the packages tester (a model).
 - **Symptom:** Even a 404 left the file of `3>>FILE` empty.
 - **Cause:** W14's fix opened such a file again with `O_TRUNC`.
-- **Fix:** It takes the descriptor's offset and `O_APPEND` from `fdinfo`, and truncates nothing.
-- **Rejected:** Duplicating a numbered descriptor needs `unsafe`, or `pidfd_getfd`, which containers deny by default.
+- **Fix:** It duplicates the descriptor.
+- **Failed attempt:** To avoid `unsafe`, it first opened the file at the offset and with the flags in `fdinfo`. That caused W34.
 - **Cost:** None.
 - **Test:** tests/regressions/cases/l33.txt, which fails without the fix.

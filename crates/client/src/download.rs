@@ -1,10 +1,10 @@
 //! Downloads to a file or to standard output.
 
 use std::{
-    fs::{self, File, Permissions},
-    io::{self, Seek, SeekFrom, Write},
+    fs::{File, Permissions},
+    io::{self, Write},
     os::{
-        fd::AsFd,
+        fd::AsRawFd,
         unix::fs::{MetadataExt, PermissionsExt, fchown},
     },
     path::{Path, PathBuf},
@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
-use rustix::fs::OFlags;
+use splitkey_link::duplicate_descriptor;
 use tokio::{
     sync::mpsc,
     task::{JoinHandle, spawn_blocking},
@@ -110,44 +110,23 @@ fn find_descriptor_link(path: &Path) -> Option<PathBuf> {
         })
 }
 
-fn duplicate_descriptor(descriptor: impl AsFd) -> io::Result<File> {
-    Ok(descriptor.as_fd().try_clone_to_owned()?.into())
-}
-
-/// The standard streams keep their file offsets. Any other descriptor's file is opened again.
+/// The file of another process's descriptor is opened as a shell's `>` would.
 fn open_descriptor_link(link: &Path) -> io::Result<File> {
-    let own_directory = Path::new("/proc/self").canonicalize()?;
-    match link.starts_with(own_directory) {
-        true if link.ends_with("1") => duplicate_descriptor(io::stdout()),
-        true if link.ends_with("2") => duplicate_descriptor(io::stderr()),
-        _ => reopen_descriptor(link),
+    let number = link
+        .file_name()
+        .and_then(|name| name.to_str()?.parse().ok());
+    match number {
+        Some(number) if link.starts_with(Path::new("/proc/self").canonicalize()?) => {
+            duplicate_descriptor(number)
+        }
+        _ => File::options().write(true).truncate(true).open(link),
     }
-}
-
-/// Opens the file of `/proc/PID/fd/N` so that writes go where that descriptor's would.
-fn reopen_descriptor(link: &Path) -> io::Result<File> {
-    let info_path = link.with_file_name("../fdinfo");
-    let info = fs::read_to_string(info_path.join(link.file_name().unwrap_or_default()))?;
-    let parse_field = |name, radix| {
-        let value = info.lines().find_map(|line| line.strip_prefix(name));
-        u64::from_str_radix(value.unwrap_or_default().trim(), radix).map_err(io::Error::other)
-    };
-    let flags = OFlags::from_bits_retain(parse_field("flags:", 8)? as u32);
-    let is_appending = flags.contains(OFlags::APPEND);
-    let mut file = File::options()
-        .write(true)
-        .append(is_appending)
-        .open(link)?;
-    if file.metadata()?.is_file() {
-        file.seek(SeekFrom::Start(parse_field("pos:", 10)?))?;
-    }
-    Ok(file)
 }
 
 /// Returns the file to write and, if it is temporary, its destination.
 async fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile>)> {
     let path = match output {
-        Output::Stdout => return Ok((duplicate_descriptor(io::stdout())?, None)),
+        Output::Stdout => return Ok((duplicate_descriptor(io::stdout().as_raw_fd())?, None)),
         Output::File(path) => path,
     };
     if let Some(link) = find_descriptor_link(path) {

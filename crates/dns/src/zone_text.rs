@@ -90,6 +90,11 @@ pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Resu
         if let RData::SVCB(binding) | RData::HTTPS(HTTPS(binding)) = &mut record.data
             && !binding.target_name.is_fqdn()
         {
+            ensure!(
+                !plain_text.to_ascii_uppercase().contains("$ORIGIN"),
+                "with $ORIGIN, the target {} must end with a dot",
+                binding.target_name
+            );
             binding.target_name = binding.target_name.clone().append_domain(apex)?;
         }
         ensure!(

@@ -16,8 +16,19 @@ const USER_AGENT_PREFIXES: [&str; 4] = ["Python-urllib/", "python-requests/", "p
 const LENGTH_CHECKING_AGENTS: [&str; 4] =
     ["conda/", "python-urllib3/2", "python-httpx/", "Python/"];
 /// The same for clients whose fields can only resemble that order. Python programs borrow these names.
-const RESEMBLING_AGENTS: [&str; 11] = [
-    "aria2/", "Wget/", "curl/", "rclone/", "npm/", "pnpm/", "yarn/", "axios/", "node", "Ruby",
+const RESEMBLING_AGENTS: [&str; 13] = [
+    "Apt-Cacher-NG/",
+    "Microsoft BITS/",
+    "aria2/",
+    "Wget/",
+    "curl/",
+    "rclone/",
+    "npm/",
+    "pnpm/",
+    "yarn/",
+    "axios/",
+    "node",
+    "Ruby",
     "bundler/",
 ];
 /// Fields that only an intermediary adds.

@@ -7,6 +7,7 @@ mod address_cache;
 mod authority;
 mod capacity;
 mod credentials;
+mod descriptor;
 pub mod digest;
 pub mod fill;
 pub mod fleet;
@@ -35,6 +36,7 @@ pub use credentials::{
     ClientStream, CredentialFiles, Credentials, Protocol, ServerStream, create_crypto_provider,
     read_pem,
 };
+pub use descriptor::duplicate_descriptor;
 pub use grant::{Grant, Placement};
 pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
 pub use listener::NodeListener;

@@ -27,7 +27,7 @@ use url::Url;
 use self::pipeline::{MAX_PIPELINE_DEPTH, StartedRequest, read_requests};
 use crate::{Client, Error, client::parse_server_name, session::SiteRequest};
 
-const FORWARDED_HEADERS: [HeaderName; 9] = [
+const FORWARDED_HEADERS: [HeaderName; 11] = [
     header::ACCEPT,
     header::IF_MATCH,
     header::IF_MODIFIED_SINCE,
@@ -37,6 +37,8 @@ const FORWARDED_HEADERS: [HeaderName; 9] = [
     header::RANGE,
     // The origin's resume guard depends on which client will assemble the file.
     header::USER_AGENT,
+    header::VIA,
+    HeaderName::from_static("sec-fetch-mode"),
     HeaderName::from_static("want-digest"),
 ];
 const HOP_BY_HOP_HEADERS: [&str; 4] = ["connection", "keep-alive", "transfer-encoding", "upgrade"];

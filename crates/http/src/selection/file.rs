@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use http::StatusCode;
-use splitkey_catalog::state::ResolvedFile;
+use splitkey_catalog::state::{MAX_DATE_LEAD, ResolvedFile};
 use splitkey_store::BlobRef;
 
 use super::Selection;
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Seconds by which a publish's date may be ahead of a client's clock, as after a burst of publishes.
-const CLOCK_MARGIN: u64 = 60;
+const CLOCK_MARGIN: u64 = MAX_DATE_LEAD + 60;
 
 /// A file as one URL serves it.
 pub(super) struct Representation<'a> {
@@ -192,8 +192,10 @@ impl Selection<'_> {
         let Some(ranges) = ranges else {
             let mut response =
                 create_blob_response(StatusCode::OK, blob, 0..blob.size, content_type);
-            // uv reads a wheel's metadata from ranges if they are offered, and fails on a 412.
-            if !(self.request.has_user_agent("uv/") && is_guarded && has_changed()) {
+            // These read a wheel's metadata from ranges if they are offered, and fail on a 412.
+            let is_installer =
+                self.request.has_user_agent("uv/") || self.request.has_user_agent("pip/");
+            if !(is_installer && is_guarded && has_changed()) {
                 response.add_field("Accept-Ranges", &[b"bytes"]);
             }
             return response;
