@@ -159,6 +159,12 @@ impl EdgeNode {
             self.control.is_ready(),
             "no origin has sent the fleet's membership"
         );
+        let load = self.relay.get_load();
+        ensure!(
+            load.connection_count < load.connection_limit,
+            "all {} connections of `relay.max_connections` are in use",
+            load.connection_limit
+        );
         Ok(())
     }
 

@@ -113,6 +113,17 @@ pub(crate) fn validate_durations(
     Ok(())
 }
 
+/// Parses an option's duration that is added to a time.
+pub(crate) fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(
+        duration <= MAX_DURATION,
+        "expected at most {}",
+        humantime::format_duration(MAX_DURATION)
+    );
+    Ok(duration)
+}
+
 /// Checks the `origins` key.
 pub(crate) fn validate_origins(origins: &[Endpoint]) -> anyhow::Result<()> {
     ensure!(

@@ -6,18 +6,24 @@ Expected: the restart is refused, or the two running origins serve.
 Got: it is accepted; they refuse every request until the stopped origin is started again.
 
 --control lets the download end before the restart, which is then refused.
+--upgrade starts from release 0.3.0, which does not tell its peers that it is stopping.
 """
 
 import signal
+import sys
 import time
 
 from consensus_helpers import IS_CONTROL, ConsensusCluster, wait_until
 from followup_helpers import start_command
-from harness import MIB, create_content, log_line, report_result, require_condition
+from harness import BINARY, MIB, create_content, log_line, report_result, require_condition
+from procedures import get_release_binary, install_binary
 from site_helpers import run_logged
 from storage_helpers import start_passthrough_download
 
-with ConsensusCluster(3, 2) as cluster:
+with ConsensusCluster(
+    3, 2, binary=get_release_binary("SPLITKEY_0_3") if "--upgrade" in sys.argv else BINARY
+) as cluster:
+    install_binary(cluster, BINARY)
     content = create_content("image", 40 * MIB)
     cluster.publish_files({"image": content})
     stopping, restarted, _ = cluster.origins

@@ -48,6 +48,9 @@ const MIN_EARLY_BARRIER_BATCH_SIZE: usize = 8;
 /// The period of the barriers that detect the return of the quorum.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The period of the barriers with which a worker without requests detects the loss of the quorum.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// After its last connection, a draining worker keeps its links open for this long, so that the
 /// edges receive the final frames and connections that they had already opened are still served.
 const DRAIN_LINGER: Duration = Duration::from_millis(500);
@@ -437,10 +440,11 @@ impl Worker {
         now: Instant,
     ) -> BarrierSchedule {
         let batch = self.engine.take_barrier_batch();
-        if batch.is_some()
-            || early_barrier.is_some()
-            || (!self.engine.has_quorum() && self.barriers.is_empty() && now >= self.probe_at)
-        {
+        let needs_probe = match self.engine.has_quorum() {
+            true => self.drain_signals.is_empty() && now >= self.probe_at + IDLE_PROBE_INTERVAL,
+            false => now >= self.probe_at,
+        };
+        if batch.is_some() || early_barrier.is_some() || (needs_probe && self.barriers.is_empty()) {
             self.probe_at = now + PROBE_INTERVAL;
             self.last_batch_size = batch.as_ref().map_or(0, BarrierBatch::get_connection_count);
             let mut barrier = early_barrier.unwrap_or_else(|| self.start_barrier());

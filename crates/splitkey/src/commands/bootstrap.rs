@@ -12,7 +12,7 @@ pub struct Arguments {
     #[command(flatten)]
     admin: AdminArguments,
     /// How long to wait for every origin to start, and then to become ready
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = crate::config::parse_duration)]
     timeout: Duration,
     /// No earlier cluster has served this site, so files keep their dates and can be resumed
     #[arg(long)]

@@ -37,7 +37,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIRECTORY")]
     output: Option<PathBuf>,
     /// Lifetime of the certificate and of its renewals [default: unchanged; for a new name, 365d]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::config::parse_duration)]
     lifetime: Option<Duration>,
 }
 

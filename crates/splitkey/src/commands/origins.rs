@@ -43,7 +43,7 @@ enum Action {
         /// HOST:PORT of its link listener
         address: String,
         /// How long to wait for it to copy the catalog
-        #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "5m", value_parser = crate::config::parse_duration)]
         timeout: Duration,
     },
     /// Remove an origin, running or not, from the cluster

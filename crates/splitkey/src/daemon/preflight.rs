@@ -81,10 +81,14 @@ async fn list_own_addresses(
         .map(|(text, _)| text.split(' ').flat_map(str::parse).collect()))
 }
 
-/// Checks that this user can write into `directory`, or create it.
+/// Checks that this user can write into `directory` and a node's subdirectories, or create them.
 pub fn check_data_directory(directory: &Path) -> anyhow::Result<()> {
-    let existing = directory.ancestors().find(|path| path.exists());
-    check_writable_directory(existing.unwrap_or(directory)).context("key `data_directory`")
+    for name in ["", "blobs", "catalog", "cache"] {
+        let path = directory.join(name);
+        let existing = path.ancestors().find(|path| path.exists());
+        check_writable_directory(existing.unwrap_or(&path)).context("key `data_directory`")?;
+    }
+    Ok(())
 }
 
 /// Checks that this user can append to `file`, or create it. A file that `doctor` created as root would
