@@ -1,5 +1,4 @@
-//! A snapshot that loads can be queried and saved. Its file's checksum, not this parser, rejects
-//! well-formed records that contradict each other.
+//! A snapshot that loads can be queried, and its saved copy loads to the same state.
 
 use splitkey_catalog::state::{CatalogPath, CatalogState, Change, Command, Content, PublicationId};
 use splitkey_store::BlobRef;
@@ -63,6 +62,9 @@ pub fn check_input(input: &[u8]) {
         for path in PATHS {
             state.has_held_other_content(path);
         }
-        encode_state(&state);
+        let reload =
+            |snapshot: &[u8]| encode_state(&CatalogState::read_snapshot(snapshot).unwrap());
+        let snapshot = reload(&encode_state(&state));
+        assert_eq!(reload(&snapshot), snapshot);
     }
 }

@@ -3,6 +3,7 @@
 //! which a restarted origin must keep until it has received those again.
 
 use std::{
+    collections::HashSet,
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -16,7 +17,7 @@ use splitkey_link::{
     digest::RenewLeases,
     rpc::{Routes, estimate_wire_length},
 };
-use splitkey_store::{BlobStore, SavedLease};
+use splitkey_store::{BlobRef, BlobStore, SEGMENT_SIZE, SavedLease};
 use splitkey_tagging::DescriptorTable;
 
 use crate::{
@@ -24,7 +25,9 @@ use crate::{
     metrics::{SentKind, count_sent_bytes},
 };
 
-const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval between saves while no blob is added.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval between saves is at least this multiple of a save's duration.
 const SAVE_INTERVAL_FACTOR: u32 = 50;
 
@@ -56,12 +59,21 @@ pub struct LeaseFile {
     store: BlobStore,
     descriptors: DescriptorTable,
     path: PathBuf,
-    /// Held during a save. True once the process has saved for the last time.
-    is_closed: Mutex<bool>,
+    /// Held during a save.
+    state: Mutex<FileState>,
+}
+
+#[derive(Default)]
+struct FileState {
+    /// The process has saved for the last time.
+    is_closed: bool,
+    /// Those of the last attempt to save, and its time.
+    blobs: HashSet<BlobRef>,
+    save_time: Option<Instant>,
 }
 
 impl LeaseFile {
-    /// Restores the saved leases into `store`, and from then on saves those that edges renew. Must
+    /// Restores the saved leases into `store`, and from then on saves those of long reads. Must
     /// be called before garbage collection starts.
     pub fn open(
         data_directory: &Path,
@@ -72,7 +84,7 @@ impl LeaseFile {
             store,
             descriptors,
             path: data_directory.join("leases-1"),
-            is_closed: Mutex::new(false),
+            state: Mutex::default(),
         });
         match file.read_leases() {
             Ok(leases) => (leases.into_iter()).for_each(|lease| file.store.restore_lease(lease)),
@@ -104,21 +116,42 @@ impl LeaseFile {
 
     async fn save_leases(self: Arc<Self>, is_last: bool) {
         let save = move || {
-            let mut is_closed = self.is_closed.lock();
-            if !*is_closed && let Err(error) = self.write_leases(is_last) {
-                tracing::warn!("cannot write {}: {error}", self.path.display());
+            let mut state = self.state.lock();
+            let leases = self.list_leases(is_last);
+            let is_due = is_last
+                || state
+                    .save_time
+                    .is_none_or(|time| time.elapsed() >= REFRESH_INTERVAL)
+                || leases
+                    .iter()
+                    .any(|lease| !state.blobs.contains(&lease.blob));
+            if is_due && !state.is_closed {
+                if let Err(error) = self.write_leases(&leases) {
+                    tracing::warn!("cannot write {}: {error}", self.path.display());
+                }
+                *state = FileState {
+                    is_closed: is_last,
+                    blobs: leases.iter().map(|lease| lease.blob).collect(),
+                    save_time: Some(Instant::now()),
+                };
             }
-            *is_closed |= is_last;
         };
         let _ = tokio::task::spawn_blocking(save).await;
     }
 
-    fn write_leases(&self, includes_unrenewed: bool) -> io::Result<()> {
+    fn list_leases(&self, includes_unrenewed: bool) -> Vec<SavedLease> {
         let pinned_blobs = self.descriptors.list_pinned_blobs().into_iter();
         // Of two leases on one blob, the later is restored.
         let mut leases = Vec::from_iter(pinned_blobs.map(SavedLease::without_renewal));
         leases.extend(self.store.list_leases());
-        leases.retain(|lease| lease.is_renewed || includes_unrenewed);
+        // An edge fills a blob of one segment when the read begins.
+        leases.retain(|lease| {
+            lease.is_renewed || includes_unrenewed || lease.blob.size > SEGMENT_SIZE
+        });
+        leases
+    }
+
+    fn write_leases(&self, leases: &[SavedLease]) -> io::Result<()> {
         if leases.is_empty() {
             return if self.path.exists() {
                 fs::remove_file(&self.path)
@@ -128,7 +161,7 @@ impl LeaseFile {
         }
         let temporary_path = self.path.with_extension("new");
         let mut file = fs::File::create(&temporary_path)?;
-        file.write_all(&postcard::to_vec(&leases).expect("leases have a postcard encoding"))?;
+        file.write_all(&postcard::to_vec(leases).expect("leases have a postcard encoding"))?;
         file.sync_data()?;
         fs::rename(temporary_path, &self.path)
     }

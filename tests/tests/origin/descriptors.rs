@@ -150,7 +150,6 @@ fn short_and_multipart_ranges_of_an_image_survive_a_crash_of_each_origin_in_turn
         assert!(client.read_bytes(expected_body.len() as u64)? == *expected_body);
     }
     wait_for_descriptors(&cluster.origins, 0)?;
-    // These come last: one that ends while origins are paused may leave its descriptor to expire.
     for (mode, range, expected_body) in &cases {
         let response = cluster
             .connect(0, *mode)?
@@ -158,7 +157,7 @@ fn short_and_multipart_ranges_of_an_image_survive_a_crash_of_each_origin_in_turn
         assert_eq!(response.status, 206);
         assert!(response.body == *expected_body);
     }
-    Ok(())
+    wait_for_descriptors(&cluster.origins, 0)
 }
 
 #[test]

@@ -508,21 +508,25 @@ fn no_claim_obtains_a_second_plaintext_for_a_sequence_number() -> Result<()> {
             ),
         };
         edge.send_request(LARGE_FILE, &[headers, &[("Connection", "close")]].concat())?;
-        if edge.random.random() {
-            // After a full credit, the home may tag the whole response and need no descriptor.
-            let drained = edge.connections[HOME].received_length / 2;
-            edge.send_frame(HOME, EdgeFrame::Credit { drained })?;
+        let has_credit = edge.random.random();
+        if has_credit {
+            edge.send_full_credit(HOME)?;
         }
         edge.run_step(TICK)?;
-        // No action reaches this connection, so origin 2 keeps the descriptor even if another origin
-        // finishes the download.
-        edge.attach(2, OWN_LINK, 0, 1 << 40)?;
-        edge.connections[1].link_index = OTHER_EDGES_LINK;
-        for _ in 0..25 {
-            edge.take_random_action()?;
-        }
+        // After a full credit, the home may tag the whole response and need no descriptor.
+        let index = if has_credit && edge.descriptor.is_none() {
+            HOME
+        } else {
+            // No action reaches this connection, so origin 2 keeps the descriptor even if another origin
+            // finishes the download.
+            edge.attach(2, OWN_LINK, 0, 1 << 40)?;
+            edge.connections[1].link_index = OTHER_EDGES_LINK;
+            for _ in 0..25 {
+                edge.take_random_action()?;
+            }
 
-        let index = edge.attach(2, OWN_LINK, 0, 0)?;
+            edge.attach(2, OWN_LINK, 0, 0)?
+        };
         edge.drain_connection(index)?;
         let response = edge.deliver_records()?;
         let (head, head_length) = ResponseHead::parse(&response)?.context("incomplete head")?;

@@ -65,12 +65,7 @@ fn draw_request(random: &mut StdRng) -> Request {
 
 /// Without `has_failures`, faults only cost time, so every response must complete.
 fn run_random_history(site: &Site, seed: u64, has_failures: bool) -> Result<u64> {
-    let mut config = RelayConfig::default();
-    if !has_failures {
-        // Overlapping pauses of one origin add up to a silence, which is a failure.
-        config.silence_timeout = 10 * SECOND;
-    }
-    let mut world = World::start_with(site, seed, &[1000; 3], config)?;
+    let mut world = World::start(site, seed, &[1000; 3])?;
     for _ in 0..40 {
         let random = &mut world.random;
         let (origin_index, delay) = (random.random_range(0..3), random.random_range(0..100));
@@ -87,8 +82,12 @@ fn run_random_history(site: &Site, seed: u64, has_failures: bool) -> Result<u64>
             }
             10..12 => world.version = (world.version + 1).min(VERSION_COUNT - 1),
             12..14 => {
-                world.origins[origin_index].resume_time =
-                    world.now + SECOND.mul_f64(random.random())
+                let resume_time = &mut world.origins[origin_index].resume_time;
+                let duration = SECOND.mul_f64(random.random());
+                // Overlapping pauses of one origin add up to a silence, which is a failure.
+                if has_failures || *resume_time < world.now {
+                    *resume_time = world.now + duration;
+                }
             }
             14 => world.origins[origin_index].resume_time = world.now + 16 * SECOND,
             15..17 => world.cut_link(origin_index),

@@ -4,7 +4,10 @@ use anyhow::{Result, ensure};
 use splitkey_harness::Mode;
 
 use crate::{
-    LARGE_FILE, MEDIUM_FILE, SECOND, SMALL_FILE, client::Request, run_seeds, site::Site,
+    LARGE_FILE, MEDIUM_FILE, SECOND, SMALL_FILE,
+    client::Request,
+    run_seeds,
+    site::{FILE_SIZES, Site},
     world::World,
 };
 
@@ -26,6 +29,7 @@ fn start_fast_client(site: &Site, seed: u64) -> Result<World<'_>> {
 fn fast_client_has_every_response_behind_a_large_one_filled_in_its_first_quarter() -> Result<()> {
     run_seeds(8, |site, seed| {
         let mut world = start_fast_client(site, seed)?;
+        let start_length = world.clients[0].received_length;
         // The client's buffer takes a sixth of the file. A client that read on would race the link's
         // random delays.
         world.clients[0].is_stalled = true;
@@ -35,6 +39,8 @@ fn fast_client_has_every_response_behind_a_large_one_filled_in_its_first_quarter
         world.run_until("the four later fills have started", SECOND / 2, |world| {
             world.misses.prefetch_count.get() == 4
         })?;
+        let received_length = world.clients[0].received_length - start_length;
+        ensure!(received_length < FILE_SIZES[LARGE_FILE] / 4);
         world.clients[0].is_stalled = false;
         world.run_until("every file has arrived", 5 * SECOND, |world| {
             world.clients[0].is_complete()

@@ -50,7 +50,7 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     /// is the one that ran the handshake, which alone can decrypt the client's input.
     credit_offset: Option<u64>,
     pub download: Option<Box<Download>>,
-    /// Names the descriptor, until an origin that will tell the others has learned of its end.
+    /// Names the descriptor at the connection's end. Its origin may fail before it tells the others.
     pub final_attach: Option<Box<Attach>>,
     pub queue: SendQueue<Source>,
     pub rate: ClientRate,

@@ -16,7 +16,7 @@ const LINK_STALL_DURATION: Duration = Duration::from_secs(1);
 /// Lets the origins that start first recover and serve, if they wrongly can.
 const STAGGER_DURATION: Duration = Duration::from_secs(5);
 /// Lasts until after the successor has started. The predecessor exits only once that is ready.
-const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(4);
+const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(5);
 /// Lets a command send its request, or clients see the effect of one.
 const REQUEST_DURATION: Duration = Duration::from_secs(1);
 /// Lets a restarted origin get the descriptors of running downloads, and edges connect to it.

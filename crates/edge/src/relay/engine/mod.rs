@@ -305,7 +305,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         let outcome = match reason {
             CloseReason::Finished => {
-                connection.final_attach.take_if(|_| is_accepting);
                 return self.finish_connection(index, now);
             }
             CloseReason::Aborted => Outcome::OriginAborted,
