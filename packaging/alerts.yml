@@ -99,7 +99,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} cannot repair {{ $value }} blobs." }
 
       - alert: SplitkeyEdgeDiskErrors
-        expr: increase(splitkey_edge_cache_write_errors_total[1h]) + increase(splitkey_edge_cache_corrupt_segments_total[1h]) > 10
+        expr: increase(splitkey_edge_cache_write_errors_total[1h]) + increase(splitkey_edge_cache_corrupt_segments_total[1h]) > 10 or increase(splitkey_edge_cache_read_timeouts_total[1h]) > 10
         labels: { severity: warning }
         annotations: { summary: "The cache disk of {{ $labels.instance }} is full or failing." }
 

@@ -46,11 +46,22 @@ impl Cache {
             })
     }
 
-    /// Returns whether the segment is cached by [`PUSH_TIMEOUT`].
+    /// Whether the segment is on disk, or wholly in memory, or has begun to arrive.
+    fn has_segment(&self, segment: Segment) -> bool {
+        let unit = segment.into();
+        let mut presence = (Layout::in_order(unit).list_chunks())
+            .map(|range| (self.0.memory.peek_chunk(&ChunkKey::new(unit, range.start))).is_some());
+        let is_in_memory = match self.0.fetches.lock().contains_key(&unit) {
+            true => presence.any(|is_present| is_present),
+            false => presence.all(|is_present| is_present),
+        };
+        is_in_memory || self.0.disk.contains(segment.compute_id())
+    }
+
+    /// Returns whether [`Self::has_segment`] holds by [`PUSH_TIMEOUT`].
     async fn wait_for_push(&self, segment: Segment) -> bool {
-        let (deadline, segment_id) = (Instant::now() + PUSH_TIMEOUT, segment.compute_id());
-        let key = ChunkKey::new(segment.into(), segment.range().start);
-        while self.0.memory.peek_chunk(&key).is_none() && !self.0.disk.contains(segment_id) {
+        let deadline = Instant::now() + PUSH_TIMEOUT;
+        while !self.has_segment(segment) {
             if Instant::now() >= deadline {
                 return false;
             }

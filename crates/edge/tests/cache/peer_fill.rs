@@ -578,3 +578,19 @@ async fn interrupted_fills_keep_their_chunks_until_the_segment_is_stored() {
     assert!(edge.get_statistics().disk_used_bytes > 0);
     assert_eq!(request_count.load(SeqCst), 4);
 }
+
+#[tokio::test]
+async fn holder_with_a_part_of_a_segment_answers_404_without_a_fill() {
+    let fleet = Fleet::new();
+    let request_count = fleet.start_mock(Role::Origin, "origin", Behavior::EndingAfterFirstChunk);
+    let holder = fleet.start_edge("holder", "region", &FillConfig::default());
+    let blob = (fleet.store.insert(&generate_content(1, 2 * CHUNK_SIZE))).unwrap();
+    read_range(&holder, blob, 0..CHUNK_SIZE).await.unwrap();
+    wait_until(|| holder.get_statistics().fetch_count == 0).await;
+    let client = Client::new(fleet.bind_node(Role::Edge, "edge").0);
+    let endpoint = fleet.members.borrow()[0].endpoint.clone();
+    let request = SegmentRequest::new(Segment::from_offset(blob, 0), Purpose::Holder);
+    let result = client.request_segment(&endpoint, Role::Edge, request).await;
+    assert!(matches!(result, Err(rpc::Error::Status { status, .. }) if status == 404));
+    assert_eq!(request_count.load(SeqCst), 1);
+}
