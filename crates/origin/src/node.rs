@@ -121,6 +121,8 @@ impl OriginNode {
             store.clone(),
             catalog.clone(),
         );
+        let (reader, runtime) = (replicator.clone(), tokio::runtime::Handle::current());
+        tagging.start_recovery(move |segment| runtime.block_on(reader.read_from_peers(segment)))?;
         let admission = Admission::new(&config.admission);
         let token_signer = Arc::new(TokenSigner::generate());
         let fleet = Fleet::start(catalog.clone(), token_signer.clone());

@@ -239,6 +239,7 @@ impl Inventory {
         mut blobs: Vec<BlobRef>,
         read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
     ) -> anyhow::Result<(Vec<BlobRef>, io::Result<()>)> {
+        let unreadable_packs = self.store.list_unreadable_packs();
         self.run_with_protection(|| {
             let state = read_state()?;
             blobs.retain(|blob| state.get_takedowns().contains(blob));
@@ -252,6 +253,7 @@ impl Inventory {
                     false
                 })
             });
+            self.remove_unless_needed(&unreadable_packs, &state)?;
             self.store.erase_removed_blobs()?;
             Ok((blobs, result))
         })
@@ -420,6 +422,12 @@ mod tests {
         assert!(is_kept_by_audits(&state));
         store.insert(&contents[1]).unwrap();
         assert!(!is_kept_by_audits(&state));
+
+        std::os::unix::fs::symlink("absent", &pack_path).unwrap();
+        drop((inventory, store));
+        let inventory = Inventory::new(BlobStore::open(directory.path()).unwrap());
+        let deletion = inventory.delete_taken_down(blobs[2..3].into(), || Ok(state.clone()));
+        assert!(deletion.unwrap().1.is_ok() && !pack_path.is_symlink());
     }
 
     #[test]

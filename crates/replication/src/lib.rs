@@ -12,6 +12,7 @@ mod free_space;
 mod inventory;
 mod lifted_blobs;
 mod peer_api;
+mod peer_read;
 mod progress;
 mod repair;
 mod replicator;

@@ -6,17 +6,62 @@ use std::{
 };
 
 use splitkey_record::{CHUNK_LENGTH, CHUNK_RECORD_COUNT, count_records, tag_chunk};
+use splitkey_store::BlobRef;
 
 use super::{
-    ContentError,
+    ContentError, TaggingState,
     cache::{ChunkCache, ScanBuffer},
     mailbox::{Recipient, TaggedRange},
+    recovery::DamagedTask,
     task::BulkTask,
 };
 
 /// Consecutive tasks for one download share a wake-up of its worker for up to this long. A wake-up
 /// costs about half as much as tagging 1 MiB.
 const MAX_WAKE_DELAY: Duration = Duration::from_millis(4);
+
+/// A task with the tags of its first chunks, whose sequence numbers are consumed.
+pub(super) struct StartedTask {
+    task: BulkTask,
+    /// One for each member.
+    outputs: Vec<Vec<u8>>,
+    tagged_count: usize,
+}
+
+impl StartedTask {
+    fn new(task: BulkTask) -> Self {
+        let outputs = (task.members.iter()).map(|member| {
+            let record_count = count_records(task.range.start..member.end) as usize;
+            vec![0; record_count * member.reservation.algorithm().tag_length()]
+        });
+        Self {
+            outputs: outputs.collect(),
+            task,
+            tagged_count: 0,
+        }
+    }
+
+    /// Returns the blob and the offset of the first chunk without tags.
+    pub fn get_next_chunk(&self) -> Option<(BlobRef, u64)> {
+        let offset = self.task.range.start + (self.tagged_count * CHUNK_LENGTH) as u64;
+        (offset < self.task.range.end).then_some((self.task.blob, offset))
+    }
+
+    /// `content` is that of [`Self::get_next_chunk`], and verified.
+    pub fn tag_next_chunk(&mut self, content: &[u8]) {
+        let chunk = content
+            .first_chunk()
+            .expect("scheduled ranges hold whole chunks");
+        let index = self.tagged_count;
+        let members = self.task.members.iter_mut().zip(&mut self.outputs);
+        let connections = members.filter_map(|(member, tags)| {
+            let length = CHUNK_RECORD_COUNT * member.reservation.algorithm().tag_length();
+            Some((&mut member.reservation, tags.chunks_mut(length).nth(index)?))
+        });
+        tag_chunk(chunk, connections);
+        self.tagged_count += 1;
+    }
+}
 
 #[derive(Default)]
 pub(super) struct BulkExecutor {
@@ -27,7 +72,7 @@ pub(super) struct BulkExecutor {
 
 impl BulkExecutor {
     /// The caller must follow this with another task or with [`Self::wake_workers`].
-    pub fn execute_task(&mut self, mut task: BulkTask, cache: &ChunkCache, now: Instant) {
+    pub fn execute_task(&mut self, task: BulkTask, shared: &TaggingState, now: Instant) {
         let can_defer = self.deferred_wakes.iter().all(|(recipient, time)| {
             matches!(&task.members[..], [member] if Arc::ptr_eq(&member.recipient, recipient))
                 && now < *time + MAX_WAKE_DELAY
@@ -35,8 +80,22 @@ impl BulkExecutor {
         if !can_defer {
             self.wake_workers();
         }
-        match self.compute_tags(&mut task, cache).map_err(Arc::new) {
-            Ok(outputs) => {
+        let mut task = StartedTask::new(task);
+        let result = self.compute_tags(&mut task, &shared.cache);
+        match shared.find_recovery_queue(&result) {
+            Some(queue) => drop(queue.send(DamagedTask::Bulk(task))),
+            None => self.send_result(task, result, now),
+        }
+    }
+
+    pub fn send_result(
+        &mut self,
+        StartedTask { task, outputs, .. }: StartedTask,
+        result: Result<(), ContentError>,
+        now: Instant,
+    ) {
+        match result.map_err(Arc::new) {
+            Ok(()) => {
                 for (member, tags) in task.members.into_iter().zip(outputs) {
                     let range = task.range.start..member.end;
                     if member.recipient.send_tags(TaggedRange { range, tags }) || member.is_urgent {
@@ -64,33 +123,16 @@ impl BulkExecutor {
 
     fn compute_tags(
         &mut self,
-        task: &mut BulkTask,
+        task: &mut StartedTask,
         cache: &ChunkCache,
-    ) -> Result<Vec<Vec<u8>>, ContentError> {
-        let mut outputs: Vec<_> = (task.members.iter())
-            .map(|member| {
-                let record_count = count_records(task.range.start..member.end) as usize;
-                vec![0; record_count * member.reservation.algorithm().tag_length()]
-            })
-            .collect();
-        for (index, offset) in task.range.clone().step_by(CHUNK_LENGTH).enumerate() {
-            let cached;
-            let content = if task.members.len() == 1 && cache.should_bypass(task.blob, offset) {
-                cache.read_chunk(task.blob, offset, &mut self.scan_buffer)?
+    ) -> Result<(), ContentError> {
+        while let Some((blob, offset)) = task.get_next_chunk() {
+            if task.outputs.len() == 1 && cache.should_bypass(blob, offset) {
+                task.tag_next_chunk(cache.read_chunk(blob, offset, &mut self.scan_buffer)?);
             } else {
-                cached = cache.load_content(task.blob, offset)?;
-                &cached
-            };
-            let chunk = content
-                .first_chunk()
-                .expect("scheduled ranges hold whole chunks");
-            let members = task.members.iter_mut().zip(&mut outputs);
-            let connections = members.filter_map(|(member, tags)| {
-                let length = CHUNK_RECORD_COUNT * member.reservation.algorithm().tag_length();
-                Some((&mut member.reservation, tags.chunks_mut(length).nth(index)?))
-            });
-            tag_chunk(chunk, connections);
+                task.tag_next_chunk(&cache.load_content(blob, offset)?);
+            }
         }
-        Ok(outputs)
+        Ok(())
     }
 }

@@ -15,6 +15,7 @@ mod executor;
 mod handle;
 mod mailbox;
 mod read_queue;
+mod recovery;
 mod scheduler;
 mod stream;
 mod task;
@@ -24,7 +25,7 @@ mod tests;
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     task::Waker,
@@ -37,11 +38,12 @@ use bytesize::ByteSize;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use splitkey_store::{BlobRef, BlobStore};
+use splitkey_store::{BlobRef, BlobStore, Segment};
 
 use self::{
     commitment::CapacityMeter,
     executor::BulkExecutor,
+    recovery::{DamagedTask, Recovery},
     scheduler::{PerQueue, Queue, Scheduler},
     task::{BulkTask, ReadTask},
 };
@@ -138,6 +140,7 @@ struct TaggingState {
     /// `None` ends one loader thread.
     read_sender: Sender<Option<ReadTask>>,
     read_receiver: Receiver<Option<ReadTask>>,
+    recovery_queue: OnceLock<Sender<DamagedTask>>,
     is_stopped: AtomicBool,
 }
 
@@ -161,6 +164,7 @@ impl Tagging {
             bulk_task_ready: PerQueue::default(),
             read_sender,
             read_receiver,
+            recovery_queue: OnceLock::new(),
             is_stopped: AtomicBool::new(false),
         });
         Self {
@@ -192,6 +196,27 @@ impl Tagging {
         Ok(tagging)
     }
 
+    /// From now on, content that the store has lost comes from `fetch_segment`, which may block. It
+    /// returns a segment's verified content, if any other origin has it.
+    pub fn start_recovery(
+        &self,
+        mut fetch_segment: impl FnMut(Segment) -> Option<Bytes> + Send + 'static,
+    ) -> io::Result<()> {
+        let ((sender, tasks), shared) =
+            (crossbeam_channel::unbounded(), Arc::downgrade(&self.shared));
+        let finish_tasks = move || {
+            while let (Ok(first_task), Some(shared)) = (tasks.recv(), shared.upgrade()) {
+                let mut recovery = Recovery::new(&mut fetch_segment);
+                for task in std::iter::once(first_task).chain(tasks.try_iter()) {
+                    recovery.finish_task(task, &shared.cache);
+                }
+            }
+        };
+        (thread::Builder::new().name("tag-recovery".into())).spawn(finish_tasks)?;
+        self.shared.recovery_queue.get_or_init(|| sender);
+        Ok(())
+    }
+
     fn spawn_threads(&self, name: &str, count: usize, run: fn(&TaggingState)) -> io::Result<()> {
         for _ in 0..count {
             let shared = Arc::clone(&self.shared);
@@ -217,16 +242,16 @@ impl Tagging {
 
     /// Runs at most one load and one task of each queue on the calling thread. Returns false if there was none.
     pub fn run_background_work(&self, now: Instant) -> bool {
-        let cache = &self.shared.cache;
+        let shared = &*self.shared;
         let read_task = self.shared.read_receiver.try_recv().ok().flatten();
-        let mut had_work = read_task.map(|task| task.execute(cache)).is_some();
+        let mut had_work = read_task.map(|task| task.execute(shared)).is_some();
         let mut executor = BulkExecutor::default();
         for queue in Queue::ALL {
             let task = self
                 .shared
                 .take_task(&mut self.shared.scheduler.lock(), queue, now);
             had_work |= task
-                .map(|task| executor.execute_task(task, cache, now))
+                .map(|task| executor.execute_task(task, shared, now))
                 .is_some();
         }
         executor.wake_workers();
@@ -271,6 +296,18 @@ impl TaggingState {
         task
     }
 
+    /// Returns the queue that must finish a task whose read has given `result`, if any.
+    fn find_recovery_queue<T>(
+        &self,
+        result: &Result<T, ContentError>,
+    ) -> Option<&Sender<DamagedTask>> {
+        let is_damaged = matches!(
+            result,
+            Err(ContentError::Corrupt(_) | ContentError::Missing(_))
+        );
+        self.recovery_queue.get().filter(|_| is_damaged)
+    }
+
     fn submit_read(&self, task: ReadTask) {
         // This holds a receiver too, so the channel is connected.
         let _ = self.read_sender.send(Some(task));
@@ -303,7 +340,7 @@ impl TaggingState {
                     task_ready.notify_one();
                 }
                 let length = task.get_weighted_length();
-                executor.execute_task(task, &self.cache, now);
+                executor.execute_task(task, self, now);
                 let (duration, meters) = (now.elapsed(), &mut *self.capacity_meters.lock());
                 meters[Source::Disk as usize].record_task(length, duration);
                 if queue == Queue::Memory {
@@ -315,7 +352,7 @@ impl TaggingState {
 
     fn run_loader_thread(&self) {
         while let Ok(Some(task)) = self.read_receiver.recv() {
-            task.execute(&self.cache);
+            task.execute(self);
         }
     }
 }

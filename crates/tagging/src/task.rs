@@ -2,15 +2,16 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use splitkey_record::Reservation;
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    StreamId,
-    cache::ChunkCache,
+    ContentError, StreamId, TaggingState,
     commitment::get_cost,
     mailbox::{Mailbox, Message, Recipient, StreamEvent},
     read_queue::ReadPermit,
+    recovery::DamagedTask,
 };
 
 /// Tags a few whole chunks of one blob for several connections, whose streams pin the blob.
@@ -44,10 +45,17 @@ pub(super) enum Requester {
 }
 
 impl ReadTask {
+    pub fn execute(self, shared: &TaggingState) {
+        let result = shared.cache.load_content(self.pin.blob(), self.offset);
+        match shared.find_recovery_queue(&result) {
+            Some(queue) => drop(queue.send(DamagedTask::Read(self))),
+            None => self.send_result(result),
+        }
+    }
+
     /// The content travels in the message, so that an eviction cannot cause another load.
-    pub fn execute(self, cache: &ChunkCache) {
+    pub fn send_result(self, result: Result<Bytes, ContentError>) {
         let offset = self.offset;
-        let result = cache.load_content(self.pin.blob(), offset);
         // After an error the permit is dropped here, before the handle wakes.
         let result = result.map(|content| match self.permit {
             Some(permit) => permit.attach_to(content),

@@ -4,20 +4,26 @@ Trigger: a bit flips near the end of the copy of the only origin that the edge u
 Expected: the download completes.
 Got: it is reset where the origin cannot compute the tags. Only a later attempt succeeds.
 
---control flips no bit.
+--control flips no bit. --passthrough uses a client without a CBC suite, and --small a file that the worker tags itself.
 """
 
+import asyncio
+import sys
+
 from consensus_helpers import IS_CONTROL, ConsensusCluster, wait_until
-from harness import MIB, create_content, report_result, require_condition
+from fleet_helpers import create_passthrough_context
+from harness import MIB, create_content, fetch_paths, report_result, require_condition
 from storage_helpers import flip_bit, get_blob_path
 
 with ConsensusCluster(3, 1) as cluster:
-    origin, content = cluster.origins[0], create_content("file", 8 * MIB)
+    origin, content = cluster.origins[0], create_content("file", (2 if "--small" in sys.argv else 8) * MIB - 1)
     cluster.publish_files({"file": content})
     paths = [get_blob_path(holder, content) for holder in cluster.origins]
     require_condition(wait_until(lambda: all(path.exists() for path in paths), 30), "an origin lacks the file")
     cluster.attach_edge(cluster.edges[0], [origin])
     if not IS_CONTROL:
-        flip_bit(paths[0], 7 * MIB)
-    status, body, _ = cluster.fetch_path("/file", timeout=30)
-report_result(body == content, f"the download gave {status}")
+        flip_bit(paths[0], len(content) - 300_000)
+    if "--passthrough" in sys.argv:
+        cluster.tls_context = create_passthrough_context(cluster)
+    outcomes = asyncio.run(fetch_paths(cluster, cluster.edges[0], {"/file": content}, ["/file"]))
+report_result(outcomes == {"ok": 1}, f"the download gave {outcomes}")

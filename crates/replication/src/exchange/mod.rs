@@ -303,6 +303,16 @@ impl Exchange {
         peer: &Endpoint,
         segment: Segment,
     ) -> anyhow::Result<()> {
+        let (encoded, exchange) = (self.request_segment(peer, segment).await?, self.clone());
+        Ok(spawn_blocking(move || exchange.write_segment(segment, &encoded)).await??)
+    }
+
+    /// Returns the segment's stream, which is not yet verified.
+    pub async fn request_segment(
+        &self,
+        peer: &Endpoint,
+        segment: Segment,
+    ) -> anyhow::Result<Bytes> {
         let request_count = *(self.request_counts.lock().entry(peer.name.clone()))
             .and_modify(|count| *count += 1)
             .or_default();
@@ -311,9 +321,7 @@ impl Exchange {
             let body = pack::request_body(client, peer, SEGMENT_ROUTE, &segment).await?;
             anyhow::Ok(axum::body::to_bytes(body, 2 * SEGMENT_SIZE as usize).await?)
         };
-        let encoded = timeout(pack::STALL_TIMEOUT, transfer).await??;
-        let exchange = self.clone();
-        Ok(spawn_blocking(move || exchange.write_segment(segment, &encoded)).await??)
+        timeout(pack::STALL_TIMEOUT, transfer).await?
     }
 
     fn write_segment(&self, segment: Segment, encoded: &[u8]) -> io::Result<()> {
