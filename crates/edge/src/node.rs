@@ -20,6 +20,8 @@ use crate::{
 
 /// Digest-mode connections that may wait between a worker and the `digest` module.
 const DIGEST_QUEUE_LENGTH: usize = 4096;
+/// The time in which the workers send the final frames of a drain's last connections.
+const DRAIN_LINGER: Duration = Duration::from_millis(250);
 pub const FILL_THREAD_NAME: &str = "fill";
 const MAX_FILL_THREAD_COUNT: usize = 8;
 const MAX_DISK_THREAD_COUNT: usize = 40;
@@ -182,6 +184,7 @@ impl EdgeNode {
         let _ = tokio::time::timeout(self.drain_delay, self.handover_signal.cancelled()).await;
         self.digest_drain_signal.cancel();
         self.relay.drain().await;
+        tokio::time::sleep(DRAIN_LINGER).await;
     }
 }
 

@@ -1,10 +1,7 @@
 //! How edges and DNS servers learn that an origin has been removed. Its machine keeps a valid
 //! credential, and may later run another cluster, such as the rehearsal of a restore.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -20,8 +17,6 @@ use crate::{
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REMOVED_POLL_INTERVAL: Duration = Duration::from_secs(3);
-/// After this long without a report, the site may have been lost and restored on a removed origin.
-const SITE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Takes the version of the last reply from this origin, if any. The origin replies with the version
 /// and the members once they differ or after [`Self::MAX_WAIT`], and only with a quorum.
@@ -42,105 +37,72 @@ impl Rpc for PollOrigins {
     type Reply = (u64, MemberReport);
 }
 
+/// The nonce of a site's first commit in catalog format 4, and the date of its latest loss of
+/// history. A cluster that `restore` or `bootstrap` has started differs in one of them.
+pub type HistoryId = (u128, u64);
+
 #[derive(Serialize, Deserialize)]
 pub struct MemberReport {
     pub members: Vec<Endpoint>,
-    /// Identifies the site, from its first commit in catalog format 4.
-    pub first_nonce: Option<u128>,
-    /// The date of the cluster's latest loss of history, or 0. A rehearsal's is later than its site's.
-    pub loss_date: u64,
+    pub history: Option<HistoryId>,
 }
 
-/// An origin that a report has omitted.
-struct Omission {
+/// The removal of an origin by a cluster that had just begun a new history. That cluster is either
+/// the restored site, or a rehearsal on origins whose own removal this node has missed.
+struct Displacement {
     origin: Endpoint,
-    /// That report's.
-    loss_date: u64,
-    /// False while that report may be a rehearsal's.
-    is_removal: bool,
-    /// The `loss_date` of the newer history that the origin has reported since.
-    restore_date: Option<u64>,
-    /// A `restore_date` that ran beside the site.
-    rehearsal_date: Option<u64>,
+    previous_history: HistoryId,
+    reporter: String,
 }
 
 #[derive(Default)]
 pub struct MemberReports {
-    omissions: BTreeMap<String, Omission>,
-    /// The `first_nonce` and `loss_date` of each origin's latest accepted report.
-    histories: BTreeMap<String, (u128, u64)>,
-    /// Those of the latest report that removed every origin that it omitted.
+    removals: BTreeMap<String, Option<Displacement>>,
+    /// Both are those of the latest accepted report.
+    history: Option<HistoryId>,
     members: Vec<Endpoint>,
-    /// Of the latest accepted report.
-    report_time: Option<Instant>,
 }
 
 impl MemberReports {
-    /// An origin that `report` omits is removed if it had the same history, if it later reports a
-    /// newer one, or if `report` has half of the `trusted` origins. A member brings it back. So does
-    /// its own report of an older history, or of a newer one that began after the site fell silent.
-    fn apply_report(
-        &mut self,
-        reporter: &str,
-        report: MemberReport,
-        trusted: &[Endpoint],
-        now: Instant,
-    ) {
+    /// Removes the origins that `report` omits, if it continues the accepted history or has half of
+    /// the `trusted` origins. A removed origin's report counts only if it continues the history
+    /// from which it was displaced, and omits the origin that displaced it.
+    fn apply_report(&mut self, reporter: &str, report: MemberReport, trusted: &[Endpoint]) {
         let is_member = |name: &str| report.members.iter().any(|member| member.name == name);
-        if let Some(omission) = self.omissions.get_mut(reporter) {
-            if report.loss_date > omission.loss_date {
-                (omission.is_removal, omission.restore_date) = (true, Some(report.loss_date));
-                if omission.restore_date == omission.rehearsal_date
-                    || self
-                        .report_time
-                        .is_some_and(|time| now < time + SITE_TIMEOUT)
-                {
-                    return;
-                }
-            } else if omission.is_removal && report.loss_date == omission.loss_date {
-                return;
+        let omitted = Vec::from_iter(trusted.iter().filter(|origin| !is_member(&origin.name)));
+        let is_continuation = report.history.is_some() && report.history == self.history;
+        let is_accepted = match self.removals.get(reporter) {
+            None => is_continuation || 2 * omitted.len() <= trusted.len(),
+            Some(None) => false,
+            Some(Some(displacement)) => {
+                report.history == Some(displacement.previous_history)
+                    && !is_member(&displacement.reporter)
             }
-        }
-        if !is_member(reporter) {
+        };
+        if !is_accepted || !is_member(reporter) {
             return;
         }
-        let was_displaced = self.is_removed(reporter);
-        self.report_time = Some(now);
-        self.omissions.retain(|name, omission| {
-            omission.rehearsal_date = omission.restore_date;
-            !is_member(name)
-        });
-        let history = report.first_nonce.map(|nonce| (nonce, report.loss_date));
-        self.histories
-            .extend(history.map(|history| (reporter.into(), history)));
-        let omitted = Vec::from_iter(trusted.iter().filter(|origin| !is_member(&origin.name)));
-        let has_half = 2 * omitted.len() <= trusted.len();
-        for &origin in &omitted {
-            let has_same_history =
-                history.is_some() && self.histories.get(&origin.name) == history.as_ref();
-            let omission = Omission {
+        let previous_history =
+            (self.history).filter(|_| !is_continuation && !self.is_removed(reporter));
+        self.removals.retain(|name, _| !is_member(name));
+        for origin in omitted {
+            let displacement = previous_history.map(|previous_history| Displacement {
                 origin: origin.clone(),
-                loss_date: report.loss_date,
-                is_removal: has_half || has_same_history || was_displaced,
-                restore_date: None,
-                rehearsal_date: None,
-            };
-            self.omissions.insert(origin.name.clone(), omission);
+                previous_history,
+                reporter: reporter.into(),
+            });
+            self.removals.insert(origin.name.clone(), displacement);
         }
-        if omitted.iter().all(|origin| self.is_removed(&origin.name)) {
-            self.members = report.members;
-        }
+        (self.history, self.members) = (report.history, report.members);
     }
 
     fn is_removed(&self, name: &str) -> bool {
-        (self.omissions.get(name)).is_some_and(|omission| omission.is_removal)
+        self.removals.contains_key(name)
     }
 
-    fn list_removed_origins(&self) -> Vec<Endpoint> {
-        (self.omissions.values())
-            .filter(|omission| omission.is_removal)
-            .map(|omission| omission.origin.clone())
-            .collect()
+    fn list_displaced_origins(&self) -> Vec<Endpoint> {
+        let displacements = self.removals.values().flatten();
+        Vec::from_iter(displacements.map(|displacement| displacement.origin.clone()))
     }
 
     /// Returns an empty list until a report has been accepted.
@@ -185,15 +147,14 @@ impl OriginMembership {
         }
     }
 
-    /// Polls the removed origins, until the future is dropped. They may be the site that a rehearsal
-    /// has displaced, or the site may be restored on them.
+    /// Polls the origins that a new history has displaced, until the future is dropped.
     pub async fn follow_removed_origins(
         &self,
         client: &Client,
         list_trusted: impl Fn() -> Vec<Endpoint>,
     ) {
         loop {
-            let origins = self.0.borrow().list_removed_origins();
+            let origins = self.0.borrow().list_displaced_origins();
             let polls = origins.iter().map(async |origin| {
                 let poll = timeout(
                     PollOrigins::MAX_WAIT,
@@ -208,9 +169,7 @@ impl OriginMembership {
     }
 
     fn apply_report(&self, reporter: &Endpoint, report: MemberReport, trusted: &[Endpoint]) {
-        (self.0).send_modify(|reports| {
-            reports.apply_report(&reporter.name, report, trusted, Instant::now())
-        });
+        (self.0).send_modify(|reports| reports.apply_report(&reporter.name, report, trusted));
     }
 }
 
@@ -225,9 +184,7 @@ mod tests {
         }))
     }
 
-    const SILENCE: (&str, &str, u64) = ("", "", 0);
-
-    /// Each character is an origin's name. A report is its reporter, the members and `loss_date`.
+    /// Each character is an origin's name. A report is its reporter, the members and its history.
     fn apply_reports(configured: &str, reports: &[(&str, &str, u64)]) -> String {
         let membership = OriginMembership::default();
         let list_trusted = || {
@@ -235,20 +192,12 @@ mod tests {
             membership.retain_members(&mut origins);
             origins
         };
-        let mut now = Instant::now();
         for &(reporter, members, loss_date) in reports {
-            if reporter.is_empty() {
-                now += SITE_TIMEOUT;
-                continue;
-            }
             let report = MemberReport {
                 members: create_endpoints(members),
-                first_nonce: Some(1),
-                loss_date,
+                history: Some((1, loss_date)),
             };
-            let trusted = list_trusted();
-            (membership.0)
-                .send_modify(|reports| reports.apply_report(reporter, report, &trusted, now));
+            membership.apply_report(&create_endpoints(reporter)[0], report, &list_trusted());
         }
         String::from_iter(list_trusted().into_iter().map(|origin| origin.name))
     }
@@ -273,55 +222,36 @@ mod tests {
     }
 
     #[test]
-    fn site_replaces_a_rehearsal_that_was_heard_first() {
-        assert_eq!(
-            apply_reports("ab", &[("b", "b", 5), ("a", "a", 0), ("b", "b", 5)]),
-            "a"
-        );
-        assert_eq!(
-            apply_reports("abc", &[("b", "bc", 5), ("a", "a", 3), ("c", "bc", 5)]),
-            "a"
-        );
+    fn site_replaces_a_rehearsal_if_the_removal_was_missed() {
+        let reports = [("a", "ab", 0), ("b", "b", 5), ("a", "a", 0), ("b", "b", 5)];
+        assert_eq!(apply_reports("ab", &reports), "a");
+        let reports = [
+            ("a", "abc", 3),
+            ("b", "bc", 5),
+            ("a", "a", 3),
+            ("c", "bc", 5),
+        ];
+        assert_eq!(apply_reports("abc", &reports), "a");
     }
 
     #[test]
     fn most_origins_are_dropped_at_once() {
-        let reports = [("b", "abc", 0), ("c", "abc", 0), ("a", "a", 0)];
-        assert_eq!(apply_reports("abc", &reports), "a");
-        // The edge has never heard the removed origins.
-        assert_eq!(apply_reports("abc", &[("a", "a", 0), ("b", "bc", 5)]), "ac");
-        assert_eq!(
-            apply_reports("abc", &[("a", "a", 0), ("b", "bc", 5), ("c", "bc", 5)]),
-            "a"
-        );
+        assert_eq!(apply_reports("abc", &[("b", "abc", 0), ("a", "a", 0)]), "a");
     }
 
     #[test]
-    fn removed_origin_is_followed_only_if_it_was_restored_after_the_site_fell_silent() {
-        let (site, spare) = (("a", "ab", 0), ("c", "c", 5));
-        assert_eq!(apply_reports("abc", &[site, spare, SILENCE, spare]), "c");
-        assert_eq!(
-            apply_reports("abc", &[site, SILENCE, spare, site, spare]),
-            "ab"
-        );
-        assert_eq!(
-            apply_reports("abc", &[site, spare, site, SILENCE, spare]),
-            "ab"
-        );
-        assert_eq!(
-            apply_reports("abc", &[site, spare, site, SILENCE, ("c", "c", 6)]),
-            "c"
-        );
-    }
-
-    #[test]
-    fn restored_site_is_followed() {
+    fn removed_origin_does_not_return_with_an_earlier_history() {
         let reports = [
             ("a", "abc", 0),
-            ("c", "abc", 0),
-            ("b", "abd", 5),
-            ("d", "abd", 5),
+            ("a", "abc", 5),
+            ("a", "a", 5),
+            ("b", "bc", 0),
         ];
-        assert_eq!(apply_reports("abcd", &reports), "abd");
+        assert_eq!(apply_reports("abc", &reports), "a");
+        // The earlier history has not removed the origin that began the new one.
+        let reports = [("a", "abc", 0), ("a", "ab", 5), ("c", "abc", 0)];
+        assert_eq!(apply_reports("abc", &reports), "ab");
+        let reports = [("c", "c", 3), ("a", "ab", 5), ("c", "c", 3)];
+        assert_eq!(apply_reports("abc", &reports), "ab");
     }
 }

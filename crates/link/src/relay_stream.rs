@@ -9,13 +9,7 @@ use std::{
 use bytes::BytesMut;
 use socket2::SockRef;
 
-use crate::{
-    ClientStream, ServerStream, frame::LINK_OUTAGE_TIMEOUT, outgoing::TrustSignal, set_tcp_option,
-};
-
-/// From linux/tcp.h.
-const TCP_RTO_MAX_MS: i32 = 44;
-const MAX_RETRANSMISSION_MILLISECONDS: i32 = 2000;
+use crate::{ClientStream, ServerStream, frame::LINK_OUTAGE_TIMEOUT, outgoing::TrustSignal};
 
 /// A non-blocking socket and its established TLS session. Any error ends the link.
 pub struct RelayStream {
@@ -43,8 +37,6 @@ impl RelayStream {
     fn new(socket: TcpStream, mut session: rustls::Connection) -> io::Result<Self> {
         // Unanswered keepalive probes would otherwise end the link before its owner does.
         SockRef::from(&socket).set_tcp_user_timeout(Some(3 * LINK_OUTAGE_TIMEOUT))?;
-        // Before Linux 6.15, a link can stay silent for `MAX_RETRANSMISSION_DELAY` after an outage.
-        set_tcp_option(&socket, TCP_RTO_MAX_MS, MAX_RETRANSMISSION_MILLISECONDS).ok();
         session.set_buffer_limit(None);
         Ok(Self {
             socket,

@@ -215,8 +215,7 @@ async fn wait_for_members(
     let (version, members) = list_members(&views.borrow());
     let report = MemberReport {
         members,
-        first_nonce: state.get_first_nonce(),
-        loss_date: state.get_history_loss_date(),
+        history: (state.get_first_nonce()).map(|nonce| (nonce, state.get_history_loss_date())),
     };
     Ok((version, report))
 }

@@ -140,7 +140,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         "Restored generation {generation} to {name}, and verified {} distinct files.\n\
          The backup cannot know of changes after {}: repeat later publishes, removals, takedowns, \
          revocations and changes of settings.\n\
-         Now start {name}, and every other origin without a catalog directory.",
+         Now start {name}, and every other origin without a catalog directory.\n\
+         If `origins remove` had removed them all, restart the edges and DNS servers too.",
         blobs.len() - damaged.len(),
         format_unix_time(time)
     );

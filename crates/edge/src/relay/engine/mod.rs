@@ -399,6 +399,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         connection.end_download(EdgeFrame::Close, &mut self.links);
         if let Some(attach) = connection.final_attach.take() {
             self.ended_downloads.push((*attach, self.sweep_time));
+            // The process may exit before the next sweep.
+            if self.is_draining {
+                self.release_descriptors(self.sweep_time);
+            }
         }
         outcome.get_counter().inc();
         if outcome != Outcome::Finished {
