@@ -89,7 +89,10 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
             .join(format!("FORMAT-splitkey-catalog-{version}"))
             .exists()
     };
-    assert_eq!([1, 2, 3, 4].map(has_marker), [false, false, false, true]);
+    assert_eq!(
+        [1, 2, 3, 4, 5].map(has_marker),
+        [false, false, false, false, true]
+    );
     cluster.origins[0].restart()?;
     assert!(run_admin("history")?.contains(" admin "));
     Ok(())

@@ -14,7 +14,7 @@ use super::{
     site::Site,
     sorted_map::SortedMap,
     symlink_dates::TrackingLimits,
-    tree::{Kind, Node, is_expiry_delay},
+    tree::{Kind, Node, UNIX_EPOCH_DATE, is_expiry_delay},
 };
 
 /// Each this many bytes of a change's path and target count as one more staged path.
@@ -36,6 +36,8 @@ pub(super) struct Draft {
     prefix_change_count: usize,
     takedowns: BTreeMap<BlobRef, bool>,
     has_expiry_delays: bool,
+    /// Whether a path's first content can have the date 0, as it can from catalog format 5.
+    pub allows_zero_date: bool,
     pub history_usage: HistoryUsage,
 }
 
@@ -51,6 +53,7 @@ impl Draft {
             prefix_change_count: 0,
             takedowns: BTreeMap::new(),
             has_expiry_delays: false,
+            allows_zero_date: false,
             history_usage: HistoryUsage::default(),
         }
     }
@@ -325,6 +328,11 @@ impl Draft {
             Some(old) => get_final_date(old, self.date)?,
             None if self.site.has_symlink_history(path) => return None,
             None => match self.site.get_former_content(path) {
+                None if self.allows_zero_date
+                    && (attributes.modified, self.site.min_date) == (Some(0), 0) =>
+                {
+                    return Some(UNIX_EPOCH_DATE);
+                }
                 None => 0,
                 Some(former) if former.date == 0 => return None,
                 Some(former) if former.matches(&entry.content) => return Some(former.date),

@@ -46,6 +46,9 @@ pub(super) struct PublicationDetails {
     /// The durability epoch at `Begin`. `None` before catalog format 3.
     #[serde(skip)]
     pub opened_in_epoch: Option<u64>,
+    /// A snapshot must rebuild the draft by the rules under which it was staged.
+    #[serde(skip)]
+    pub is_opened_in_fifth_format: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -212,6 +215,7 @@ impl CatalogState {
                 phase: Phase::Staging,
                 quota,
                 opened_in_epoch: (self.has_third_format()).then_some(self.get_durability_epoch()),
+                is_opened_in_fifth_format: self.has_fifth_format(),
             }),
             ..Publication::default()
         };
@@ -241,7 +245,10 @@ impl CatalogState {
 
     fn create_draft(&self, publication: &Publication) -> Draft {
         let time = (publication.details.as_ref()).map(|details| details.opened_at);
-        Draft::new(&self.site, publication.date, time)
+        let mut draft = Draft::new(&self.site, publication.date, time);
+        draft.allows_zero_date =
+            (publication.details.as_ref()).is_some_and(|details| details.is_opened_in_fifth_format);
+        draft
     }
 
     /// Applies the batches of a snapshot's publications again. Nothing that they depend on has

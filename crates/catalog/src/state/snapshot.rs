@@ -72,6 +72,8 @@ enum Record<'a> {
     Holds(PrefixSet),
     ExtensionsV4(Box<ExtensionsV4>),
     ExtensionsV5(Box<ExtensionsV5>),
+    /// Applies to the previous `PublicationDetails`.
+    OpenedInFifthFormat,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -194,6 +196,9 @@ impl CatalogState {
                 writer.write_record(&Record::PublicationDetails(*id, details.clone()))?;
                 if let Some(epoch) = details.opened_in_epoch {
                     writer.write_record(&Record::OpenedInEpoch(epoch))?;
+                }
+                if details.is_opened_in_fifth_format {
+                    writer.write_record(&Record::OpenedInFifthFormat)?;
                 }
             }
         }
@@ -345,6 +350,13 @@ impl CatalogState {
             Record::RetainedPrefix(prefix) => context.retained_prefix = prefix,
             Record::OpenedInEpoch(epoch) => {
                 context.publication_details.last_mut()?.1.opened_in_epoch = Some(epoch)
+            }
+            Record::OpenedInFifthFormat => {
+                context
+                    .publication_details
+                    .last_mut()?
+                    .1
+                    .is_opened_in_fifth_format = true
             }
             Record::Holds(holds) => site.holds = holds,
             Record::ExtensionsV4(extensions) => self.extensions_v4 = *extensions,

@@ -49,6 +49,9 @@ pub(super) enum Kind {
     Directory(Arc<Directory>, Option<NonZeroU32>),
 }
 
+/// Stands for Unix time 0 in [`Node::date`].
+pub(super) const UNIX_EPOCH_DATE: u64 = u64::MAX;
+
 #[derive(Clone)]
 pub(super) struct Node {
     pub kind: Kind,
@@ -87,10 +90,10 @@ impl Node {
     }
 
     pub fn get_file_date(&self) -> u64 {
-        if self.date == 0 {
-            self.created
-        } else {
-            self.date
+        match self.date {
+            0 => self.created,
+            UNIX_EPOCH_DATE => 0,
+            date => date,
         }
     }
 

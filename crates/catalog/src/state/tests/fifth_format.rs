@@ -162,3 +162,20 @@ fn private_path_is_recorded_while_an_earlier_generation_is_retained_for_it() {
         );
     }
 }
+
+#[test]
+fn only_first_content_of_a_publication_of_the_fifth_format_has_the_date_zero() {
+    let mut state = create_fourth_format_state();
+    let earlier = state.stage_below("a", "a/x=1~0");
+    (state.apply(Command::RaiseFormat(FormatVersion::FIFTH))).unwrap();
+    let later = state.stage_below("b", "b/x=1~0 b/y=1~0");
+    for mut state in [state.reload_snapshot(), state] {
+        for id in [earlier, later] {
+            state.apply(state.build_commit(id)).unwrap();
+        }
+        state.publish_below("b", "b/y=2~0");
+        let state = state.reload_snapshot();
+        let dates = ["a/x", "b/x", "b/y"].map(|path| state.get_file(path).unwrap().last_modified);
+        assert_eq!(dates, [NOW, 0, NOW]);
+    }
+}
