@@ -15,6 +15,16 @@ reset pipelining clients at such a close.
 **Rejected or left:** Closing only when a barrier fails would make each client send a request first, which `wget --tries=1` does
 not repeat. A request can still cross the close, as at any server's idle timeout.
 
-**Cost:** A connection whose handshake outlasts the notice is closed without a response instead of getting 503.
+**A second fix.** The downloads tester (a model) showed that the close failed 21 of 120 new connections at a round trip of 1.5 s, and
+wget's reused ones at 600 ms. No client repeats a first request, and `wget --tries=1` repeats none. Before it gives up its listeners, an
+origin now sends new connections elsewhere and waits for such requests. It closes wget's connection unasked only behind a response that
+has a second left to run. Drains of any node use the same rule.
 
-**Test:** tests/regressions/cases/h1.txt, whose scripts fail on 0.3.0.
+Redirecting wget to the same URL needs no barrier, but by reading, `wget -r` then skips a listing's links and exits with 0.
+
+**Cost:** A restart takes 0.5 to 15 s longer, and an idle connection without a request delays a drain by up to 15 s. An edge that reaches
+no other origin is not ready meanwhile. A sole origin does not wait, since it would keep getting connections. A request that needs more than
+the 15 s can still cross the close.
+
+**Test:** tests/regressions/cases/h1.txt, whose scripts failed before their fix. In `rolling_restart_loses_no_download.py`, 2 of 334 runs of
+stock clients failed before the second, and none of 1,493 after it.

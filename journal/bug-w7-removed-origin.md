@@ -24,5 +24,11 @@ crates/link/src/origin_membership.rs.
 
 **A first version was wrong.** It also dropped any origin that the reporter had listed before. The credentials tester (a model)
 showed that an edge which was cut off during the removal then believed the rehearsal, and dropped the site for good. Without that
-rule, an edge keeps origins if more than half go at once, as in a forced recovery. With two origins, a rehearsal that the edge hears
-first still displaces the site until the edge restarts.
+rule, an edge kept origins if more than half went at once, and with two origins followed a rehearsal that it heard first.
+
+**Reports now name their history:** the site's first nonce and the date of its latest loss. One that continues the accepted history
+removes any number of origins. An origin that the first report of a new history displaces is still polled. It returns if it continues
+the earlier history and has removed the displacer. [A broader rule](bug-w36-removed-origin-returns.md) was wrong.
+
+**What cannot be fixed.** To an edge that missed the removal, a rehearsal on half of the origins is a real restore, until it hears the
+site again. An edge that starts with such a rehearsal in its configuration follows the cluster that answers first.
