@@ -7,10 +7,11 @@ the certificates.
 
 **Cause:** Only the leaf's dates were read. `Result::and` evaluated both steps of a reload.
 
-**Fix:** The dates of every certificate but a self-signed root count, in `reload`, `restart`, `doctor`, `status` and the metric. A
-reload stops at its first error.
+**Fix:** The dates of the leaf's issuer count too, in `reload`, `restart`, `doctor`, `status` and the metric. A reload stops at its
+first error.
 
-**Cost:** A chain with an expired cross-signature is refused too, although some clients ignore it: an origin cannot know their
-roots.
+**Rejected or left:** Counting every certificate of the chain caused B28, whose file has the rule for the others.
+
+**Cost:** None.
 
 **Test:** tests/regressions/cases/h22.txt.

@@ -292,6 +292,11 @@ impl OriginNode {
         }
     }
 
+    /// Undoes [`Self::prepare_hand_over`].
+    pub fn cancel_hand_over(&self) {
+        self.relay.cancel_request_wait();
+    }
+
     /// Ends this incarnation and frees the data directory for a successor. Responses in progress
     /// continue, since they need only their blobs and their keys.
     pub async fn hand_over(&self) {

@@ -46,7 +46,7 @@ pub struct CertificateSummary {
     pub path: PathBuf,
     pub host_names: Vec<String>,
     pub key_type: KeyType,
-    /// The earliest expiry in the chain.
+    /// The expiry of the leaf or of its issuer, whichever is earlier.
     pub expires_at: SystemTime,
 }
 
@@ -61,28 +61,50 @@ impl SiteCertificates {
     }
 
     /// Replaces all certificates, or none if any of them fails to load or is outside its validity period.
+    /// One of [`Self::list_warnings`] passes if it is in use already, so that it blocks no renewal.
     pub fn reload(&self, config: &TlsConfig) -> anyhow::Result<()> {
         Self::check_validity(config)?;
-        self.0.store(Arc::new(Acceptor::load(config)?));
+        let (acceptor, current) = (Acceptor::load(config)?, self.0.load());
+        for (certificate, path) in &acceptor.upper_certificates {
+            if (current.upper_certificates.iter()).all(|(other, _)| other != certificate) {
+                check_dates(
+                    certificate,
+                    &format!("an intermediate in certificate_chain {path:?}"),
+                )?;
+            }
+        }
+        self.0.store(Arc::new(acceptor));
         Ok(())
     }
 
     /// Fails if clients would reject the dates of a certificate, so that it replaces no working one.
     pub fn check_validity(config: &TlsConfig) -> anyhow::Result<()> {
-        let now = Asn1Time::days_from_now(0)?;
         for files in &config.certificates {
-            let path = &files.certificate_chain;
-            for (index, certificate) in iterate_verified(&Certificate::load(files)?.chain) {
-                let (start, end) = (certificate.not_before(), certificate.not_after());
-                let subject = match index {
-                    0 => format!("certificate_chain {path:?}"),
-                    _ => format!("certificate {} in certificate_chain {path:?}", index + 1),
-                };
-                ensure!(end > now, "{subject} expired at {end}; renew or remove it");
-                ensure!(start <= now, "{subject} is not valid until {start}");
+            let (chain, path) = (Certificate::load(files)?.chain, &files.certificate_chain);
+            check_dates(&chain[0], &format!("certificate_chain {path:?}"))?;
+            if let Some(issuer) = find_issuer(&chain) {
+                check_dates(issuer, &format!("the issuer in certificate_chain {path:?}"))?;
             }
         }
         Ok(())
+    }
+
+    /// Describes the invalid dates above a leaf's issuer. Whether a client needs such a certificate
+    /// depends on its roots, since it may be a cross-certificate of one.
+    pub fn list_warnings(&self) -> Vec<anyhow::Error> {
+        let find_problem = |(certificate, path): &(X509, PathBuf)| {
+            check_dates(
+                certificate,
+                &format!("an intermediate in certificate_chain {path:?}"),
+            )
+            .err()
+        };
+        self.0
+            .load()
+            .upper_certificates
+            .iter()
+            .filter_map(find_problem)
+            .collect()
     }
 
     pub fn describe(&self) -> Vec<CertificateSummary> {
@@ -139,7 +161,7 @@ impl Certificate {
             .filter_map(|name| Some(name.dnsname()?.to_ascii_lowercase()))
             .collect();
         let mut expiry_seconds = i64::MAX;
-        for (_, certificate) in iterate_verified(&chain) {
+        for certificate in std::iter::once(leaf).chain(find_issuer(&chain)) {
             let expiry = Asn1Time::from_unix(0)?.diff(certificate.not_after())?;
             expiry_seconds =
                 expiry_seconds.min(i64::from(expiry.days) * 86_400 + i64::from(expiry.secs));
@@ -158,12 +180,31 @@ impl Certificate {
     }
 }
 
-/// Returns the certificates whose dates clients check, with their indices. Clients use their own
-/// copy of a root.
-fn iterate_verified(chain: &[X509]) -> impl Iterator<Item = (usize, &X509)> {
-    (chain.iter().enumerate()).filter(|(index, certificate)| {
-        *index == 0 || certificate.issued(certificate) != X509VerifyResult::OK
-    })
+fn check_dates(certificate: &X509, subject: &str) -> anyhow::Result<()> {
+    let now = Asn1Time::days_from_now(0)?;
+    let (start, end) = (certificate.not_before(), certificate.not_after());
+    ensure!(end > now, "{subject} expired at {end}; renew or remove it");
+    ensure!(start <= now, "{subject} is not valid until {start}");
+    Ok(())
+}
+
+/// Skips the leaf, and roots, of which clients use their own copy.
+fn iterate_intermediates(chain: &[X509]) -> impl Iterator<Item = &X509> {
+    (chain[1..].iter())
+        .filter(|certificate| certificate.issued(certificate) != X509VerifyResult::OK)
+}
+
+/// Returns the intermediate that every client needs: of the leaf's issuers, the last to expire.
+fn find_issuer(chain: &[X509]) -> Option<&X509> {
+    iterate_intermediates(chain)
+        .filter(|certificate| certificate.issued(&chain[0]) == X509VerifyResult::OK)
+        .reduce(|best, other| {
+            if other.not_after() > best.not_after() {
+                other
+            } else {
+                best
+            }
+        })
 }
 
 /// Returns the certificate names that match `host_name`, most specific first.
@@ -258,6 +299,8 @@ struct Acceptor {
     context: SslContext,
     hosts: Arc<Hosts>,
     summaries: Vec<CertificateSummary>,
+    /// The intermediates other than the leaves' issuers, each with its file.
+    upper_certificates: Vec<(X509, PathBuf)>,
 }
 
 impl Acceptor {
@@ -274,6 +317,12 @@ impl Acceptor {
         for name in summaries.iter().flat_map(|summary| &summary.host_names) {
             by_name.insert(name.clone(), Host::build(&certificates, Some(name))?);
         }
+        let mut upper_certificates = Vec::new();
+        for Certificate { chain, summary, .. } in &certificates {
+            let others =
+                iterate_intermediates(chain).filter(|other| Some(*other) != find_issuer(chain));
+            upper_certificates.extend(others.map(|other| (other.clone(), summary.path.clone())));
+        }
         let mut builder = create_context_builder()?;
         let hosts = Arc::new(Hosts {
             by_name,
@@ -287,6 +336,7 @@ impl Acceptor {
             context: builder.build(),
             hosts,
             summaries,
+            upper_certificates,
         })
     }
 }

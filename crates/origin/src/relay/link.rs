@@ -64,6 +64,8 @@ pub(super) struct Link {
     pub body_queue: VecDeque<ConnectionKey>,
     pub is_runnable: bool,
     pub is_dirty: bool,
+    /// `peer.is_draining` is also set while this origin drains.
+    pub is_edge_draining: bool,
     /// The load that the edge assumes, or `None` if it does not understand `Load` frames.
     pub announced_load: Option<OriginLoad>,
     announced_demand: Option<OriginDemand>,
@@ -89,6 +91,7 @@ impl Link {
             body_queue: VecDeque::new(),
             is_runnable: false,
             is_dirty: false,
+            is_edge_draining: false,
             announced_load: None,
             announced_demand: None,
             received_at: now,

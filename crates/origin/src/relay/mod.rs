@@ -129,6 +129,13 @@ impl Relay {
         let _ = tokio::time::timeout(DRAIN_REQUEST_TIMEOUT, completion).await;
     }
 
+    /// Undoes [`Self::wait_for_requests`], unless a drain has begun.
+    pub fn cancel_request_wait(&self) {
+        for worker_index in 0..self.0.mailboxes.len() {
+            self.send_command(worker_index, Command::CancelRequestWait);
+        }
+    }
+
     /// Sends new connections to other origins and to the process that has taken over the port.
     pub fn announce_successor(&self) {
         for worker_index in 0..self.0.mailboxes.len() {

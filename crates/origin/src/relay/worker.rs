@@ -66,6 +66,7 @@ pub(super) enum Command {
     AddLink(PeerIdentity, Box<RelayStream>, OwnedSemaphorePermit),
     /// The worker drops the sender when no connection expects a request.
     WaitForRequests(oneshot::Sender<()>),
+    CancelRequestWait,
     AnnounceSuccessor,
     /// The worker drops the sender when it ends.
     Drain(oneshot::Sender<()>),
@@ -269,6 +270,12 @@ impl Worker {
                 Ok(Command::WaitForRequests(signal)) => {
                     self.engine.start_request_wait(now);
                     self.request_wait = Some((signal, now + REQUEST_CHECK_INTERVAL));
+                }
+                Ok(Command::CancelRequestWait) => {
+                    self.request_wait = None;
+                    if self.drain_signals.is_empty() {
+                        self.engine.cancel_request_wait();
+                    }
                 }
                 Ok(Command::AnnounceSuccessor) => self.engine.announce_successor(now),
                 Ok(Command::Drain(signal)) => {

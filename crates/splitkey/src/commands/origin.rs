@@ -147,6 +147,10 @@ impl Daemon for OriginNode {
         // Unlike the check for `doctor`, this one creates the logs.
         Self::check_files(config, credentials)?;
         SiteCertificates::check_validity(&config.tls).context("key `tls.certificates`")?;
+        Self::check_peers(config, credentials).await
+    }
+
+    async fn check_peers(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<()> {
         quorum::check_quorum_without_self(&config.origins, credentials).await
     }
 
@@ -178,6 +182,10 @@ impl Daemon for OriginNode {
 
     async fn prepare_hand_over(&self) {
         self.prepare_hand_over().await;
+    }
+
+    fn cancel_hand_over(&self) {
+        self.cancel_hand_over();
     }
 
     async fn hand_over(&self) {

@@ -90,6 +90,14 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         async { Ok(()) }
     }
 
+    /// The part of [`Self::check_takeover`] that the running process repeats after [`Self::prepare_hand_over`].
+    fn check_peers(
+        _config: &Self::Config,
+        _credentials: &Credentials,
+    ) -> impl Future<Output = anyhow::Result<()>> {
+        async { Ok(()) }
+    }
+
     /// Finds what would fail [`Self::start`], apart from its addresses. It writes nothing.
     fn check_files(_config: &Self::Config, _credentials: &Credentials) -> anyhow::Result<()> {
         Ok(())
@@ -121,6 +129,9 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     fn prepare_hand_over(&self) -> impl Future<Output = ()> {
         async {}
     }
+
+    /// Undoes [`Self::prepare_hand_over`].
+    fn cancel_hand_over(&self) {}
 
     /// Gives up everything but the responses in progress to a successor. [`Self::drain`] follows.
     fn hand_over(&self) -> impl Future<Output = ()> {

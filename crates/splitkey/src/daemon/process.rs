@@ -223,8 +223,7 @@ impl<D: Daemon> Process<D> {
     pub async fn follow_credential_files(&self) {
         loop {
             sleep(CREDENTIAL_POLL_INTERVAL).await;
-            // A later release's configuration may be invalid for this one.
-            let config = load_config(&self.file).unwrap_or_else(|_| self.config.clone());
+            let config = self.load_current_config();
             let files = D::get_common_keys(&config).credentials;
             // The files are inconsistent while they are being copied.
             if let Err(error) =
@@ -242,9 +241,15 @@ impl<D: Daemon> Process<D> {
         successor: &ControlStream,
         successor_name: &str,
     ) -> (anyhow::Result<String>, bool) {
-        let sockets = match self.check_successor(successor_name).and_then(|()| {
-            handover::duplicate_sockets(control, &self.listeners, &self.predecessors.lock())
-        }) {
+        let prepare_sockets = async {
+            self.check_successor(successor_name)?;
+            let sockets =
+                handover::duplicate_sockets(control, &self.listeners, &self.predecessors.lock())?;
+            (self.prepare_hand_over(successor).await)
+                .inspect_err(|_| self.node.cancel_hand_over())?;
+            anyhow::Ok(sockets)
+        };
+        let sockets = match prepare_sockets.await {
             Ok(sockets) => sockets,
             Err(error) => {
                 successor.send_reply(Err(format!("{error:#}"))).await;
@@ -312,8 +317,23 @@ impl<D: Daemon> Process<D> {
         Ok(())
     }
 
-    async fn release_to(&self, successor: &ControlStream) {
+    /// The successor or a peer may fail while the node prepares.
+    async fn prepare_hand_over(&self, successor: &ControlStream) -> anyhow::Result<()> {
         self.node.prepare_hand_over().await;
+        D::check_peers(&self.load_current_config(), &self.credentials).await?;
+        ensure!(
+            !successor.is_closed(),
+            "the new process exited before the handover"
+        );
+        Ok(())
+    }
+
+    /// A later release's configuration may be invalid for this one.
+    fn load_current_config(&self) -> D::Config {
+        load_config(&self.file).unwrap_or_else(|_| self.config.clone())
+    }
+
+    async fn release_to(&self, successor: &ControlStream) {
         notify_service_manager(NotifyState::MainPid(
             successor.peer.pid.as_raw_nonzero().get() as u32,
         ));

@@ -41,7 +41,7 @@ async fn fetch_view(client: &rpc::Client, origin: &Endpoint) -> anyhow::Result<C
     Ok(report.cluster)
 }
 
-/// Runs in the successor, so it also proves that the new `origins` and `credentials` reach the others.
+/// Runs first in the successor, so it also proves that the new `origins` and `credentials` reach the others.
 pub async fn check_quorum_without_self(
     origins: &[Endpoint],
     credentials: &Credentials,

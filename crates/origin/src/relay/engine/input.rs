@@ -64,7 +64,9 @@ impl Engine {
                     });
                     link.peer.output.push(SentKind::Control, LINK_ID, frame);
                 }
-                (EdgeFrame::Drain, _) => link.peer.is_draining = true,
+                (EdgeFrame::Drain, _) => {
+                    (link.is_edge_draining, link.peer.is_draining) = (true, true)
+                }
                 (EdgeFrame::Open { client_address }, _) => {
                     link.announce_load(self.load, &self.environment.handle);
                     self.open_connection(index, id, client_address, now)?
@@ -103,6 +105,15 @@ impl Engine {
     pub(in crate::relay) fn start_request_wait(&mut self, now: Instant) {
         self.last_admission_time = Some(now + DRAIN_REQUEST_TIMEOUT);
         self.start_drain();
+    }
+
+    /// Undoes [`Self::start_request_wait`].
+    pub(in crate::relay) fn cancel_request_wait(&mut self) {
+        (self.environment.is_draining, self.last_admission_time) = (false, None);
+        for (_, link) in &mut self.links {
+            link.peer.is_draining = link.is_edge_draining;
+        }
+        self.broadcast_status();
     }
 
     /// Whether a connection is in its handshake, or awaits a request that its client would not repeat.

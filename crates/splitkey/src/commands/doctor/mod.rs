@@ -204,10 +204,16 @@ fn check_origin(findings: &mut Findings, config: &OriginConfig) -> Vec<Certifica
             "not set, so this origin renews no credentials",
         );
     }
-    let summaries = SiteCertificates::load(&config.tls).map(|certificates| certificates.describe());
-    if let Err(error) = &summaries {
-        findings.report(Severity::Failure, "certificates on disk", error);
+    let loaded = SiteCertificates::load(&config.tls);
+    match &loaded {
+        Err(error) => findings.report(Severity::Failure, "certificates on disk", error),
+        Ok(certificates) => {
+            for warning in certificates.list_warnings() {
+                findings.report(Severity::Warning, "certificates on disk", warning);
+            }
+        }
     }
+    let summaries = loaded.map(|certificates| certificates.describe());
     let certificates: Vec<_> = summaries
         .iter()
         .flatten()
