@@ -6,3 +6,10 @@
 
 - **Cause.** Bodies without budget shared the base rate so as not to time out, and the same rate also refilled the budget.
 - **Fix.** They share a quarter of it, which the next refills repay first. The rate fell from 1.1-1.5 to 1.00 MiB/s.
+
+## When stalled edges resume
+
+- **Cause.** Fill took its tokens before it entered a connection's queues, which hold about 1 MiB and emptied all at once: 308 Mbit in a second under a cap of 200.
+- **Fix.** A second bucket counts fill at the socket write, and a full socket's unsent bytes when it becomes writable. That second now has about 180 Mbit.
+- **What remains.** The kernel sends what a stalled socket already holds without asking: up to 320 KiB for each fill connection, which later writes make up for, and about 512 KiB for each relay link, which they do not. A second that ends with the resumption can exceed the cap by that much.
+- **Cost.** One more lock for each write of fill.

@@ -34,7 +34,7 @@ SCENARIOS = {
         "arrivals": f"{SLOW_IMAGES} --rate {{500}} --duration 140s",
     },
     "edge-failure": {
-        "victims": f"{IMAGES} --slow-rate 10kB --clients {{10000}} --ramp 20s --duration 60s",
+        "victims": f"{IMAGES} --slow-rate 25kB --slow-spread 0 --clients {{10000}} --ramp 20s --duration 60s",
         "packages": f"{PACKAGES} --duration 60s",
     },
     # Run `republish` beside it, and again with another --seed for warm caches.

@@ -2,6 +2,9 @@
 //!
 //! A frame is `kind:u8 ‖ payload_length:u24 ‖ connection:u64 ‖ payload`, big-endian.
 
+mod literals;
+mod prefix;
+
 use std::{
     net::{IpAddr, Ipv6Addr, SocketAddr},
     num::NonZeroU8,
@@ -11,6 +14,11 @@ use std::{
 use bytes::{Buf, BufMut, TryGetError};
 use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobHash, BlobRef, RendezvousSeed};
+
+pub use self::{
+    literals::{LiteralDecoder, LiteralEncoder, MAX_LITERAL_LENGTH},
+    prefix::ClientPrefix,
+};
 
 /// Chosen by the edge, strictly increasing on each link.
 pub type ConnectionId = u64;
@@ -39,6 +47,8 @@ pub const LOAD_PING_FLAG: u64 = 1 << 63;
 pub const VERSION_PING_FLAG: u64 = 1 << 62;
 /// Set in the value of a `Ping` on a wide-area link. The origin may answer with `Padding` too.
 pub const PADDING_PING_FLAG: u64 = 1 << 61;
+/// Set in the value of a `Ping` by an edge that understands `PackedLiteral` frames.
+pub const PACKING_PING_FLAG: u64 = 1 << 60;
 /// Version 1 is that of release 0.2.0, which closes a link on any frame of version 2.
 pub const LINK_VERSION: u8 = 2;
 
@@ -207,6 +217,11 @@ pub enum OriginFrame<'a> {
         tag: &'a [u8],
         plaintext: &'a [u8],
     },
+    /// An application-data `Literal` from a [`LiteralEncoder`], only after a `Ping` with [`PACKING_PING_FLAG`].
+    PackedLiteral {
+        tag: &'a [u8],
+        packed: &'a [u8],
+    },
     Splice(Splice<'a>),
     /// Total `ClientData` bytes that the origin has consumed.
     InputCredit {
@@ -372,6 +387,12 @@ impl<'a> OriginFrame<'a> {
                     payload.put_slice(plaintext);
                     0x83
                 }
+                Self::PackedLiteral { tag, packed } => {
+                    payload.put_u8(tag.len() as u8);
+                    payload.put_slice(tag);
+                    payload.put_slice(packed);
+                    0x94
+                }
                 Self::Splice(splice) => {
                     payload.put_slice(&splice.blob.hash.0);
                     payload.put_u64(splice.blob.size);
@@ -453,6 +474,15 @@ impl<'a> OriginFrame<'a> {
                         content_type,
                         tag,
                         plaintext: std::mem::take(payload),
+                    }
+                }
+                0x94 => {
+                    let tag_length = usize::from(payload.try_get_u8()?);
+                    Self::PackedLiteral {
+                        tag: payload
+                            .split_off(..tag_length)
+                            .ok_or(FrameError::Malformed)?,
+                        packed: std::mem::take(payload),
                     }
                 }
                 0x84 => Self::Splice(Splice {

@@ -36,6 +36,8 @@ const OUTAGE_RESERVE_DUE_AGE: Duration = Duration::from_millis(2750);
 /// The outage reserve is at most this multiple of the drained bytes, which bounds what an abort
 /// wastes. It lets a download build two minutes in its first 4 s.
 pub(super) const OUTAGE_RESERVE_FACTOR: u64 = 32;
+/// Replaces it for HMAC-SHA256, so that the wasted tags are under 5% of the drained bytes with either MAC.
+const LONG_TAG_RESERVE_FACTOR: u64 = 20;
 /// The time constant of the rate that sizes the outage reserve. It spans the pauses of clients that
 /// read in bursts.
 const MEAN_RATE_PERIOD: Duration = Duration::from_secs(20);
@@ -114,6 +116,7 @@ pub(super) struct DrainMeter {
     inherited_queue: Option<(u64, Instant)>,
     /// What the client may drain before a credit can tell. The reserve and the lookahead include it.
     pub burst_length: u64,
+    pub has_long_tags: bool,
     /// Drained bytes, decaying exponentially with [`RESERVE_DURATION`] as the time constant.
     recent_bytes: f64,
     updated_at: Option<Instant>,
@@ -204,8 +207,13 @@ impl DrainMeter {
                 recent_rate
             };
         let length = rate * config.outage_reserve.as_secs_f64();
+        let factor = if self.has_long_tags {
+            LONG_TAG_RESERVE_FACTOR
+        } else {
+            OUTAGE_RESERVE_FACTOR
+        };
         (length as u64)
-            .min(self.earned_length.saturating_mul(OUTAGE_RESERVE_FACTOR))
+            .min(self.earned_length.saturating_mul(factor))
             .min(config.max_outage_reserve.as_u64())
     }
 

@@ -143,6 +143,8 @@ fn get_demand(
 
 impl Stream {
     pub fn new(id: StreamId, token: u64, sequences: SequenceSource) -> Self {
+        let mut meter = DrainMeter::default();
+        meter.has_long_tags = sequences.get_algorithm() == MacAlgorithm::Sha256;
         Self {
             id,
             token,
@@ -153,7 +155,7 @@ impl Stream {
             position: 0,
             queued_length: 0,
             drained_length: 0,
-            meter: DrainMeter::default(),
+            meter,
             permit: None,
             undrained_pins: VecDeque::new(),
         }
@@ -174,7 +176,9 @@ impl Stream {
         // What another origin tagged is not charged to this one's budget.
         self.drained_length = self.position;
         self.outputs = outputs;
+        let has_long_tags = self.meter.has_long_tags;
         self.meter = DrainMeter::for_attach(request, now);
+        self.meter.has_long_tags = has_long_tags;
     }
 
     /// See [`super::TagHandle::seal_stream`]. The stream continues with the same records.

@@ -116,10 +116,13 @@ fn unread_pipelines_of_listings_cost_bounded_memory_and_uplink() -> Result<()> {
     })?;
     // The requests ask for 2.3 GB. The budget allows 120 MB, beside the clients' socket buffers.
     let sent_length = proxies[0].get_forwarded_bytes(Direction::ToClient);
-    println!("the origin sent {} MiB", sent_length / MIB);
+    // The link carries a repeated listing only once.
+    let metrics = cluster.origins[0].read_metrics()?;
+    let tagged_length = metrics.sum("splitkey_origin_tagged_bytes_total") as u64;
+    println!("the origin tagged {} MiB", tagged_length / MIB);
     assert!(
-        (10 * MIB..400 * MIB).contains(&sent_length),
-        "{sent_length}"
+        (10 * MIB..400 * MIB).contains(&tagged_length) && sent_length < tagged_length,
+        "{tagged_length} tagged, {sent_length} sent"
     );
     Ok(())
 }

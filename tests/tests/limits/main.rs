@@ -6,4 +6,5 @@ mod fill;
 mod flood;
 mod ports;
 mod publishes;
+mod reserves;
 mod routes;

@@ -41,7 +41,7 @@ const COMPLETION_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Connection<Socket, Source: ContentSource> {
     pub socket: Socket,
-    address: SocketAddr,
+    pub address: SocketAddr,
     /// Reports the socket as writable. The cache wakes it after a miss.
     pub waker: Waker,
     pub phase: Phase,

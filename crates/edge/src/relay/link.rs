@@ -9,12 +9,13 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, MAX_RETRANSMISSION_DELAY, PADDING_PING_FLAG,
-    SUCCESSOR_PONG, VERSION_PING_FLAG,
+    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, LiteralDecoder, MAX_RETRANSMISSION_DELAY,
+    PACKING_PING_FLAG, PADDING_PING_FLAG, SUCCESSOR_PONG, VERSION_PING_FLAG,
 };
 
 use super::{
     RelayConfig,
+    backoff::Backoff,
     read_schedule::ReadSchedule,
     selection::{Candidate, is_equally_near},
 };
@@ -67,8 +68,8 @@ pub(super) struct Link {
     /// Encoded frames that follow `output`, and wait for another frame or for `flush_time`.
     deferred_output: Vec<u8>,
     flush_time: Option<Instant>,
-    /// The origin has refused a connection, and is offered no other before this time.
-    pub backoff_end_time: Instant,
+    pub backoff: Backoff,
+    pub literal_decoder: LiteralDecoder,
     pub candidate: Candidate,
     /// The origin is one of the nearest, and yet across the wide area.
     needs_padding: bool,
@@ -104,7 +105,8 @@ impl Link {
             output: Vec::new(),
             deferred_output: Vec::new(),
             flush_time: None,
-            backoff_end_time: now,
+            backoff: Backoff::new(now),
+            literal_decoder: LiteralDecoder::default(),
             candidate: Candidate::default(),
             needs_padding: false,
             read_schedule: ReadSchedule::new(now),
@@ -117,7 +119,7 @@ impl Link {
             has_successor: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
-            last_ping: (LOAD_PING_FLAG | VERSION_PING_FLAG, now),
+            last_ping: (LOAD_PING_FLAG | VERSION_PING_FLAG | PACKING_PING_FLAG, now),
         };
         link.send_ping(now);
         link

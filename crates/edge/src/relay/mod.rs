@@ -2,6 +2,7 @@
 //! instructions into TLS records.
 
 mod assignment;
+mod backoff;
 mod balancing;
 mod batching;
 mod client_rate;

@@ -5,6 +5,7 @@ mod client;
 pub mod distance;
 pub(crate) mod http;
 pub(crate) mod message;
+pub(crate) mod pacing;
 pub(crate) mod server;
 pub mod takedown;
 
@@ -17,6 +18,7 @@ pub use self::{
     client::Client,
     http::format_segment_uri,
     message::{HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
+    pacing::WriteLimiter,
 };
 use crate::{
     Role,

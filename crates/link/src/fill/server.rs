@@ -31,6 +31,7 @@ use super::{
     CHUNK_SIZE,
     cipher::{FrameCipher, FrameKind, MAX_PAYLOAD_LENGTH},
     message::{Message, PendingResponse, Request, encode_status},
+    pacing::Pacer,
 };
 use crate::{
     ServerStream,
@@ -77,12 +78,14 @@ struct Connection {
     /// The frames in `output`. They hold the permits that bound what a peer can leave unread.
     sealed_frames: Vec<Frame>,
     written_length: usize,
+    pacer: Option<Pacer>,
 }
 
 /// Returns when the peer closes the connection. Sets `blocked_at` while the socket takes nothing.
 pub(crate) async fn serve_connection(
     stream: ServerStream,
     blocked_at: &Mutex<Option<Instant>>,
+    pacer: Option<Pacer>,
     admit_request: impl Fn(Request) -> Result<AdmittedRequest, Rejection>,
 ) -> io::Result<()> {
     let (frame_sender, frames) = mpsc::channel(QUEUED_FRAME_COUNT);
@@ -96,6 +99,7 @@ pub(crate) async fn serve_connection(
         output: Vec::new(),
         sealed_frames: Vec::new(),
         written_length: 0,
+        pacer,
     };
     poll_fn(|context| {
         loop {
@@ -188,8 +192,12 @@ impl Connection {
     }
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let socket = Pin::new(self.messages.get_mut().get_mut().0);
-        let result = socket.poll_write(context, &self.output[self.written_length..]);
+        let (socket, _) = self.messages.get_mut().get_mut();
+        let output = &self.output[self.written_length..];
+        let result = match &mut self.pacer {
+            Some(pacer) => pacer.poll_write(socket, context, output),
+            None => Pin::new(socket).poll_write(context, output),
+        };
         // The buffer may have grown for another connection's frames.
         if result.is_pending() && self.output.capacity() > 4 * self.output.len() {
             self.output.shrink_to_fit();

@@ -12,6 +12,7 @@ use crate::{
         SEGMENT_ROUTE, SegmentResponse,
         distance::PADDING_ROUTE,
         message::{PendingResponse, Request},
+        pacing::Pacer,
         server::{AdmittedRequest, serve_connection},
     },
 };
@@ -20,7 +21,8 @@ impl RpcServer {
     /// Ending the connection ends its handlers, and frees all that they hold.
     pub async fn serve_fill(&self, peer: PeerIdentity, stream: ServerStream) -> anyhow::Result<()> {
         let (connection, blocked_at) = (self.admit_connection(peer).await?, Mutex::default());
-        let serving = serve_connection(stream, &blocked_at, |request| {
+        let pacer = self.write_limiter.clone().map(Pacer::new);
+        let serving = serve_connection(stream, &blocked_at, pacer, |request| {
             self.start_response(&connection, request)
         });
         let is_stalled = || {

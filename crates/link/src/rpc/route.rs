@@ -113,6 +113,7 @@ pub trait Rpc: Send + 'static {
 pub struct Routes {
     pub(super) router: Router,
     pub(super) segment_handler: Option<SegmentHandler>,
+    pub(super) write_limiter: Option<Arc<dyn fill::WriteLimiter>>,
     pub(super) declarations: Vec<Route>,
 }
 
@@ -155,6 +156,12 @@ impl Routes {
         self.add_route(SEGMENT_ROUTE, fill::http::create_handler(handler))
     }
 
+    /// Makes fill connections take tokens from `limiter` for their writes.
+    pub fn set_write_limiter(mut self, limiter: Option<Arc<dyn fill::WriteLimiter>>) -> Self {
+        self.write_limiter = limiter;
+        self
+    }
+
     /// Makes the listener answer [`PADDING_ROUTE`].
     pub fn allow_padding(mut self) -> Self {
         self.declarations.push(PADDING_ROUTE);
@@ -164,6 +171,7 @@ impl Routes {
     pub fn merge(mut self, other: Self) -> Self {
         self.router = self.router.merge(other.router);
         self.segment_handler = self.segment_handler.or(other.segment_handler);
+        self.write_limiter = self.write_limiter.or(other.write_limiter);
         self.declarations.extend(other.declarations);
         self
     }

@@ -32,7 +32,10 @@ use super::{
     Limits, MAX_FRAME_SIZE, Rejection, Routes, WRITE_BUFFER_SIZE, create_timeout_rejection,
     frame_meter::{FrameAccount, FrameMeter},
 };
-use crate::{PeerIdentity, Rate, RateLimiter, Role, ServerStream, fill::message::SegmentHandler};
+use crate::{
+    PeerIdentity, Rate, RateLimiter, Role, ServerStream,
+    fill::{WriteLimiter, message::SegmentHandler},
+};
 
 /// An edge's process needs a few to each node. Each can buffer one flow-control window of requests.
 const MAX_CONNECTIONS_PER_EDGE: usize = 64;
@@ -178,6 +181,7 @@ impl FrameAccount for Connection {
 pub(crate) struct RpcServer {
     router: Router,
     pub(super) segment_handler: Option<SegmentHandler>,
+    pub(super) write_limiter: Option<Arc<dyn WriteLimiter>>,
     /// Gives an index of `entries`.
     paths: matchit::Router<usize>,
     entries: Vec<Entry>,
@@ -210,6 +214,7 @@ impl RpcServer {
         Self {
             router: routes.router.with_state(()),
             segment_handler: routes.segment_handler,
+            write_limiter: routes.write_limiter,
             paths,
             entries,
             is_revoked: Box::new(is_revoked),

@@ -1,13 +1,10 @@
 //! The clients of one network behind one edge, and what they hold of the budgets.
 
-use std::{
-    collections::HashMap,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
-    time::Instant,
-};
+use std::{collections::HashMap, time::Instant};
 
 use super::{
-    Budgets, EdgeAccount, EdgeIndex, EdgeShare, RESOURCE_COUNT, Refusal, Resource, Usages,
+    Budgets, ClientPrefix, EdgeAccount, EdgeIndex, EdgeShare, RESOURCE_COUNT, Refusal, Resource,
+    Usages,
     budget::{Charge, SHARE_FACTOR, Usage},
 };
 
@@ -56,19 +53,6 @@ const MAX_ADDED_RETRY_SECONDS: f64 = 175.0;
 
 /// A table of clients is pruned when it has doubled, and has at least this many entries.
 const MIN_PRUNED_CLIENT_COUNT: usize = 64;
-
-/// The /24 or /48 of a client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct ClientPrefix(IpAddr);
-
-impl ClientPrefix {
-    pub fn new(address: IpAddr) -> Self {
-        Self(match address.to_canonical() {
-            IpAddr::V4(address) => Ipv4Addr::from_bits(address.to_bits() >> 8 << 8).into(),
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
-        })
-    }
-}
 
 /// The edge chooses the keys, so the hash function must be keyed.
 #[derive(Default)]
@@ -304,6 +288,8 @@ impl Drop for Reservation {
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use super::*;
     use crate::admission::{Admission, AdmissionConfig};
 

@@ -1,7 +1,7 @@
 //! Admits responses whose content edges may have to fill from an origin.
 //!
-//! Content that has left the origins before is mostly still in some edge's cache, so it is refused or
-//! charged only while a fill waits for the uplink.
+//! Content that has left the origins before is mostly still in some edge's cache, so it is refused
+//! only while *refills* of such content wait for the uplink, which shows that caches have been lost.
 
 use std::time::{Duration, Instant};
 
@@ -13,10 +13,12 @@ use super::{ClientShare, Refusal, Resource::ColdContent, budget::Charge, fairnes
 /// admitted before any fill has waited for [`MAX_FILL_DELAY`].
 pub(super) const COLD_CONTENT_SECONDS: f64 = 2.0;
 /// A response is charged for what its edge requests at once, and at most for this fraction of the capacity.
-const MAX_COST: u64 = 4 * SEGMENT_SIZE;
+const MAX_COST: u64 = 2 * SEGMENT_SIZE;
 const MAX_COST_FRACTION: f64 = 1.0 / 4.0;
 
-/// A charge ends when its bytes are drained, or after this time, since a slow client may be the cause.
+/// A charge ends when its bytes are drained, or once its fill has had time to arrive and no fill waits.
+const MIN_CHARGE_DURATION: Duration = Duration::from_millis(250);
+/// While other fill keeps the uplink busy, a slow client's charge ends after this time.
 const MAX_CHARGE_DURATION: Duration = Duration::from_secs(5);
 
 const MAX_FILL_DELAY: Duration = Duration::from_secs(1);
@@ -37,7 +39,7 @@ pub(super) struct ColdClients {
 pub(crate) struct ColdBody {
     pub length: u64,
     pub is_bulk: bool,
-    /// No edge has received its blob.
+    /// Some of its blob has never left the origins.
     pub needs_fill: bool,
 }
 
@@ -53,12 +55,16 @@ pub(crate) struct ColdPermit {
     cost: u64,
     /// The connection's output length before the response.
     start_offset: u64,
-    expires_at: Instant,
+    is_bulk: bool,
+    started_at: Instant,
 }
 
 impl ColdPermit {
     pub fn has_ended(&self, drained_length: u64, now: Instant) -> bool {
-        drained_length >= self.start_offset + self.cost || now >= self.expires_at
+        let age = now - self.started_at;
+        drained_length >= self.start_offset + self.cost
+            || age >= MAX_CHARGE_DURATION
+            || age >= MIN_CHARGE_DURATION && !self.client.edge.is_any_fill_waiting(self.is_bulk)
     }
 }
 
@@ -70,20 +76,16 @@ impl Drop for ColdPermit {
 }
 
 impl ClientShare {
-    fn is_charged(&self, body: ColdBody) -> bool {
-        body.needs_fill || self.edge.is_any_fill_waiting(body.is_bulk)
-    }
-
     pub fn check_cold_body(&self, body: ColdBody, now: Instant) -> Result<(), Refusal> {
-        if !self.is_charged(body) {
+        let delay = self.edge.get_fill_delay(body.is_bulk, body.needs_fill, now);
+        if !body.needs_fill && delay < MAX_FILL_DELAY {
             return Ok(());
         }
-        let delay = self.edge.get_fill_delay(body.is_bulk, now);
         self.update_ledger(|ledger| {
             let cost = body.get_cost(ledger.budgets[ColdContent].capacity) as f64;
             let fraction = (ledger.budgets.cold_clients.clients).get_delay_fraction(self.prefix);
             let has_room = delay.mul_f64(fraction.max(MIN_DELAY_FRACTION)) < MAX_FILL_DELAY
-                && ledger.get_available(ColdContent) >= cost;
+                && (!body.needs_fill || ledger.get_available(ColdContent) >= cost);
             has_room.then_some(()).ok_or(Refusal::Uplink)
         })
     }
@@ -95,7 +97,12 @@ impl ClientShare {
         start_offset: u64,
         now: Instant,
     ) -> Option<ColdPermit> {
-        let is_charged = self.is_charged(body);
+        let may_cause_delay = body.needs_fill
+            || body.length > MAX_COST
+            || !self.edge.get_fill_delay(body.is_bulk, false, now).is_zero();
+        if !may_cause_delay {
+            return None;
+        }
         self.update_ledger(|ledger| {
             let cold = &mut ledger.budgets.cold_clients;
             if cold.next_decay_time.is_none_or(|time| now >= time) {
@@ -104,13 +111,14 @@ impl ClientShare {
             }
             cold.clients.add_cost(self.prefix, body.length);
             let cost = body.get_cost(ledger.budgets[ColdContent].capacity);
-            (is_charged && cost > 0).then(|| {
+            (body.needs_fill && cost > 0).then(|| {
                 ledger.charge(ColdContent, Charge::Hold(cost as f64));
                 ColdPermit {
                     client: self.clone(),
                     cost,
                     start_offset,
-                    expires_at: now + MAX_CHARGE_DURATION,
+                    is_bulk: body.is_bulk,
+                    started_at: now,
                 }
             })
         })
@@ -125,29 +133,32 @@ mod tests {
     use crate::admission::{Admission, AdmissionConfig};
 
     #[tokio::test]
-    async fn burst_is_refused_once_fill_waits_and_a_light_prefix_is_not() {
+    async fn new_content_has_a_budget_and_sent_content_is_refused_only_behind_refills() {
         let admission = Admission::new(&AdmissionConfig {
             uplink_megabits_per_second: 100,
             ..AdmissionConfig::default()
         });
         let (edge, now) = (admission.get_edge_share("edge"), Instant::now());
-        let body = ColdBody {
-            length: 1_000_000,
-            is_bulk: true,
-            needs_fill: false,
-        };
-        let admit_bodies = |address: &str, attempt_count, now| {
+        let count_admitted = |address: &str, needs_fill, attempt_count, now| {
             let client = edge.get_client_share(address.parse().unwrap());
+            let body = ColdBody {
+                length: 1_000_000,
+                is_bulk: true,
+                needs_fill,
+            };
             let admitted = (0..attempt_count).filter(|_| client.check_cold_body(body, now).is_ok());
-            Vec::from_iter(admitted.map(|_| client.record_cold_body(body, 0, now)))
+            Vec::from_iter(admitted.map(|_| client.record_cold_body(body, 0, now))).len()
         };
-        assert_eq!(admit_bodies("192.0.2.1", 100, now).len(), 100);
-        let mut fill = pin!(edge.acquire_uplink(100_000_000, true, now));
-        assert!(futures::poll!(&mut fill).is_pending());
         // 8/9 of two seconds of the cap.
-        assert_eq!(admit_bodies("192.0.2.1", 100, now).len(), 22);
+        assert_eq!(count_admitted("192.0.2.1", true, 100, now), 22);
+        let mut first_fill = pin!(edge.acquire_for_fill(100_000_000, true, false, now));
+        assert!(futures::poll!(&mut first_fill).is_pending());
         let later = now + 3 * MAX_FILL_DELAY;
-        assert_eq!(admit_bodies("192.0.2.1", 1, later).len(), 0);
-        assert_eq!(admit_bodies("198.51.100.1", 1, later).len(), 1);
+        assert_eq!(count_admitted("192.0.2.1", true, 1, later), 0);
+        assert_eq!(count_admitted("192.0.2.1", false, 100, later), 100);
+        let mut refill = pin!(edge.acquire_for_fill(100_000_000, true, true, now));
+        assert!(futures::poll!(&mut refill).is_pending());
+        assert_eq!(count_admitted("192.0.2.1", false, 1, later), 0);
+        assert_eq!(count_admitted("198.51.100.1", false, 1, later), 1);
     }
 }

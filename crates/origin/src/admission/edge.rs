@@ -41,8 +41,9 @@ pub(super) struct EdgeAccount {
     pub clients: ClientTable,
     pub uplink: EdgeUplink,
     opened_link_count: usize,
-    /// The request time and a serial number of the small and bulk fills that wait for the uplink.
-    waiting_fills: [BTreeSet<(Instant, u64)>; 2],
+    /// The request time and a serial number of the small and bulk fills that wait for the uplink: the
+    /// first fills, and the refills.
+    waiting_fills: [[BTreeSet<(Instant, u64)>; 2]; 2],
     fill_wait_count: u64,
 }
 
@@ -115,6 +116,18 @@ impl EdgeShare {
         is_bulk: bool,
         requested_at: Instant,
     ) {
+        (self.acquire_for_fill(payload_length, is_bulk, false, requested_at)).await
+    }
+
+    /// Like [`Self::acquire_uplink`]. `is_refill` says that the content has left the origins before.
+    pub(crate) async fn acquire_for_fill(
+        &self,
+        payload_length: usize,
+        is_bulk: bool,
+        is_refill: bool,
+        requested_at: Instant,
+    ) {
+        let kind = usize::from(is_refill);
         let (edge, size_class) = (&*self.0, usize::from(is_bulk));
         if edge.origin.max_fill_length.is_none() {
             return;
@@ -135,10 +148,10 @@ impl EdgeShare {
                 let mut account = edge.account.lock();
                 account.fill_wait_count += 1;
                 let key = (requested_at, account.fill_wait_count);
-                account.waiting_fills[size_class].insert(key);
+                account.waiting_fills[size_class][kind].insert(key);
                 key
             };
-            scopeguard::defer! { edge.account.lock().waiting_fills[size_class].remove(&key); }
+            scopeguard::defer! { edge.account.lock().waiting_fills[size_class][kind].remove(&key); }
             acquisition.await;
         }
     }
@@ -149,10 +162,22 @@ impl EdgeShare {
         queue.try_lock().is_err()
     }
 
-    /// Returns the age of this edge's oldest request whose fill waits for the uplink.
-    pub(super) fn get_fill_delay(&self, is_bulk: bool, now: Instant) -> Duration {
+    /// Returns the age of this edge's oldest request whose fill waits for the uplink, with or without
+    /// the first fills.
+    pub(super) fn get_fill_delay(
+        &self,
+        is_bulk: bool,
+        counts_first_fills: bool,
+        now: Instant,
+    ) -> Duration {
         let account = self.0.account.lock();
-        let oldest = account.waiting_fills[usize::from(is_bulk)].first();
+        let [first_fills, refills] = &account.waiting_fills[usize::from(is_bulk)];
+        let oldest = (first_fills
+            .first()
+            .filter(|_| counts_first_fills)
+            .into_iter())
+        .chain(refills.first())
+        .min();
         oldest.map_or(Duration::ZERO, |(requested_at, _)| now - *requested_at)
     }
 

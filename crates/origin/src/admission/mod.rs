@@ -24,6 +24,7 @@ use std::{
 
 use parking_lot::Mutex;
 use splitkey_admin_api::report::EdgeStatistics;
+use splitkey_link::{fill::WriteLimiter, frame::ClientPrefix};
 
 pub use self::config::AdmissionConfig;
 use self::{
@@ -35,7 +36,7 @@ use self::{
     uplink::Uplink,
 };
 pub(crate) use self::{
-    client::{ClientPrefix, ClientShare, ConnectionPermit, Reservation},
+    client::{ClientShare, ConnectionPermit, Reservation},
     cold::{ColdBody, ColdPermit},
     controller::{Controller, Queue, Stage, Work},
     edge::{EdgeIndex, EdgeShare, MAX_LINKS_PER_EDGE},
@@ -158,6 +159,21 @@ struct OriginState {
     passthrough_fraction: f64,
 }
 
+impl WriteLimiter for OriginState {
+    fn take_tokens(&self, length: usize) -> usize {
+        let uplink = &mut self.budgets.lock().uplink;
+        (uplink.as_mut()).map_or(length, |uplink| {
+            uplink.take_for_socket_write(length, Instant::now())
+        })
+    }
+
+    fn charge_tokens(&self, length: i64) {
+        if let Some(uplink) = &mut self.budgets.lock().uplink {
+            uplink.charge_socket_write(length as f64, Instant::now());
+        }
+    }
+}
+
 /// The budgets of one origin.
 #[derive(Clone)]
 pub struct Admission {
@@ -217,6 +233,12 @@ impl Admission {
             .entry(edge_name.to_owned())
             .or_insert_with(create_share))
         .clone()
+    }
+
+    /// Returns `None` if the uplink has no cap.
+    pub(crate) fn get_write_limiter(&self) -> Option<Arc<dyn WriteLimiter>> {
+        self.origin.max_fill_length?;
+        Some(self.origin.clone())
     }
 
     /// Counts a control reply of `length` bytes. One that `is_charged` first waits for the edge's share

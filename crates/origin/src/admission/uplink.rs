@@ -107,6 +107,8 @@ pub(super) struct Uplink {
     bucket: TokenBucket,
     body_bucket: TokenBucket,
     guaranteed_fill_bucket: TokenBucket,
+    /// Counts the same bytes as `bucket`, but fill when it is written. It binds only after a stall.
+    socket_bucket: TokenBucket,
     relay_budget: Budget,
     pub max_fill_length: usize,
 }
@@ -115,6 +117,7 @@ impl Uplink {
     pub fn new(bytes_per_second: f64) -> Self {
         Self {
             bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
+            socket_bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
             max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
             body_bucket: TokenBucket::new(
                 bytes_per_second * BODY_FRACTION,
@@ -139,7 +142,7 @@ impl Uplink {
             Priority::High
         };
         let granted = self.bucket.take(length, priority, now);
-        self.charge_relay(edge, granted);
+        self.charge_relay(edge, granted, now);
         granted
     }
 
@@ -158,12 +161,13 @@ impl Uplink {
             .take(length.min(MIN_GRANT_LENGTH as usize), Priority::High, now);
         if granted > 0 {
             edge.next_urgent_time = Some(now + URGENT_WRITE_INTERVAL);
-            self.charge_relay(edge, granted);
+            self.charge_relay(edge, granted, now);
         }
         granted
     }
 
-    fn charge_relay(&mut self, edge: &mut EdgeUplink, granted: usize) {
+    fn charge_relay(&mut self, edge: &mut EdgeUplink, granted: usize, now: Instant) {
+        self.charge_socket_write(granted as f64, now);
         let unreserved_length = granted.saturating_sub(edge.reserved_length);
         edge.reserved_length = edge.reserved_length.saturating_sub(granted);
         self.relay_budget
@@ -210,6 +214,15 @@ impl Uplink {
 
     pub fn charge_body(&mut self, length: usize) {
         self.body_bucket.tokens -= length as f64;
+    }
+
+    pub fn take_for_socket_write(&mut self, length: usize, now: Instant) -> usize {
+        self.socket_bucket.take(length, Priority::High, now)
+    }
+
+    pub fn charge_socket_write(&mut self, length: f64, now: Instant) {
+        self.socket_bucket.advance_to(now);
+        self.socket_bucket.tokens -= length;
     }
 
     pub fn try_admit_connection(&mut self, edge: &mut EdgeUplink, now: Instant) -> bool {

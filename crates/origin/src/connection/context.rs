@@ -9,7 +9,7 @@ use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
     digest::TokenSigner,
-    frame::{Attach, OriginDemand},
+    frame::{Attach, LiteralEncoder, OriginDemand},
 };
 use splitkey_store::BlobStore;
 use splitkey_tagging::{DescriptorUse, LinkId, Source, TagHandle};
@@ -39,6 +39,8 @@ pub(crate) struct Peer {
     pub output: FrameQueue,
     /// The newest version of the frames that the edge understands.
     pub link_version: u8,
+    /// Present once the edge has said that it understands `PackedLiteral` frames.
+    pub literal_encoder: Option<LiteralEncoder>,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
     pub controller: Controller,

@@ -72,7 +72,8 @@ pub(crate) struct Established {
     pub(super) client_address: IpAddr,
     pub(super) client: ClientShare,
     pub(super) unread: UnreadResponses,
-    pub(super) cold_permits: Vec<ColdPermit>,
+    /// Of the latest cold response. The pipeline window bounds those before it.
+    pub(super) cold_permit: Option<ColdPermit>,
     pub(super) outcomes: OutcomeTracker,
     pub(super) phase: Phase,
     /// Only in [`Phase::Closing`].
@@ -105,7 +106,7 @@ impl Established {
             transport,
             client_address,
             unread: UnreadResponses::new(&client),
-            cold_permits: Vec::new(),
+            cold_permit: None,
             input_memory: client.create_reservation(Resource::Memory),
             client,
             outcomes: OutcomeTracker::new(handshake_duration),
@@ -148,7 +149,7 @@ impl Established {
         let progress = self.transport.apply_credit(drained_length, context)?;
         if progress > 0 {
             self.unread.apply_credit(drained_length);
-            self.release_cold_permits(context.now);
+            self.release_cold_permit(context.now);
             self.record_progress(context);
             let interval = context.now - std::mem::replace(&mut self.progressed_at, context.now);
             let remaining_seconds = interval.as_secs_f64()
@@ -180,9 +181,9 @@ impl Established {
             }
     }
 
-    fn release_cold_permits(&mut self, now: Instant) {
+    fn release_cold_permit(&mut self, now: Instant) {
         let drained_length = self.transport.get_drained_length();
-        (self.cold_permits).retain(|permit| !permit.has_ended(drained_length, now));
+        (self.cold_permit).take_if(|permit| permit.has_ended(drained_length, now));
     }
 
     /// Ends the delay of a deferred request.
@@ -246,8 +247,7 @@ impl Established {
     pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
         self.record_progress(context);
         self.update_descriptor(context)?;
-        self.release_cold_permits(context.now);
-        self.cold_permits.shrink_to_fit();
+        self.release_cold_permit(context.now);
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
         }

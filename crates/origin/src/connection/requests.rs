@@ -1,6 +1,10 @@
 //! Starting responses: the read barrier, admission and the choice of how a body travels.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use splitkey_admin_api::evidence::ByteKind;
 use splitkey_catalog::FreshState;
@@ -9,12 +13,12 @@ use splitkey_link::{
     digest::{BODY_HEADER, Part},
     fill::is_bulk,
 };
-use splitkey_store::Segment;
+use splitkey_store::{BlobRef, Segment};
 use splitkey_tagging::{INLINE_LIMIT, LONG_DOWNLOAD_LENGTH, Source};
 use splitkey_tls::Mode;
 
 use super::{
-    Context, Established, InputOffset, Lookup, LookupRequest, Transition, abort,
+    Context, Environment, Established, InputOffset, Lookup, LookupRequest, Transition, abort,
     body::OriginBody,
     established::Phase,
     push::{MAX_HOLDER_FRAME_COUNT, add_pipelined_lookups},
@@ -342,14 +346,17 @@ impl Established {
                 (mode == Mode::Passthrough, Some(*blob), is_unknown)
             }
         };
-        let cold_blob = blob.filter(|blob| !environment.served_blobs.is_warm(*blob, *now));
-        let cold_body = cold_blob.map(|blob| ColdBody {
-            length,
-            is_bulk: is_bulk(&Segment { blob, index: 0 }),
-            needs_fill: !is_sent_by_origin && !environment.sent_blobs.contains(blob),
-        });
+        let cold_body = blob.and_then(|blob| classify_body(blob, length, mode, environment, *now));
         if let Some(body) = cold_body {
-            self.client.check_cold_body(body, *now)?;
+            self.cold_permit = None;
+            if let Err(refusal) = self.client.check_cold_body(body, *now) {
+                // The connection's earlier responses may be what the uplink is busy with.
+                return Err(if self.unread.try_wait_for_credit() {
+                    AdmissionError::NeedsCredit
+                } else {
+                    refusal.into()
+                });
+            }
         }
         peer.controller
             .check_work(self.client.prefix, &work, *now)?;
@@ -384,7 +391,7 @@ impl Established {
         peer.controller.record_work(self.client.prefix, &work);
         if let Some(body) = cold_body {
             let start_offset = self.transport.get_queued_length();
-            (self.cold_permits).extend(self.client.record_cold_body(body, start_offset, *now));
+            self.cold_permit = self.client.record_cold_body(body, start_offset, *now);
         }
         if let Some(blob) = blob.filter(|_| !is_sent_by_origin) {
             environment.served_blobs.record_delivery(blob, length, *now);
@@ -448,6 +455,28 @@ impl Established {
             self.start_closing(Alert::CloseNotify, context);
         }
     }
+}
+
+/// Returns `None` if a response with `length` bytes of `blob` adds no fill to that of earlier ones.
+fn classify_body(
+    blob: BlobRef,
+    length: u64,
+    mode: Mode,
+    environment: &Environment,
+    now: Instant,
+) -> Option<ColdBody> {
+    if environment.served_blobs.is_hot(blob, now) {
+        return None;
+    }
+    let last_segment = Segment::from_offset(blob, blob.size.saturating_sub(1));
+    let needs_fill =
+        mode != Mode::Passthrough && !environment.sent_blobs.contains_segment(last_segment);
+    let is_requested = needs_fill && environment.served_blobs.is_requested(blob, now);
+    (!is_requested).then(|| ColdBody {
+        length,
+        is_bulk: is_bulk(&Segment { blob, index: 0 }),
+        needs_fill,
+    })
 }
 
 fn replace_body_with_manifest(response: &mut Response, context: &mut Context) {

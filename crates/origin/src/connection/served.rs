@@ -10,8 +10,10 @@ use splitkey_store::BlobRef;
 
 /// About 10 MB.
 const MAX_BLOB_COUNT: usize = 100_000;
-/// Edges evict content, and lose disks, without telling an origin.
-const WARM_DURATION: Duration = Duration::from_secs(60);
+/// Edges die, evict content and lose disks without telling an origin.
+const HOT_DURATION: Duration = Duration::from_secs(2);
+/// A longer time between two deliveries starts another run.
+const MAX_RUN_GAP: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Entry {
@@ -24,15 +26,12 @@ struct Entry {
 /// Blobs that are known to be in the store.
 pub(crate) struct ServedBlobs {
     entries: Cache<BlobRef, Entry>,
-    /// Content that was served until this time may have been lost with an edge.
-    cache_lost_at: Option<Instant>,
 }
 
 impl ServedBlobs {
     pub fn new() -> Self {
         Self {
             entries: Cache::new(MAX_BLOB_COUNT),
-            cache_lost_at: None,
         }
     }
 
@@ -58,29 +57,36 @@ impl ServedBlobs {
         Some(count.replace(count.get().saturating_add(1)))
     }
 
-    pub fn record_cache_loss(&mut self, time: Instant) {
-        self.cache_lost_at = self.cache_lost_at.max(Some(time));
-    }
-
     /// Counts `length` bytes of `blob` that an edge is about to deliver.
     pub fn record_delivery(&self, blob: BlobRef, length: u64, now: Instant) {
         if let Some(entry) = self.entries.get(&blob) {
-            let length = self.get_recent_length(entry, now).saturating_add(length);
-            entry.deliveries.set(Some((length, now)));
+            let total_length = entry
+                .get_recent_length(MAX_RUN_GAP, now)
+                .saturating_add(length);
+            entry.deliveries.set(Some((total_length, now)));
         }
     }
 
-    /// Whether serving `blob` again probably causes no fill from an origin.
-    pub fn is_warm(&self, blob: BlobRef, now: Instant) -> bool {
+    /// Whether earlier responses will cause the first fill of all of `blob`.
+    pub fn is_requested(&self, blob: BlobRef, now: Instant) -> bool {
         (self.entries.get(&blob))
-            .is_some_and(|entry| self.get_recent_length(entry, now) >= blob.size)
+            .is_some_and(|entry| entry.get_recent_length(MAX_RUN_GAP, now) >= blob.size)
     }
 
-    fn get_recent_length(&self, entry: &Entry, now: Instant) -> u64 {
-        let deliveries = entry.deliveries.get();
-        deliveries
-            .filter(|&(_, time)| Some(time) > self.cache_lost_at && now < time + WARM_DURATION)
-            .map_or(0, |(length, _)| length)
+    /// Whether an edge has `blob`, or is filling it, even if caches have just been lost.
+    pub fn is_hot(&self, blob: BlobRef, now: Instant) -> bool {
+        (self.entries.get(&blob))
+            .is_some_and(|entry| entry.get_recent_length(HOT_DURATION, now) >= blob.size)
+    }
+}
+
+impl Entry {
+    fn get_recent_length(&self, max_age: Duration, now: Instant) -> u64 {
+        let deliveries = self
+            .deliveries
+            .get()
+            .filter(|(_, time)| now < *time + max_age);
+        deliveries.map_or(0, |(length, _)| length)
     }
 }
 
@@ -89,16 +95,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn blob_is_warm_only_after_recent_deliveries_of_its_size_without_a_cache_loss() {
+    fn blob_is_exempt_only_after_recent_deliveries_of_its_size() {
         let (mut blobs, now) = (ServedBlobs::new(), Instant::now());
         let blob = BlobRef::from_content(&[0; 100]);
         blobs.insert(blob, 0);
-        for (length, is_warm) in [(1, false), (99, true)] {
+        for (length, is_hot) in [(1, false), (99, true)] {
             blobs.record_delivery(blob, length, now);
-            assert_eq!(blobs.is_warm(blob, now), is_warm);
+            assert_eq!(blobs.is_hot(blob, now), is_hot);
         }
-        assert!(!blobs.is_warm(blob, now + WARM_DURATION));
-        blobs.record_cache_loss(now);
-        assert!(!blobs.is_warm(blob, now) && blobs.contains(blob));
+        assert!(
+            !blobs.is_hot(blob, now + HOT_DURATION) && blobs.is_requested(blob, now + HOT_DURATION)
+        );
+        assert!(!blobs.is_requested(blob, now + MAX_RUN_GAP) && blobs.contains(blob));
     }
 }

@@ -57,6 +57,7 @@ pub fn router(
 ) -> Routes {
     let server = Server::new(store.clone(), admission.clone(), states, sent_blobs);
     crate::lease::create_routes(store, server.published.clone())
+        .set_write_limiter(admission.get_write_limiter())
         .merge(gateways::create_routes(admission))
         .add_segment_handler(move |peer, request| serve_segment(server.clone(), peer, request))
 }
@@ -164,6 +165,8 @@ struct Transfer {
     server: Arc<Server>,
     edge: Arc<Edge>,
     unit: FillUnit,
+    /// The segment has left the origins before.
+    is_refill: bool,
     requested_at: Instant,
     permit: Option<OwnedSemaphorePermit>,
     /// Bytes charged to `admission.connection_memory`.
@@ -185,6 +188,7 @@ impl Transfer {
             .or_default()
             .push(edge.clone());
         let mut transfer = Self {
+            is_refill: server.sent_blobs.contains_segment(unit.segment()),
             server,
             edge,
             unit,
@@ -206,9 +210,10 @@ impl Transfer {
 
     async fn charge_uplink(&self, length: usize) {
         let size_class = usize::from(self.unit.is_bulk());
-        let mut acquisition = pin!(self.edge.share.acquire_uplink(
+        let mut acquisition = pin!(self.edge.share.acquire_for_fill(
             length,
             self.unit.is_bulk(),
+            self.is_refill,
             self.requested_at
         ));
         if futures::poll!(&mut acquisition).is_pending() {

@@ -134,7 +134,11 @@ impl Default for SentBlobs {
 
 impl SentBlobs {
     pub(crate) fn contains(&self, blob: BlobRef) -> bool {
-        let key = Key::from_blob(blob);
+        self.contains_segment(Segment { blob, index: 0 })
+    }
+
+    pub(crate) fn contains_segment(&self, segment: Segment) -> bool {
+        let key = Key::from_segment(segment);
         self.get_shard(key).lock().contains_key(&key)
     }
 

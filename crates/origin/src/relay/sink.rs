@@ -58,12 +58,18 @@ impl FrameSink<'_> {
 
 impl TagSink for FrameSink<'_> {
     fn on_literal(&mut self, token: u64, content_type: ContentType, plaintext: &[u8], tag: &[u8]) {
-        let frame = OriginFrame::Literal {
-            content_type: content_type as u8,
-            tag,
-            plaintext,
-        };
         self.emit(token, false, |output, peer| {
+            let packed = (peer.literal_encoder.as_mut())
+                .filter(|_| content_type == ContentType::ApplicationData)
+                .map(|encoder| encoder.encode_literal(plaintext));
+            let frame = match &packed {
+                Some(packed) => OriginFrame::PackedLiteral { tag, packed },
+                None => OriginFrame::Literal {
+                    content_type: content_type as u8,
+                    tag,
+                    plaintext,
+                },
+            };
             output.emit(SentKind::Literal, frame, plaintext.len(), peer)
         });
     }

@@ -16,8 +16,10 @@ use std::{
 use rand::{SeedableRng, rngs::SmallRng};
 use slab::Slab;
 use splitkey_link::frame::{
-    Attach, CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID, OriginFrame,
+    Attach, ClientPrefix, CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID,
+    MAX_LITERAL_LENGTH, OriginFrame,
 };
+use splitkey_record::ContentType;
 
 #[cfg(test)]
 pub(super) use self::deferral::TIMESTAMP_INTERVAL;
@@ -33,8 +35,6 @@ use crate::{distance::MinRoundTrip, metrics::Outcome};
 
 /// The low bits of a connection ID are the connection's index, and the others count routes.
 pub(super) const INDEX_BITS: u32 = 22;
-/// Without it, refusals take over a tenth of an overloaded origin's uplink.
-const REFUSAL_BACKOFF: Duration = Duration::from_millis(10);
 /// After two origins have refused one connection, refusals are final for this long.
 const RETRY_SUPPRESSION_DURATION: Duration = Duration::from_millis(100);
 
@@ -152,7 +152,16 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         now: Instant,
     ) -> Result<(), FrameError> {
         self.links[link_index].handle_input(now);
-        while let Some((id, frame)) = OriginFrame::decode(input)? {
+        let output = &mut [0; MAX_LITERAL_LENGTH];
+        while let Some((id, mut frame)) = OriginFrame::decode(input)? {
+            if let OriginFrame::PackedLiteral { tag, packed } = frame {
+                let decoder = &mut self.links[link_index].literal_decoder;
+                frame = OriginFrame::Literal {
+                    content_type: ContentType::ApplicationData as u8,
+                    tag,
+                    plaintext: decoder.decode_literal(packed, output)?,
+                };
+            }
             self.handle_frame(link_index, id, frame, now)?;
         }
         Ok(())
@@ -271,6 +280,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             | OriginFrame::Attached
             | OriginFrame::Demand(_)
             | OriginFrame::Blob(_)
+            | OriginFrame::PackedLiteral { .. }
             | OriginFrame::Padding(_)
             | OriginFrame::Holder { .. }
             | OriginFrame::FillHint(_)
@@ -310,7 +320,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             CloseReason::Aborted => Outcome::OriginAborted,
             CloseReason::BadRecordMac => Outcome::BadRecordMac,
             CloseReason::Refused => {
-                self.links[link_index].backoff_end_time = now + REFUSAL_BACKOFF;
+                let prefix = ClientPrefix::new(connection.address.ip());
+                self.links[link_index].backoff.record_refusal(prefix, now);
                 // A single retry limits what overload can add to the origins' work.
                 if let Phase::Opening { was_refused, .. } = &mut connection.phase {
                     if std::mem::replace(was_refused, true) {
@@ -357,12 +368,13 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let healths = (self.links.iter())
             .filter(|&(link_index, _)| Some(link_index) != excluded_link)
             .map(|(_, link)| link.get_health());
+        let prefix = ClientPrefix::new(self.connections[index].address.ip());
         let health = healths.fold(min_health, LinkHealth::max);
         let candidates = (self.links.iter_mut())
             .filter(|(link_index, link)| {
                 Some(*link_index) != excluded_link
                     && link.get_health() == health
-                    && now >= link.backoff_end_time
+                    && link.backoff.allows_connection(prefix, now)
             })
             .map(|(link_index, link)| (link_index, &mut link.candidate));
         let Some(link_index) = choose_origin(candidates.collect()) else {

@@ -5,7 +5,7 @@ use std::{mem, net::SocketAddr, time::Instant};
 use slotmap::Key;
 use splitkey_link::frame::{
     Attach, ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame,
-    PADDING_PING_FLAG, ReadTime, VERSION_PING_FLAG,
+    PACKING_PING_FLAG, PADDING_PING_FLAG, ReadTime, VERSION_PING_FLAG,
 };
 
 use super::{Engine, LinkIndex};
@@ -45,6 +45,9 @@ impl Engine {
                 (EdgeFrame::Ping(value), _) => {
                     if value & VERSION_PING_FLAG != 0 {
                         link.peer.link_version = LINK_VERSION;
+                    }
+                    if value & PACKING_PING_FLAG != 0 {
+                        link.peer.literal_encoder.get_or_insert_default();
                     }
                     if value & LOAD_PING_FLAG != 0 {
                         link.announced_load.get_or_insert_default();

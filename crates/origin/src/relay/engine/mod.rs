@@ -51,11 +51,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay before another attempt at a deferred request or a paced body.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
-/// An edge pings an idle link every 5 s. After this silence, its cache counts as lost.
-const EDGE_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
-/// Responses to a lost edge's last input are assumed to have started within this time.
-const MAX_ANSWER_DELAY: Duration = Duration::from_secs(1);
-
 slotmap::new_key_type! {
     pub(super) struct ConnectionKey;
 }
@@ -173,6 +168,7 @@ impl Engine {
             identity,
             output: Default::default(),
             link_version: 1,
+            literal_encoder: None,
             is_draining: false,
             controller: Default::default(),
             response_count: 0,
@@ -189,7 +185,6 @@ impl Engine {
     /// Drops the link's connections and their keys. Their descriptors remain.
     pub fn remove_link(&mut self, index: LinkIndex) {
         let mut link = self.links.remove(index);
-        (self.environment.served_blobs).record_cache_loss(link.received_at + MAX_ANSWER_DELAY);
         let context = &mut Context {
             now: link.received_at,
             peer: &mut link.peer,
@@ -540,12 +535,6 @@ impl Engine {
         }
         self.tick_at = now + TICK_INTERVAL;
         self.measure_demand(now);
-        for (_, link) in &self.links {
-            if now >= link.received_at + EDGE_SILENCE_TIMEOUT {
-                let served_blobs = &mut self.environment.served_blobs;
-                served_blobs.record_cache_loss(link.received_at + MAX_ANSWER_DELAY);
-            }
-        }
         let mut buffered_lengths = vec![0; self.links.capacity()];
         for key in self.connections.keys().collect::<Vec<_>>() {
             let index = self.connections[key].0;
