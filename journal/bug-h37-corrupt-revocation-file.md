@@ -6,7 +6,7 @@
 
 **Cause:** The file had no checksum, and a damaged name was another valid name.
 
-**Fix:** Each line has a checksum. A damaged line is dropped, and the catalog restores it. The file of release 0.3.0 is read and
+**Fix:** Each line has a checksum. A damaged or unterminated line is dropped, and the catalog restores it. The file of release 0.3.0 is read and
 rewritten.
 
 **Rejected or left:** One checksum for the file would drop every revocation for one bit.

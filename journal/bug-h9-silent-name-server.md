@@ -10,6 +10,6 @@ got any time.
 **Fix:** One lookup per name runs on its own thread, and its result is kept. A connection waits 100 ms for a refresh and otherwise
 uses the last addresses, which it tries 250 ms apart. Commands resolve the origins before their first request.
 
-**Cost:** A command waits up to 12 s for the names of all origins.
+**Cost:** A command waits up to 12 s for the first origin's name to resolve (see B30).
 
 **Test:** tests/regressions/cases/h9.txt, and the test in `crates/link/src/resolver.rs`.

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Endpoint, resolver::resolve_address};
+use crate::{Endpoint, resolver::wait_for_addresses};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,8 +34,7 @@ impl AddressCache {
     }
 
     async fn resolve_endpoint(&self, endpoint: &Endpoint) {
-        let addresses = resolve_address(&endpoint.address).await;
-        let addresses = addresses.into_iter().flatten();
+        let addresses = wait_for_addresses(&endpoint.address).await.into_iter();
         (self.0.lock().entry(endpoint.address.clone()).or_default())
             .extend(addresses.map(|address| address.ip().to_canonical()));
     }

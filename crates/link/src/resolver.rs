@@ -11,12 +11,14 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{net::TcpStream, sync::watch, time::timeout};
 
 use crate::Endpoint;
 
+/// Covers two silent name servers at glibc's default timeout of 5 s.
+const FIRST_LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 /// Once a lookup has taken this long, connections use the previous result.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 /// The Connection Attempt Delay of RFC 8305.
@@ -27,7 +29,7 @@ struct Resolution {
     /// From the last lookup that succeeded.
     addresses: Vec<SocketAddr>,
     /// From the last lookup that failed.
-    error: String,
+    error: Option<String>,
     /// The start of the lookup in progress.
     started_at: Option<std::time::Instant>,
 }
@@ -48,14 +50,14 @@ fn start_lookup(address: &str) -> watch::Receiver<Resolution> {
                     state.started_at = None;
                     match result {
                         Ok(addresses) => state.addresses = addresses.collect(),
-                        Err(error) => state.error = error.to_string(),
+                        Err(error) => state.error = Some(error.to_string()),
                     }
                 });
             };
             let builder = std::thread::Builder::new().name("resolver".into());
             match builder.spawn(run_lookup) {
                 Ok(_) => state.started_at = Some(std::time::Instant::now()),
-                Err(error) => state.error = format!("cannot start a lookup: {error}"),
+                Err(error) => state.error = Some(format!("cannot start a lookup: {error}")),
             }
         }
         false
@@ -63,19 +65,21 @@ fn start_lookup(address: &str) -> watch::Receiver<Resolution> {
     resolution.subscribe()
 }
 
-/// Resolves `HOST:PORT`. Only the first successful lookup of a name can take long.
+/// Resolves `HOST:PORT`. Only the first lookup of a name can take long.
 pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
         return Ok(vec![address]);
     }
     let mut resolution = start_lookup(address);
-    let wait_time = match &*resolution.borrow() {
-        Resolution {
-            addresses,
-            started_at: Some(start),
-            ..
-        } if !addresses.is_empty() => REFRESH_TIMEOUT.saturating_sub(start.elapsed()),
-        _ => Duration::MAX,
+    let wait_time = {
+        let state = resolution.borrow();
+        let lookup_timeout = match state.addresses.is_empty() && state.error.is_none() {
+            true => FIRST_LOOKUP_TIMEOUT,
+            false => REFRESH_TIMEOUT,
+        };
+        (state.started_at).map_or(Duration::ZERO, |start| {
+            lookup_timeout.saturating_sub(start.elapsed())
+        })
     };
     drop(
         timeout(
@@ -86,18 +90,37 @@ pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>
     );
     let state = resolution.borrow();
     match state.addresses.is_empty() {
-        true => Err(io::Error::other(state.error.clone())),
+        true => Err(io::Error::other(
+            state
+                .error
+                .as_deref()
+                .unwrap_or("no name server has answered"),
+        )),
         false => Ok(state.addresses.clone()),
     }
+}
+
+/// Like [`resolve_address`], but returns no address only once a lookup has failed.
+pub(crate) async fn wait_for_addresses(address: &str) -> Vec<SocketAddr> {
+    if let Ok(addresses) = resolve_address(address).await {
+        return addresses;
+    }
+    let mut resolution = RESOLUTIONS.lock()[address].subscribe();
+    let state = resolution
+        .wait_for(|state| state.started_at.is_none())
+        .await;
+    state.map_or(Vec::new(), |state| state.addresses.clone())
 }
 
 /// Resolves the names of `endpoints`, so that the timeouts of later requests do not include that.
 /// Those requests report any failure.
 pub async fn resolve_endpoints(endpoints: &[Endpoint]) {
-    /// Covers two silent name servers at glibc's default timeout of 5 s.
-    const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
+    /// A slow name server delays every name equally, so a later one has a fault of its own.
+    const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
     let lookups = (endpoints.iter()).map(|endpoint| resolve_address(&endpoint.address));
-    drop(timeout(LOOKUP_TIMEOUT, join_all(lookups)).await);
+    let mut lookups = FuturesUnordered::from_iter(lookups);
+    while let Some(Err(_)) = lookups.next().await {}
+    drop(timeout(STRAGGLER_TIMEOUT, lookups.count()).await);
 }
 
 /// Returns the first connection that succeeds. Each attempt starts once an earlier one has failed,

@@ -1,20 +1,29 @@
-"""One flipped bit in one origin's file `revoked` keeps it from rejoining if origin-1 leads. --control flips no bit."""
+"""One flipped bit in one origin's file `revoked` keeps it from rejoining if origin-1 leads.
 
+--truncate instead cuts a longer name to that of a member. --control changes nothing.
+"""
+
+import sys
 import time
 from pathlib import Path
 
 from core_helpers import IS_CONTROL
 from harness import Cluster, log_line, report_result, require_condition
+from steering import StubResolver
+
+IS_TRUNCATED = "--truncate" in sys.argv
 
 with Cluster(3, 2, ["workers=1"], ["relay.workers=1"]) as cluster:
-    result = cluster.run_command("revoke", "--role", "origin", "origin-3", "--force")
+    result = cluster.run_command("revoke", "--role", "origin", "origin-10" if IS_TRUNCATED else "origin-3", "--force")
     require_condition(result.returncode == 0, result.output)
     time.sleep(1)
     origin = cluster.origins[0]
     cluster.kill_node(origin)
     path = Path(origin["data_directory"]) / "revoked"
     content = bytearray(path.read_bytes())
-    if not IS_CONTROL:
+    if IS_TRUNCATED and not IS_CONTROL:
+        del content[content.index(b"origin-10") + 8 :]
+    elif not IS_CONTROL:
         content[content.index(b"origin-3") + 7] ^= 2
     path.write_bytes(content)
     cluster.start_node(origin)
@@ -30,5 +39,11 @@ with Cluster(3, 2, ["workers=1"], ["relay.workers=1"]) as cluster:
             cluster.wait_until_ready(member, timeout=5)
         except AssertionError:
             problems.append(f"{member['name']} is not ready")
+    # This shows the refusal whichever origin leads.
+    doctor = cluster.run_command(
+        "doctor", "--resolver", StubResolver(0, {}).address, config=cluster.origins[1]["config"]
+    )
+    if "origin-0: reachable" not in doctor.output:
+        problems.append("origin-0 refuses origin-1")
     log_line(cluster.run_command("status").output)
 report_result(not problems, "; ".join(problems) or "every origin is ready and linked to every edge")

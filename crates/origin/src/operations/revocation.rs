@@ -43,8 +43,9 @@ fn format_line(key: &str) -> String {
     format!("{key} {:.16}\n", blake3::hash(key.as_bytes()).to_hex())
 }
 
-/// Returns `None` if `line` is damaged.
+/// Returns `None` if `line`, which includes its newline, is damaged or truncated.
 fn parse_line(line: &str) -> Option<String> {
+    let line = line.strip_suffix('\n')?;
     // Release 0.3.0 wrote no checksum.
     let key = line.split_once(' ').map_or(line, |(key, _)| key);
     (line == key || format_line(key).trim_end() == line).then(|| key.into())
@@ -67,7 +68,7 @@ impl Revocations {
         };
         let stored_text = String::from_utf8_lossy(&text).into_owned();
         let mut keys = BTreeSet::new();
-        for line in stored_text.lines() {
+        for line in stored_text.split_inclusive('\n') {
             match parse_line(line) {
                 Some(key) => drop(keys.insert(key)),
                 None => tracing::warn!("ignoring the damaged line {line:?} of {}", path.display()),
@@ -113,7 +114,8 @@ impl Revocations {
         loop {
             // The file does not exist before the first revocation, and its writer reports errors.
             if let Ok(text) = tokio::fs::read_to_string(&self.path).await {
-                (self.credentials).add_revocations(text.lines().filter_map(parse_line));
+                (self.credentials)
+                    .add_revocations(text.split_inclusive('\n').filter_map(parse_line));
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
