@@ -85,8 +85,16 @@ impl OriginNode {
         let listener = NodeListener::new(listener, credentials.clone());
 
         for name in ["blobs", "catalog"] {
-            create_private_directory(&config.data_directory.join(name))
-                .context("key `data_directory`")?;
+            let directory = config.data_directory.join(name);
+            create_private_directory(&directory).context("key `data_directory`")?;
+            // A sole origin could not replace what is missing, and a predecessor still reads there.
+            if config.origins.len() > 1 && !config.consensus.has_predecessor {
+                match splitkey_store::move_damaged_entries(&directory) {
+                    Ok(None) => {}
+                    Ok(Some(path)) => tracing::error!("{path:?} has damaged inodes; check the file system"),
+                    Err(error) => tracing::error!("cannot move damaged inodes out of {directory:?}: {error}"),
+                }
+            }
         }
         let store =
             BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-const MARKER_PREFIX: &str = "FORMAT-";
+pub(crate) const MARKER_PREFIX: &str = "FORMAT-";
 
 /// Creates `directory` with the marker file `FORMAT-<name>-<version>`, or checks that an existing
 /// marker has that name. The file is empty, so it cannot be torn or rot.
