@@ -17,7 +17,7 @@ both, and would stop a loop that reads the number and then publishes for good.
 **Failed attempt.** Format 4 made a generation with no changes. Those filled `history`, and once one had expired, another archive's older
 `--if-generation` exited with 3, as the persistence tester (a model) showed.
 
-**Cost.** The printed number and that of `status` advance without a change, so
-`unchanged_publishes_make_no_generation_and_use_no_quota` expects an unchanged history, but no longer an unchanged number.
+**Cost.** The current generation's number advances without a change, so
+`unchanged_publishes_make_no_generation_and_use_no_quota` expects the same rows of history, but no longer an unchanged number.
 
 **Test.** `cases/l16.txt`; `confirmation_takes_a_number_and_makes_no_generation`.

@@ -9,7 +9,7 @@
   a restart; after a reboot, the downtime counts as a step.
 - **Failed attempt:** using that file on several origins overruled a majority that had started with a new time, which must decide.
 - **Limit:** a step that lasts 24 h cannot be told from a correction, and the first start on an empty disk has nothing to compare
-  with. If a sole origin's clock was ahead at that start, `history` has later times for 24 h after the correction.
+  with. Commits are [dated late](bug-b34-corrected-sole-clock.md) for 24 h after a backward correction.
 - **Cost:** after a right correction on a majority, or a sole origin's reboot, expiry is late by the step or the downtime, for at
   most 24 h.
 - **Test:** `followups/known_k13_clock_ahead_expires_early.py`, also with `--restart`; `clock::steady::tests`.

@@ -91,7 +91,7 @@ impl GenerationStatus {
         };
         let provenance = state.get_provenance(summary.generation);
         Some(Self {
-            generation: summary.generation,
+            generation: state.generation(),
             published_at: SystemTime::UNIX_EPOCH + Duration::from_secs(summary.published_at),
             author: provenance.map(|provenance| provenance.author.clone()),
             kind: kind.into(),

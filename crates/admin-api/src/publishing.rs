@@ -178,6 +178,10 @@ define_requests! {
     // Origins of release 0.3.0 answer the following requests with status 404 too.
 
     "format": GetFormatVersion {} -> FormatVersion;
+    /// Returns the Unix time that a commit would get now, by the clocks of a majority.
+    "commit-time": GetCommitTime {} -> u64;
+    /// Fails if full disks have left the logs only the space for removals.
+    "log-space": CheckLogSpace {} -> ();
     /// Returns the paths that overlap `prefix` and were withdrawn as private after `generation`.
     "private-paths": GetPrivatePaths { generation: u64, prefix: CatalogPath } -> BTreeSet<CatalogPath>;
 }

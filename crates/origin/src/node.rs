@@ -91,8 +91,12 @@ impl OriginNode {
             if config.origins.len() > 1 && !config.consensus.has_predecessor {
                 match splitkey_store::move_damaged_entries(&directory) {
                     Ok(None) => {}
-                    Ok(Some(path)) => tracing::error!("{path:?} has damaged inodes; check the file system"),
-                    Err(error) => tracing::error!("cannot move damaged inodes out of {directory:?}: {error}"),
+                    Ok(Some(path)) => {
+                        tracing::error!("{path:?} has damaged inodes; check the file system")
+                    }
+                    Err(error) => {
+                        tracing::error!("cannot move damaged inodes out of {directory:?}: {error}")
+                    }
                 }
             }
         }

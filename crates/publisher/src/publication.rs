@@ -13,8 +13,9 @@ use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
     publishing::{
-        Abandon, Abort, BeginScoped, Call, CheckSpace, Commit, FindMissing, GetCapabilities,
-        GetFormatVersion, GetGeneration, Prefetch, Replicate, Stage, get_unix_time, split_changes,
+        Abandon, Abort, BeginScoped, Call, CheckLogSpace, CheckSpace, Commit, FindMissing,
+        GetCapabilities, GetCommitTime, GetFormatVersion, GetGeneration, Prefetch, Replicate,
+        Stage, get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{
@@ -224,6 +225,10 @@ impl Publication<'_> {
                 })
                 .await
         };
+        // An origin would refuse the files only after the preceding batches of removals.
+        if !plan.sources.is_empty() && split_changes(&plan.changes).len() > 1 {
+            session.call_if_supported(CheckLogSpace {}).await?;
+        }
         begin().await?;
         self.opened_ids.push(id);
         let renewals = async {
@@ -264,14 +269,18 @@ impl Publication<'_> {
             }
             if !plan.expiring.is_empty() {
                 let own_time = get_unix_time();
-                let origin_time = session.call(GetCapabilities {}).await?.time;
                 // The origins add the time of the commit to a delay.
-                let lead = own_time.saturating_sub(origin_time);
-                let is_delay = lead.saturating_add(plan.expiry_delay.as_secs())
-                    < u64::from(MAX_EXPIRY_DELAY - 1);
-                let start_time = match is_delay && has_fifth_format().await? {
-                    true => lead,
-                    false => origin_time.max(get_unix_time()),
+                let lead = match has_fifth_format().await? {
+                    true => Some(own_time.saturating_sub(session.call(GetCommitTime {}).await?)),
+                    false => None,
+                };
+                let is_delay = |lead: &u64| {
+                    lead.saturating_add(plan.expiry_delay.as_secs())
+                        < u64::from(MAX_EXPIRY_DELAY - 1)
+                };
+                let start_time = match lead.filter(is_delay) {
+                    Some(lead) => lead,
+                    None => (session.call(GetCapabilities {}).await?.time).max(get_unix_time()),
                 };
                 let changes = plan.create_expiry_changes(start_time);
                 batch_count = self.stage_changes(id, batch_count, &changes).await?;

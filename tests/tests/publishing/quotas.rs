@@ -47,7 +47,11 @@ fn unchanged_publishes_make_no_generation_and_use_no_quota() -> Result<()> {
         );
     }
     run_publisher("rollback 1 --prefix debian --replace-immutable debian/pool")?;
-    assert_eq!(run_admin(&cluster, "history")?, history);
+    // The only row has its newest number.
+    assert_eq!(
+        run_admin(&cluster, "history")?,
+        history.replace("\n         1  ", "\n        14  ")
+    );
     assert!(run_publisher("remove debian/index")?.starts_with("generation 15 confirmed"));
     // The number of a publish without changes names the generation that it has confirmed.
     run_publisher("rollback 2 --prefix debian")?;

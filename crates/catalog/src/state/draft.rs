@@ -260,6 +260,17 @@ impl Draft {
         }
     }
 
+    /// Charges a path's removal when it gets an expiry time, because the leader makes that removal.
+    fn charge_expiry(&mut self, path: &CatalogPath, entry: &Entry, had_expiry: bool) {
+        let sign = i64::from(entry.expires_at.is_some()) - i64::from(had_expiry);
+        if let Content::Symlink(target) = &entry.content {
+            self.history_usage.symlink_size +=
+                sign * HistoryUsage::measure_symlink(path.as_bytes(), target);
+        } else if sign > 0 && self.site.get_former_content(path).is_none() {
+            self.history_usage.path_count += 1;
+        }
+    }
+
     fn put_entry(
         &mut self,
         path: &CatalogPath,
@@ -271,6 +282,7 @@ impl Draft {
         if let Some(old) = &old
             && old.to_entry().content == entry.content
         {
+            self.charge_expiry(path, entry, old.get_expiry().is_some());
             if old.to_entry() != *entry {
                 // Clients cannot see an expiry time, so no date changes.
                 self.set_node(path, Some(old.clone().with_expiry(entry.expires_at)), 0)?;
@@ -311,6 +323,7 @@ impl Draft {
         if let Some(old) = &old {
             self.record_removal(path, old);
         }
+        self.charge_expiry(path, entry, false);
         self.set_node(path, Some(node), self.date)?;
         Ok(entry.content.as_blob().copied())
     }

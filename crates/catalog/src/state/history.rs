@@ -71,7 +71,8 @@ impl Site {
         is_new
     }
 
-    /// Records `node` and all below it as former content, adds them to `usage`, and returns the symlinks among them.
+    /// Records `node` and all below it as former content, and returns the symlinks among them. Adds
+    /// those without an expiry time to `usage`.
     pub fn record_removed_subtree(
         &mut self,
         path: &CatalogPath,
@@ -81,6 +82,7 @@ impl Site {
     ) -> Vec<CatalogPath> {
         let mut symlink_paths = Vec::new();
         let mut record_node = |path: &[u8], node: &Node| {
+            let is_uncharged = node.get_expiry().is_none();
             let (fingerprint, date) = match &node.kind {
                 Kind::File(blob, _) => (
                     compute_fingerprint(blob),
@@ -88,12 +90,15 @@ impl Site {
                 ),
                 Kind::Directory(..) => (DIRECTORY_FINGERPRINT, 0),
                 Kind::Symlink(target, _) => {
-                    usage.symlink_size += HistoryUsage::measure_symlink(path, target);
+                    usage.symlink_size +=
+                        i64::from(is_uncharged) * HistoryUsage::measure_symlink(path, target);
                     return symlink_paths.push(CatalogPath::from_tree(path));
                 }
             };
-            usage.path_count +=
-                u64::from(self.record_former_content(path, FormerContent { fingerprint, date }));
+            usage.path_count += u64::from(
+                self.record_former_content(path, FormerContent { fingerprint, date })
+                    && is_uncharged,
+            );
         };
         record_node(path.as_bytes(), node);
         if let Some(directory) = node.as_directory() {

@@ -132,7 +132,7 @@ impl Node {
         }
     }
 
-    fn get_expiry(&self) -> Option<NonZeroU32> {
+    pub fn get_expiry(&self) -> Option<NonZeroU32> {
         let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
             self.kind;
         expiry

@@ -156,6 +156,8 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(transfers::check_space)
         .add_handler(publications::begin_scoped)
         .add_handler(publications::stage)
+        .add_handler(publications::check_log_space)
+        .add_handler(publications::get_commit_time)
         .add_handler(publications::replicate)
         .add_handler(async move |context, Prefetch { id, timeout }| {
             let blobs = publications::read_reserved_blobs(&context, id).await?;

@@ -12,6 +12,7 @@ use splitkey_catalog::{
 use splitkey_store::BlobRef;
 
 use super::{Context, MAX_REQUEST_TIMEOUT, Reply, RequestError, commit_publication};
+use crate::clock::{ClusterTime, read_time_bounds};
 
 /// On a full disk a proposal fails after this time, instead of after the catalog's commit timeout.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -157,6 +158,20 @@ pub(super) async fn stage(context: Context, request: Stage) -> Reply<Stage> {
             changes,
         })
         .await
+}
+
+pub(super) async fn check_log_space(context: Context, _: CheckLogSpace) -> Reply<CheckLogSpace> {
+    Ok(context
+        .replicator
+        .0
+        .catalog
+        .check_reserved_log_space(true)
+        .await?)
+}
+
+pub(super) async fn get_commit_time(context: Context, _: GetCommitTime) -> Reply<GetCommitTime> {
+    let time = read_time_bounds(&context.replicator, ClusterTime::is_commit_time_precise).await;
+    Ok(time.map_err(RequestError::from_transient)?.steady.latest)
 }
 
 pub(super) async fn read_reserved_blobs(

@@ -43,7 +43,9 @@ impl SteadyClock {
     /// so it counts as a step.
     fn resume(&mut self, is_same_boot: bool, boot_time: Duration) {
         if !is_same_boot {
-            self.booted_at = self.booted_at.saturating_add(self.read_at);
+            // `boot_time` may be that of another machine, which has run for longer than the downtime.
+            self.booted_at =
+                (self.booted_at.saturating_add(self.read_at)).saturating_sub(boot_time);
         }
         self.read_at = boot_time;
     }
@@ -153,8 +155,9 @@ mod tests {
     #[test]
     fn clock_that_is_ahead_at_a_start_counts_as_a_step() {
         let [day, boot_time, wall_time] = [86_400, 100_000, 900_000].map(Duration::from_secs);
-        for (is_same_boot, expected) in [(true, 104_900), (false, 105_000)] {
-            let mut clock = SteadyClock::new(Duration::from_secs(5000), Duration::from_secs(100));
+        for (is_same_boot, expected) in [(true, 599_900), (false, 500_000)] {
+            let mut clock =
+                SteadyClock::new(Duration::from_secs(500_000), Duration::from_secs(100));
             clock.resume(is_same_boot, boot_time);
             assert_eq!(clock.filter_time(wall_time, boot_time).as_secs(), expected);
             assert_eq!(

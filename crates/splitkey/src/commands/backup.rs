@@ -85,6 +85,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         !store.contains(*blob) || (damaged.contains(blob) && !copied.lock().contains(blob))
     };
     let (mut retained, mut lost) = (list_retained_blobs(&catalog.state), BTreeSet::new());
+    let lifted = Vec::from_iter(
+        retained
+            .intersection(catalog.state.get_lifted_blobs())
+            .copied(),
+    );
+    if !lifted.is_empty() {
+        lost.extend(find_lost_blobs(&admin, &lifted).await);
+    }
     loop {
         let mut missing = Vec::from_iter(retained.difference(&lost).copied().filter(is_missing));
         let result = download_blobs(&session, &missing, store.clone(), copied.clone()).await;
@@ -121,7 +129,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ByteSize(copied.lock().iter().map(|blob| blob.size).sum()),
         ByteSize(retained.iter().map(|blob| blob.size).sum())
     );
-    lost.retain(|blob| retained.contains(blob) && is_missing(blob));
+    // A takedown has deleted the lifted blobs on purpose.
+    let lifted = catalog.state.get_lifted_blobs();
+    lost.retain(|blob| retained.contains(blob) && is_missing(blob) && !lifted.contains(blob));
     warn_about_blobs(&catalog.state, &lost, "is on no origin");
     ensure!(
         lost.is_empty(),

@@ -3,7 +3,9 @@
 use std::io::Write;
 
 use bytesize::ByteSize;
-use splitkey_admin_api::publishing::{GetHistory, GetHolds, GetProvenances, GetRetainedPrefixes};
+use splitkey_admin_api::publishing::{
+    GetGeneration, GetHistory, GetHolds, GetProvenances, GetRetainedPrefixes,
+};
 use splitkey_catalog::state::sanitize_description;
 use splitkey_publisher::format_unix_time;
 
@@ -20,6 +22,8 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
+    // `--if-generation` needs the current generation's newest number.
+    let current_number = session.call(GetGeneration {}).await?;
     let (generations, immutable_prefixes) = session.call(GetHistory {}).await?;
     let provenances = session
         .call(GetProvenances {
@@ -30,6 +34,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         (session.call_if_supported(GetRetainedPrefixes {}).await?).unwrap_or_default();
     let holds = session.call_if_supported(GetHolds {}).await?;
     let holds = Vec::from_iter(holds.iter().flatten().map(ToString::to_string));
+    let newest_generation = generations.last().map(|summary| summary.generation);
+    let get_number = |generation: u64| match Some(generation) == newest_generation {
+        true => generation.max(current_number),
+        false => generation,
+    };
     let get_author = |generation| Some(provenances.get(&generation)?.author.as_str());
     let immutable_prefixes = Vec::from_iter(immutable_prefixes.iter().map(ToString::to_string));
     let mut output = std::io::stdout().lock();
@@ -38,6 +47,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             let provenance = provenances.get(&summary.generation);
             let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
             let mut object = serde_json::json!(summary);
+            object["generation"] = get_number(summary.generation).into();
             object["author"] = get_author(summary.generation).into();
             object["prefix"] = prefix.map(ToString::to_string).into();
             let retained_prefix = retained_prefixes.get(&summary.generation).cloned();
@@ -56,7 +66,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         writeln!(
             output,
             "{:>10}  {}  {:>8}  {:>9}  {:>10}  {:16}  {}{}",
-            summary.generation,
+            get_number(summary.generation),
             format_unix_time(summary.published_at),
             summary.change_count,
             summary.totals.file_count,

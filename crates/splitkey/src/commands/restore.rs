@@ -109,7 +109,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let blob_directory = config.data_directory.join("blobs");
     create_private_directory(&blob_directory)?;
     let store = BlobStore::open(blob_directory)?;
-    let blobs = Vec::from_iter(list_retained_blobs(&state));
+    let mut blobs = Vec::from_iter(list_retained_blobs(&state));
+    blobs.retain(|blob| !state.get_lifted_blobs().contains(blob) || backup.store.has_copy(*blob));
     let damaged = copy_blobs(&blobs, &backup.store, &store)?;
     warn_about_blobs(&state, &damaged, "is damaged or missing in the backup");
     ensure!(

@@ -125,6 +125,9 @@ fn author_is_charged_once_for_each_former_path_and_symlink() {
         ("a/x=3 a/l->b", 1, 69),
         ("a/l->cc", 1, 68),
         ("-a", 2, 137),
+        ("a/y=1 a/m->b", 2, 137),
+        ("a/y=1@5 a/m->b@5", 3, 205),
+        ("-a/y -a/m", 3, 205),
     ] {
         let generation = state.publish_below("a", changes);
         let author = &state.get_provenance(generation).unwrap().author;
