@@ -11,8 +11,9 @@ use tokio::{
 };
 
 use crate::{
-    Endpoint, Role,
-    rpc::{Client, Limits, Route, Rpc},
+    Endpoint,
+    revocation::PollRevocations,
+    rpc::{Client, Route, Rpc},
 };
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,8 +31,7 @@ impl PollOrigins {
 impl Rpc for PollOrigins {
     const ROUTE: Route = Route {
         path: "/{role}/members",
-        roles: &[Role::Edge, Role::Steering],
-        limits: Limits::CONTROL,
+        ..PollRevocations::ROUTE
     };
     type Request = Option<u64>;
     type Reply = (u64, MemberReport);

@@ -27,7 +27,11 @@ impl Rpc for PollRevocations {
     const ROUTE: Route = Route {
         path: "/{role}/revocations",
         roles: &[Role::Edge, Role::Steering],
-        limits: Limits::CONTROL,
+        // Each replaced process of an edge has a poll open too.
+        limits: Limits {
+            max_concurrency: 64,
+            ..Limits::CONTROL
+        },
     };
     type Request = Option<u64>;
     type Reply = Option<RevocationList>;

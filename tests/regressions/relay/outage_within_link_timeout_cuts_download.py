@@ -1,7 +1,7 @@
 """AVL-4, AVL-6: an outage that ends well within `relay.link_timeout` still cuts a download that cannot move.
 
 Trigger: the origin's link port drops all packets for 30 s during a `passthrough` download, with a
-`relay.link_timeout` of 45 s. With the default of 5 minutes, an outage of 4 minutes has the same effect.
+`relay.link_timeout` and `http.send_timeout` of 45 s. With the defaults of 5 minutes, an outage of 4 minutes has the same effect.
 Expected: the download continues after the outage.
 Got: TCP's next retransmission on the old link is due after the timeout, so the edge closes the download
 although the origin has been reachable for 15 s.
@@ -32,7 +32,10 @@ def read_body(client):
 
 
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-with Cluster(edge_settings=["relay.link_timeout=45s"]) as cluster, ThreadPoolExecutor(1) as executor:
+with (
+    Cluster(origin_settings=["http.send_timeout=45s"], edge_settings=["relay.link_timeout=45s"]) as cluster,
+    ThreadPoolExecutor(1) as executor,
+):
     cluster.publish_files({"/file": CONTENT})
     client = RecordClient(cluster.ca_certificate, cluster.edges[0]["port"], None, 64 * KIB)
     client.socket.sendall(client.seal_request("/file"))

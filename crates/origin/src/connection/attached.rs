@@ -156,7 +156,7 @@ impl Attached {
 
     pub fn handle_tick(&mut self, context: &mut Context) -> Transition {
         self.count_bytes(context);
-        if self.is_stalled(context) {
+        if context.has_send_timed_out(self.progressed_at) {
             return abort("send_timeout");
         }
         self.check_expiry(context.now)
@@ -167,11 +167,6 @@ impl Attached {
             return abort("descriptor_expired");
         }
         Ok(())
-    }
-
-    fn is_stalled(&self, context: &Context) -> bool {
-        let send_timeout = context.environment.site.get_config().send_timeout;
-        context.has_elapsed(self.progressed_at, send_timeout)
     }
 
     pub fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {
@@ -238,7 +233,8 @@ impl Attached {
             outcome: if is_drained {
                 Some(Outcome::ClaimedSent)
             } else {
-                ending.to_outcome(self.is_stalled(context) && emitted > drained)
+                ending
+                    .to_outcome(context.has_send_timed_out(self.progressed_at) && emitted > drained)
             },
         };
         let summary = self.descriptor.get_descriptor().get_summary();

@@ -9,7 +9,7 @@ use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
     digest::TokenSigner,
-    frame::{Attach, LiteralEncoder, OriginDemand},
+    frame::{Attach, LiteralEncoder, MAX_RETRANSMISSION_DELAY, OriginDemand},
 };
 use splitkey_store::BlobStore;
 use splitkey_tagging::{DescriptorUse, LinkId, Source, TagHandle};
@@ -43,6 +43,8 @@ pub(crate) struct Peer {
     pub literal_encoder: Option<LiteralEncoder>,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
+    /// When the link was last found silent.
+    pub silence_time: Option<Instant>,
     pub controller: Controller,
     pub commitment: LinkCommitment,
     /// Responses and spliced bytes that have not been reported to `share` yet.
@@ -147,6 +149,15 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Whether `http.send_timeout` has passed since `progressed_at`. After an outage of the link,
+    /// credits can be late by TCP's backoff.
+    pub fn has_send_timed_out(&self, progressed_at: Instant) -> bool {
+        let has_outage = self.peer.silence_time > Some(progressed_at);
+        let send_timeout = self.environment.site.get_config().send_timeout;
+        let delay = MAX_RETRANSMISSION_DELAY * u32::from(has_outage);
+        self.has_elapsed(progressed_at, send_timeout.saturating_add(delay))
+    }
+
     pub fn has_elapsed(&self, start: Instant, timeout: Duration) -> bool {
         self.now.saturating_duration_since(start) >= timeout
     }

@@ -277,7 +277,7 @@ impl Established {
                     self.start_closing(Alert::CloseNotify, context);
                 }
             }
-            _ if context.has_elapsed(self.progressed_at, config.send_timeout) => {
+            _ if context.has_send_timed_out(self.progressed_at) => {
                 return abort("send_timeout");
             }
             _ => {}

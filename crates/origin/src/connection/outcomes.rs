@@ -248,8 +248,7 @@ impl Established {
     /// Ends every response of a connection that is about to be dropped.
     pub(super) fn record_ending(&mut self, ending: Ending, context: &mut Context) {
         self.record_progress(context);
-        let send_timeout = context.environment.site.get_config().send_timeout;
-        let is_stalled = context.has_elapsed(self.progressed_at, send_timeout)
+        let is_stalled = context.has_send_timed_out(self.progressed_at)
             && self.transport.get_emitted_length() > self.transport.get_drained_length();
         let ending = match (self.descriptor.take(), ending) {
             (None, Ending::Detached) => Ending::ClosedByEdge,

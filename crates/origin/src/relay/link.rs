@@ -31,6 +31,9 @@ const READ_BACKLOG: usize = 4 << 20;
 /// backlog, for this long. One with connections outlasts [`LINK_OUTAGE_TIMEOUT`] by TCP's backoff.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// An edge pings a link with connections every 2 s, so this much silence is an outage.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
+
 /// A smaller change of the utilization of the tag capacity is not announced.
 const MIN_UTILIZATION_CHANGE: f64 = 0.0005;
 
@@ -199,6 +202,9 @@ impl Link {
         }
         if !self.connections.is_empty() {
             self.used_at = now;
+        }
+        if now >= self.received_at + MIN_OUTAGE_DURATION {
+            self.peer.silence_time = Some(now);
         }
         // Connections that ended during the silence may have output that has not arrived.
         let timeout = if self.used_at > self.received_at.min(self.sent_at) {

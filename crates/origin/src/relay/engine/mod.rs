@@ -169,6 +169,7 @@ impl Engine {
             output: Default::default(),
             link_version: 1,
             literal_encoder: None,
+            silence_time: None,
             is_draining: false,
             controller: Default::default(),
             response_count: 0,
