@@ -25,6 +25,8 @@ const PEAK_DECAY_TIME: Duration = Duration::from_mins(10);
 /// The measurement replaces the nominal rate once all threads were recently busy for this long,
 /// which exceeds the time in which they first load an image into memory.
 const MIN_BUSY_SECONDS: f64 = 5.0;
+/// Replaces it for [`AVERAGING_TIME`] after tags were late, which disproves the nominal rate.
+const MIN_LATE_BUSY_SECONDS: f64 = 0.5;
 
 /// Returns the time that a MAC takes, relative to HMAC-SHA1.
 pub(super) fn get_cost(algorithm: MacAlgorithm) -> u64 {
@@ -126,6 +128,8 @@ pub(super) struct CapacityMeter {
     total_length: f64,
     total_busy_seconds: f64,
     peak_rate: f64,
+    /// When tags were last late.
+    pub late_at: Option<Instant>,
 }
 
 impl CapacityMeter {
@@ -138,6 +142,7 @@ impl CapacityMeter {
             total_length: 0.0,
             total_busy_seconds: 0.0,
             peak_rate: 0.0,
+            late_at: None,
         }
     }
 
@@ -161,7 +166,11 @@ impl CapacityMeter {
         }
         let nominal_rate = NOMINAL_THREAD_RATE * self.thread_count;
         let measured_rate = self.total_length.max(1.0) / self.total_busy_seconds.max(1e-9);
-        let confidence = (self.total_busy_seconds / MIN_BUSY_SECONDS).min(1.0);
+        let min_busy_seconds = match self.late_at {
+            Some(time) if now < time + AVERAGING_TIME => MIN_LATE_BUSY_SECONDS,
+            _ => MIN_BUSY_SECONDS,
+        };
+        let confidence = (self.total_busy_seconds / min_busy_seconds).min(1.0);
         let rate = nominal_rate * (measured_rate / nominal_rate).powf(confidence);
         if elapsed >= SAMPLE_INTERVAL && confidence == 1.0 {
             let decay = (-elapsed.div_duration_f64(PEAK_DECAY_TIME)).exp();

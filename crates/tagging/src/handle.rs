@@ -193,7 +193,11 @@ impl TagHandle {
 
     /// Returns the bytes per second that the origin can tag, in the unit of [`Commitment`].
     pub fn measure_capacity(&self, source: Source, now: Instant) -> Capacity {
-        self.tagging.shared.capacity_meters.lock()[source as usize].measure_capacity(now)
+        let meter = &mut self.tagging.shared.capacity_meters.lock()[source as usize];
+        if (self.links.values()).any(|link| link.lateness.get_milliseconds(source) > 0) {
+            meter.late_at = Some(now);
+        }
+        meter.measure_capacity(now)
     }
 
     /// Counts the link's streams that wait for this handle or for a load.
