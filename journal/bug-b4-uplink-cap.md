@@ -7,6 +7,14 @@
 - **Cause.** Bodies without budget shared the base rate so as not to time out, and the same rate also refilled the budget.
 - **Fix.** They share a quarter of it, which the next refills repay first. The rate fell from 1.1-1.5 to 1.00 MiB/s.
 
+## After a restart in place
+
+- **Cause.** Each process had whole budgets: 142 Mbit/s under a cap of 100.
+- **Fix.** A replaced process reports its bytes every 10 ms, with its connections, memory and passthrough spending. The successor charges them, and its reply pauses the replaced processes if they overdraw the cap together.
+- **Rejected.** A fixed split would halve an origin's uplink for as long as one slow download lasts.
+- **What remains.** A replaced process of 0.3.0 reports nothing. Bodies that a replaced process has admitted draw on its own copy of the passthrough burst.
+- **Cost.** Up to 100 local requests a second from each replaced process.
+
 ## When stalled edges resume
 
 - **Cause.** Fill took its tokens before it entered a connection's queues, which hold about 1 MiB and emptied all at once: 308 Mbit in a second under a cap of 200.

@@ -38,6 +38,7 @@ pub struct OriginNode {
     access_log: AccessLog,
     catalog: Catalog,
     relay: Relay,
+    admission: Admission,
     revocations: Revocations,
     descriptor_exchange: DescriptorExchange,
     lease_file: Arc<LeaseFile>,
@@ -194,7 +195,7 @@ impl OriginNode {
         };
         let edge_routes = fleet.create_routes(admission.clone()).merge(fill::router(
             store.clone(),
-            admission,
+            admission.clone(),
             catalog.subscribe(),
             sent_blobs.clone(),
         ));
@@ -213,6 +214,7 @@ impl OriginNode {
                 drain_signal.clone(),
             ))
             .merge(reporter.start()?)
+            .merge(admission.accept_predecessors(name.clone()))
             .merge(operations::create_routes(
                 catalog.clone(),
                 replicator.clone(),
@@ -248,6 +250,7 @@ impl OriginNode {
             access_log,
             catalog,
             relay,
+            admission,
             revocations,
             descriptor_exchange,
             lease_file,
@@ -320,6 +323,10 @@ impl OriginNode {
         self.catalog.stop().await;
         splitkey_link::spawn_supervised(self.revocations.clone().follow_successors());
         self.descriptor_exchange.add_successor();
+        splitkey_link::spawn_supervised(self.admission.clone().report_to_successors(
+            self.descriptor_exchange.credentials.clone(),
+            self.descriptor_exchange.endpoint.clone(),
+        ));
         let save_result = (self.saved_pins.write_file())
             .inspect_err(|error| tracing::warn!("cannot save the pins: {error}"));
         self.has_transferred_pins

@@ -162,6 +162,14 @@ impl Budget {
         usage > SHARE_FACTOR * (self.capacity * fraction - total) && usage >= 0.75 * mean_usage
     }
 
+    pub fn get_held(&self) -> f64 {
+        self.held
+    }
+
+    pub fn get_spent(&self) -> f64 {
+        self.spent
+    }
+
     pub fn get_used_fraction(&self) -> f64 {
         (self.held + self.spent) / self.capacity
     }

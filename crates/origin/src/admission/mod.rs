@@ -10,6 +10,7 @@ mod config;
 mod controller;
 mod edge;
 mod fairness;
+mod handover;
 mod outage_reserve;
 mod passthrough;
 mod tag_demand;
@@ -32,6 +33,7 @@ use self::{
     client::PrefixTable,
     cold::{COLD_CONTENT_SECONDS, ColdClients},
     edge::EdgeAccount,
+    handover::Predecessors,
     passthrough::OpenBodies,
     uplink::Uplink,
 };
@@ -129,6 +131,7 @@ struct Budgets {
     resources: [Budget; RESOURCE_COUNT],
     bodies: OpenBodies,
     cold_clients: ColdClients,
+    predecessors: Predecessors,
     uplink: Option<Uplink>,
 }
 
@@ -211,6 +214,7 @@ impl Admission {
                 resources,
                 bodies: OpenBodies::default(),
                 cold_clients: ColdClients::default(),
+                predecessors: Predecessors::default(),
                 uplink,
             }),
             prefixes: Mutex::default(),

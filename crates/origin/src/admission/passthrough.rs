@@ -28,6 +28,8 @@ const MIN_PROGRESS_LENGTH: u64 = 256;
 pub(super) struct OpenBodies {
     count: usize,
     has_oversized_body: bool,
+    /// Sent since the last report to a successor.
+    pub unreported_length: u64,
 }
 
 impl ClientShare {
@@ -124,6 +126,7 @@ impl BodyPermit {
             let budget = ledger.budgets[Passthrough].advance_to(now);
             budget.borrowed += (charged_length - covered_length) as f64;
             budget.deficit += (length - charged_length) as f64;
+            ledger.budgets.bodies.unreported_length += length;
             ledger.charge(Passthrough, Charge::Hold(-(covered_length as f64)));
             ledger.charge(Passthrough, Charge::Spend(covered_length as f64));
             self.extend_reservation(ledger, now);

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
+
 use super::budget::{Budget, Charge, Usage};
 
 /// A token bucket emits at most its rate plus its burst in any second. The two fractions leave 1% of
@@ -102,6 +104,13 @@ pub(super) struct EdgeUplink {
     next_urgent_time: Option<Instant>,
 }
 
+/// Bytes of relay traffic, and the part of them in bodies. A replaced process sends no fill.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct UplinkUsage {
+    pub length: f64,
+    body_length: f64,
+}
+
 /// Divides the cap between relay traffic (handshakes, headers, tags), which has priority, and fill.
 pub(super) struct Uplink {
     bucket: TokenBucket,
@@ -109,6 +118,8 @@ pub(super) struct Uplink {
     guaranteed_fill_bucket: TokenBucket,
     /// Counts the same bytes as `bucket`, but fill when it is written. It binds only after a stall.
     socket_bucket: TokenBucket,
+    /// Since the last [`Self::take_usage`].
+    usage: UplinkUsage,
     relay_budget: Budget,
     pub max_fill_length: usize,
 }
@@ -118,6 +129,7 @@ impl Uplink {
         Self {
             bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
             socket_bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
+            usage: UplinkUsage::default(),
             max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
             body_bucket: TokenBucket::new(
                 bytes_per_second * BODY_FRACTION,
@@ -168,6 +180,7 @@ impl Uplink {
 
     fn charge_relay(&mut self, edge: &mut EdgeUplink, granted: usize, now: Instant) {
         self.charge_socket_write(granted as f64, now);
+        self.usage.length += granted as f64;
         let unreserved_length = granted.saturating_sub(edge.reserved_length);
         edge.reserved_length = edge.reserved_length.saturating_sub(granted);
         self.relay_budget
@@ -214,6 +227,7 @@ impl Uplink {
 
     pub fn charge_body(&mut self, length: usize) {
         self.body_bucket.tokens -= length as f64;
+        self.usage.body_length += length as f64;
     }
 
     pub fn take_for_socket_write(&mut self, length: usize, now: Instant) -> usize {
@@ -223,6 +237,37 @@ impl Uplink {
     pub fn charge_socket_write(&mut self, length: f64, now: Instant) {
         self.socket_bucket.advance_to(now);
         self.socket_bucket.tokens -= length;
+    }
+
+    pub fn take_usage(&mut self) -> UplinkUsage {
+        std::mem::take(&mut self.usage)
+    }
+
+    /// Charges what a replaced process has sent, and returns the tokens that were missing for it.
+    pub fn charge_predecessor(&mut self, usage: UplinkUsage, now: Instant) -> UplinkUsage {
+        let charge_bucket = |bucket: &mut TokenBucket, length: f64| {
+            bucket.advance_to(now);
+            // The limit bounds the pause after a report that was delayed.
+            bucket.tokens = (bucket.tokens - length).max(-bucket.rate);
+            (-bucket.tokens).max(0.0)
+        };
+        UplinkUsage {
+            length: charge_bucket(&mut self.bucket, usage.length),
+            body_length: charge_bucket(&mut self.body_bucket, usage.body_length),
+        }
+    }
+
+    /// Pauses this replaced process for as long as its successor lacks tokens.
+    pub fn apply_deficit(&mut self, deficit: UplinkUsage, now: Instant) {
+        for (bucket, length) in [
+            (&mut self.bucket, deficit.length),
+            (&mut self.body_bucket, deficit.body_length),
+        ] {
+            if length > 0.0 {
+                bucket.advance_to(now);
+                bucket.tokens = bucket.tokens.min(-length);
+            }
+        }
     }
 
     pub fn try_admit_connection(&mut self, edge: &mut EdgeUplink, now: Instant) -> bool {
