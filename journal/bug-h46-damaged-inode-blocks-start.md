@@ -6,6 +6,7 @@
 - **Cause:** such an inode can be neither opened nor replaced, and only a start created the staging directory.
 - **Fix:** a starting origin renames the inode's parent to `NAME.damaged-TIME`, and moves the intact entries into a new one. The
   other origins then repair what is missing. A sole origin still refuses to start, because only `fsck` can bring its data back. Each write
-  restores the staging directory.
+  restores the staging directory. Doing that by path at first let an origin write below a bare mount point, as the formats tester (a
+  model) saw, so it uses the store's descriptor.
 - **Cost:** one `stat` for each staged file. Two durability tests used a missing staging directory as their fault, and now put a file there.
 - **Test:** `cases/h46.txt`.

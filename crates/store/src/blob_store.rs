@@ -18,7 +18,7 @@ use futures::Stream;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 use rustix::{
-    fs::{AtFlags, statat},
+    fs::{AtFlags, Mode, mkdirat, statat},
     io::Errno,
 };
 use tokio::sync::broadcast;
@@ -182,8 +182,12 @@ impl BlobStore {
         if path.try_exists()? {
             return Ok(());
         }
-        fs::create_dir_all(path)?;
-        self.0.directory_file.sync_all()
+        // After a lazy unmount, `path` leads to the mount point's own file system.
+        let name = path.file_name().unwrap_or_default();
+        match mkdirat(&self.0.directory_file, name, Mode::from_raw_mode(0o777)) {
+            Ok(()) | Err(Errno::EXIST) => self.0.directory_file.sync_all(),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Makes `batch` durable and readable, replacing existing copies. After a failure or a power

@@ -68,3 +68,15 @@ fn successor_removes_blobs_once_its_predecessor_releases_the_removal_lock() {
     predecessor.release_removal_lock().unwrap();
     assert!(successor.remove(blob).unwrap());
 }
+
+/// As after a lazy unmount, the store's path leads to another directory.
+#[test]
+fn detached_store_writes_nothing_at_its_former_path() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("blobs");
+    let store = BlobStore::open(&path).unwrap();
+    std::fs::rename(&path, parent.path().join("detached")).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    assert!(store.insert(b"content").is_err());
+    assert_eq!(path.read_dir().unwrap().count(), 0);
+}
