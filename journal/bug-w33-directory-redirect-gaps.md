@@ -5,6 +5,6 @@
 - **Cause:** W5's fix skipped both, so that a redirect of `/` or thousands of redirects to it would not redate the whole site.
 - **Fix:** A range request is guarded if targets were skipped, or if a directory that redirects to `/` has held other content under the
   requested name. Dates stay.
-- **Cost:** A range request costs one lookup for each exact redirect to `/`. A site whose `/` has had over 31 targets is guarded
+- **Cost:** A range request costs one lookup for each former directory that redirects to `/`. A site whose `/` has had over 31 targets is guarded
   everywhere.
 - **Test:** tests/regressions/cases/w33.txt, which fails without the fix.

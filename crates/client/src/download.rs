@@ -110,7 +110,7 @@ fn find_descriptor_link(path: &Path) -> Option<PathBuf> {
         })
 }
 
-/// The file of another process's descriptor is opened as a shell's `>` would.
+/// `link` leads to a regular file. Another process's offset cannot be shared, so its file is appended to.
 fn open_descriptor_link(link: &Path) -> io::Result<File> {
     let number = link
         .file_name()
@@ -119,7 +119,7 @@ fn open_descriptor_link(link: &Path) -> io::Result<File> {
         Some(number) if link.starts_with(Path::new("/proc/self").canonicalize()?) => {
             duplicate_descriptor(number)
         }
-        _ => File::options().write(true).truncate(true).open(link),
+        _ => File::options().append(true).open(link),
     }
 }
 
@@ -129,7 +129,7 @@ async fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile
         Output::Stdout => return Ok((duplicate_descriptor(io::stdout().as_raw_fd())?, None)),
         Output::File(path) => path,
     };
-    if let Some(link) = find_descriptor_link(path) {
+    if let Some(link) = find_descriptor_link(path).filter(|link| link.is_file()) {
         return Ok((
             spawn_blocking(move || open_descriptor_link(&link)).await??,
             None,

@@ -31,6 +31,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const REPLY_LIFETIME: Duration = POLL_INTERVAL.saturating_add(POLL_TIMEOUT);
 /// Younger heartbeats count as equally new, so that an edge's entry does not alternate between origins.
 const FRESH_HEARTBEAT_SECONDS: f64 = 3.0;
+/// Within this time, a crash of the origins shows as their silence, and their return in the probes.
+const REPORT_DELAY: Duration = Duration::from_secs(8);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const TABLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A restarted origin lists few edges at first, so an edge is dropped only when the replies omit it
@@ -162,10 +164,23 @@ impl Monitor {
         newest.into_values().map(|(_, edge)| edge.clone()).collect()
     }
 
-    fn is_refused_by_origins(&self, edge_name: &str) -> bool {
-        self.replies.lock().values().any(|reply| {
-            (reply.report.as_ref()).is_none_or(|report| report.refused_edges.contains(edge_name))
-        })
+    /// Tells whether the origins may be the cause of an address's resets. `silence_time` is when none
+    /// of them last replied.
+    fn is_refused_by_origins(
+        &self,
+        edge_name: &str,
+        health: &Health,
+        silence_time: Instant,
+    ) -> bool {
+        let is_recent = |time: Instant| time.elapsed() < REPORT_DELAY;
+        let has_passed_probe = health.last_success_time.is_some();
+        health.last_success_time.is_some_and(is_recent)
+            || (has_passed_probe && is_recent(silence_time))
+            || self.replies.lock().values().any(|reply| {
+                (reply.report.as_ref()).map_or(has_passed_probe, |report| {
+                    report.refused_edges.contains(edge_name)
+                })
+            })
     }
 
     fn update_targets(&self, edges: Vec<EdgeStatus>, origin_addresses: &HashSet<IpAddr>) {
@@ -219,19 +234,27 @@ impl Monitor {
     }
 
     async fn publish_tables(&self, client: &rpc::Client) {
-        // Addresses are only added, so that a silent origin cannot expose another.
-        let mut origin_addresses = HashSet::new();
+        // A report outlasts its origin's silence, which must not expose another origin.
+        let mut reported_addresses = HashMap::new();
+        let mut silence_time = Instant::now();
         let is_revoked = |name: &str| client.credentials().is_revoked(Role::Edge, name);
         loop {
             if self.update_members() {
                 // The origins must know the probe token before the first probe.
                 self.exchange.report_states().await;
             }
-            origin_addresses.extend(self.origin_addresses.list_addresses());
-            origin_addresses.extend(
-                (self.replies.lock().values().flat_map(|reply| &reply.report))
-                    .flat_map(|report| &report.origin_addresses),
-            );
+            if self.replies.lock().is_empty() {
+                silence_time = Instant::now();
+            }
+            for (name, reply) in &*self.replies.lock() {
+                if let Some(report) = &reply.report {
+                    reported_addresses.insert(name.clone(), report.origin_addresses.clone());
+                }
+            }
+            let origins = self.exchange.list_origins();
+            reported_addresses.retain(|name, _| origins.iter().any(|origin| origin.name == *name));
+            let mut origin_addresses = HashSet::from_iter(self.origin_addresses.list_addresses());
+            origin_addresses.extend(reported_addresses.values().flatten());
             let mut edges = self.merge_edges();
             edges.retain(|edge| !is_revoked(&edge.name));
             self.update_targets(edges, &origin_addresses);
@@ -242,8 +265,9 @@ impl Monitor {
                 .iter()
                 .map(|((_, address), target)| {
                     let verdict = self.exchange.verdicts.lock().get_verdict(&target.edge.name);
-                    let is_refused = self.is_refused_by_origins(&target.edge.name);
                     let health = target.health.lock();
+                    let is_refused =
+                        self.is_refused_by_origins(&target.edge.name, &health, silence_time);
                     Candidate::new(&target.edge, *address, &health, verdict, is_refused)
                 })
                 .collect();

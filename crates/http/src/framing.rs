@@ -68,9 +68,10 @@ pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: 
     let is_aria2 = headers.iter().any(|header| {
         header.name == "Want-Digest" || header.value.ends_with(b"application/metalink+xml")
     });
-    // `http.client` adds this field itself, before those of the program.
-    let has_default_encoding = headers.iter().take(2).any(is_identity);
-    let is_other_client = is_aria2 || (has_agent(&RESEMBLING_AGENTS) && !has_default_encoding);
+    // `http.client` adds the first field before those of the program, and urllib surrounds them.
+    let is_python = headers.iter().take(2).any(is_identity)
+        || matches!(headers, [first, .., last] if first.name == "Host" && is_close(last));
+    let is_other_client = !is_python && (is_aria2 || has_agent(&RESEMBLING_AGENTS));
     let may_ignore_truncation = has_library_order(headers, user_agent)
         || (!is_proxied && !is_other_client && resembles_library(headers, user_agent));
     if may_ignore_truncation && !has_agent(&LENGTH_CHECKING_AGENTS) {

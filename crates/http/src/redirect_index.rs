@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use splitkey_catalog::state::{CatalogState, UrlAction};
 
-use super::target::{Target, iterate_prefixes, parse_host, split_authority, trim_final_slash};
+use super::target::{
+    Target, iterate_prefixes, join_path, parse_host, split_authority, trim_final_slash,
+};
 
 /// Aliases that are examined for one request before its URL counts as changed.
 const MAX_ALIAS_COUNT: usize = 1024;
@@ -19,6 +21,7 @@ pub(super) struct RedirectIndex {
     redirects_by_target: BTreeMap<Vec<u8>, Vec<Redirect>>,
     /// The host names of all rules, and an empty one that represents every other name.
     hosts: BTreeSet<String>,
+    home_directories: BTreeSet<Vec<u8>>,
 }
 
 struct Redirect {
@@ -47,8 +50,12 @@ impl RedirectIndex {
     pub fn new(state: &CatalogState) -> Self {
         let mut index = Self::default();
         index.hosts.insert(String::new());
+        let mut roots = BTreeSet::from([""]);
         for (path, rule, is_active) in state.iterate_all_url_rules() {
             index.hosts.extend(rule.host.clone());
+            if let UrlAction::Root(root) = &rule.action {
+                roots.insert(root);
+            }
             let UrlAction::Redirect(url) = &rule.action else {
                 continue;
             };
@@ -70,6 +77,17 @@ impl RedirectIndex {
             };
             let key = trim_final_slash(&target.path).into();
             (index.redirects_by_target.entry(key).or_default()).push(redirect);
+        }
+        let redirects = index
+            .redirects_by_target
+            .get(&b""[..])
+            .into_iter()
+            .flatten();
+        for redirect in redirects.filter(|redirect| !redirect.covers_subtree) {
+            let paths = (roots.iter())
+                .map(|root| join_path(root, trim_final_slash(&redirect.path)).into_owned());
+            (index.home_directories)
+                .extend(paths.filter(|path| state.has_held_content([&path[..], b"/"].concat())));
         }
         index
     }
@@ -101,12 +119,10 @@ impl RedirectIndex {
         Some(aliases)
     }
 
-    /// Returns the host name and the path of each exact redirect to `/` that [`Self::find_aliases`]
-    /// omits for other URLs than that.
-    pub fn iterate_home_redirects(&self) -> impl Iterator<Item = (Option<&str>, &[u8])> {
-        (self.redirects_by_target.get(&b""[..]).into_iter().flatten())
-            .filter(|redirect| !redirect.covers_subtree)
-            .map(|redirect| (redirect.host.as_deref(), trim_final_slash(&redirect.path)))
+    /// Returns the catalog paths of former directories whose URLs redirect to `/`, which
+    /// [`Self::find_aliases`] omits for other URLs, or `None` if there are too many.
+    pub fn get_home_directories(&self) -> Option<&BTreeSet<Vec<u8>>> {
+        Some(&self.home_directories).filter(|paths| paths.len() <= MAX_ALIAS_COUNT)
     }
 
     fn find_direct_aliases<'a>(&'a self, url: &Alias<'a>) -> Option<Vec<Alias<'a>>> {

@@ -216,12 +216,13 @@ impl<'a> Request<'a> {
     }
 }
 
-/// Other clients that ask for `identity` write these values of `Connection` in lower case.
+/// Other clients with these fields write these values of `Connection` in lower case.
 fn has_wget_fields(headers: &[httparse::Header]) -> bool {
     let has_field = |name: &str, value: &[u8]| {
         (headers.iter()).any(|header| header.name == name && header.value == value)
     };
-    has_field("Accept-Encoding", b"identity")
+    let has_compression = has_field("Accept-Encoding", b"gzip") && has_field("Accept", b"*/*");
+    (has_field("Accept-Encoding", b"identity") || has_compression)
         && (has_field("Connection", b"Keep-Alive") || has_field("Connection", b"Close"))
 }
 

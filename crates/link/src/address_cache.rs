@@ -15,7 +15,7 @@ use crate::{Endpoint, resolver::wait_for_addresses};
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Holds every IP address that a listed endpoint has had, so a failed lookup removes none.
+/// Holds the result of each listed endpoint's last successful lookup.
 #[derive(Default)]
 pub struct AddressCache(Mutex<BTreeMap<String, BTreeSet<IpAddr>>>);
 
@@ -35,8 +35,8 @@ impl AddressCache {
 
     async fn resolve_endpoint(&self, endpoint: &Endpoint) {
         let addresses = wait_for_addresses(&endpoint.address).await.into_iter();
-        (self.0.lock().entry(endpoint.address.clone()).or_default())
-            .extend(addresses.map(|address| address.ip().to_canonical()));
+        let addresses = addresses.map(|address| address.ip().to_canonical());
+        (self.0.lock()).insert(endpoint.address.clone(), addresses.collect());
     }
 
     /// Returns whether a lookup of each of `endpoints` has ended, with or without a result.

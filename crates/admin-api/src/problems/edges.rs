@@ -34,7 +34,7 @@ pub(super) fn list_problems(status: &SiteStatus) -> impl Iterator<Item = Problem
                     edge.dns_state,
                     Some(DnsState::ProbeFailed | DnsState::NoUsableOrigin)
                 );
-                let has_ended = have_refusals_ended(status, |sample| {
+                let has_ended = have_refusals_ended(status, 0.0, |sample| {
                     (sample.edges.get(&edge.name)).map_or(0, |counts| counts.by_edge)
                 });
                 (problem.with_severity_if(fails_probes, Severity::Warning))

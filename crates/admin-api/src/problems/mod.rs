@@ -21,16 +21,17 @@ fn is_outage(refused_count: u64, attempt_count: u64) -> bool {
         && refused_count as f64 >= OUTAGE_REFUSAL_RATIO * attempt_count as f64
 }
 
-/// Returns whether the last few seconds had requests, and `count_refusals` finds too few refusals in
-/// them to be a problem.
+/// Returns whether the last few seconds had requests, and `count_refusals` finds at most `max_ratio`
+/// times as many refusals in them.
 fn have_refusals_ended(
     status: &SiteStatus,
+    max_ratio: f64,
     count_refusals: impl Fn(&RequestSample) -> u64,
 ) -> bool {
     let samples = || status.latest_requests.iter().flatten();
     let request_count: u64 = samples().map(|sample| sample.counts.requests).sum();
     let refused_count = samples().map(count_refusals).fold(0, u64::saturating_add);
-    (refused_count as f64) < MIN_REFUSAL_RATIO * request_count as f64
+    request_count > 0 && refused_count as f64 <= max_ratio * request_count as f64
 }
 
 #[derive(Debug, PartialEq, Serialize)]

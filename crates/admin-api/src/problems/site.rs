@@ -163,8 +163,10 @@ fn check_refusals(status: &SiteStatus) -> Option<Problem> {
         .unwrap_or(counts);
     let is_outage = is_outage(counts.refused_requests, counts.requests)
         && current.refused_requests as f64 >= OUTAGE_REFUSAL_RATIO * current.requests as f64;
-    let has_ended =
-        has_quorum_returned || have_refusals_ended(status, |sample| sample.counts.refused_requests);
+    let has_ended = has_quorum_returned
+        || have_refusals_ended(status, MIN_REFUSAL_RATIO, |sample| {
+            sample.counts.refused_requests
+        });
     (ratio >= MIN_REFUSAL_RATIO).then(|| {
         problem
             .with_severity_if(is_outage, Severity::Outage)

@@ -13,7 +13,6 @@ use crate::{
     conditions::{RangeVersion, Validators, to_http_date},
     file::{create_blob_response, create_range_response, get_content_type},
     resume_guard::{Hazard, find_hazard, is_aria2},
-    target::join_path,
     url_history::{Source, UrlHistory},
 };
 
@@ -57,8 +56,6 @@ impl Selection<'_> {
     pub(super) fn serve_file(&self, catalog_path: &[u8], mut file: ResolvedFile) -> Response {
         let change_date = self.find_change_date(Source::Catalog(catalog_path, Some(&file.blob)));
         let aliases = self.collect_alias_history(catalog_path, &file);
-        let has_directory_history =
-            self.request.range.is_some() && self.has_directory_history(&file.blob);
         if let Some(date @ 1..) = change_date.max(aliases.change_date) {
             // A source's modification time can precede `date`, even in a later publish.
             file.changed_at = file.changed_at.max(date);
@@ -70,9 +67,7 @@ impl Selection<'_> {
                 .map_or_else(|| get_content_type(catalog_path, self.config), Cow::from),
             content_encoding: self.rules.content_encoding,
             history_path: change_date.is_none().then_some(catalog_path),
-            has_redirect_history: aliases.is_guarded
-                || self.state.has_had_undated_settings()
-                || has_directory_history,
+            has_redirect_history: aliases.is_guarded || self.state.has_had_undated_settings(),
             is_date_unique: change_date != Some(0),
         })
     }
@@ -81,16 +76,11 @@ impl Selection<'_> {
     /// way that is too costly to examine for the date of every response.
     fn has_directory_history(&self, blob: &BlobRef) -> bool {
         let path = &self.target.path[..];
-        let has_other_content = |(host, directory): (Option<&str>, &[u8])| {
-            let (root, url_path) = (
-                self.settings.get_root(host.unwrap_or(self.host)),
-                [directory, path].concat(),
-            );
-            (self.state).has_held_other_content_than(join_path(root, &url_path), blob)
+        let has_other_content = |directory: &Vec<u8>| {
+            (self.state).has_held_other_content_than([directory, path].concat(), blob)
         };
-        self.redirects
-            .iterate_home_redirects()
-            .any(has_other_content)
+        (self.redirects.get_home_directories())
+            .is_none_or(|directories| directories.iter().any(has_other_content))
             || UrlHistory::collect(
                 self.state,
                 self.settings,
@@ -188,6 +178,7 @@ impl Selection<'_> {
             representation.has_redirect_history
                 || (representation.history_path)
                     .is_none_or(|path| self.state.has_held_other_content(path))
+                || self.has_directory_history(&blob)
         };
         let Some(ranges) = ranges else {
             let mut response =

@@ -1,0 +1,8 @@
+# H58: uv failed once the redirect of `/` had had 32 targets
+
+- **Found by:** the answers tester (a model).
+- **Symptom:** `HEAD` offered ranges, which then got 412.
+- **Cause:** W33's fix examined that history only for requests with `Range`.
+- **Fix:** It is part of the one test that decides both.
+- **Cost:** None.
+- **Test:** tests/regressions/cases/h58.txt, which fails without the fix.

@@ -1,0 +1,8 @@
+# W41: Python with one more field accepted a prefix
+
+- **Found by:** the answers tester (a model).
+- **Symptom:** urllib with a borrowed agent and its own `Accept-Encoding`, and `http.client` with `Want-Digest`, got `Content-Length`.
+- **Cause:** The exceptions of W27 and W30 overrode Python's order.
+- **Fix:** Neither applies if the fields start or end as Python's libraries arrange them.
+- **Cost:** None.
+- **Test:** tests/regressions/cases/w41.txt, which fails without the fix.
