@@ -19,3 +19,5 @@ The first fix guessed at lost caches from links that ended, and charged every bl
 | B29 | Digest responses are never drained on their connection, so they held it too | Both of these |
 | H54 | A deleted cache ends no link, so nothing was refused | Refills |
 | H55 | One cold image got cached files refused | Refills |
+
+The second fix took a blob for sent once its last segment was, which a reader of ZIP directories causes (H63, found by a tester, a model). It now checks up to 32 evenly spaced segments.

@@ -468,9 +468,7 @@ fn classify_body(
     if environment.served_blobs.is_hot(blob, now) {
         return None;
     }
-    let last_segment = Segment::from_offset(blob, blob.size.saturating_sub(1));
-    let needs_fill =
-        mode != Mode::Passthrough && !environment.sent_blobs.contains_segment(last_segment);
+    let needs_fill = mode != Mode::Passthrough && !environment.sent_blobs.has_sent_all(blob);
     let is_requested = needs_fill && environment.served_blobs.is_requested(blob, now);
     (!is_requested).then(|| ColdBody {
         length,

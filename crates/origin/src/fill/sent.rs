@@ -24,7 +24,7 @@ use splitkey_link::{
     frame::MAX_ORIGIN_PAYLOAD,
     rpc::{self, Limits, Route, Routes, Rpc},
 };
-use splitkey_store::{BlobRef, Segment};
+use splitkey_store::{BlobRef, SEGMENT_SIZE, Segment};
 use tokio::{
     sync::{Notify, broadcast, broadcast::error::TryRecvError, watch},
     time::{sleep, timeout},
@@ -42,6 +42,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An origin that falls further behind is sent the whole set again.
 const MAX_REPORT_LENGTH: usize = 16_384;
+const MAX_SAMPLE_COUNT: u64 = 32;
 
 pub(crate) fn is_pushable(blob: BlobRef) -> bool {
     (1..=MAX_ORIGIN_PAYLOAD as u64).contains(&blob.size)
@@ -135,6 +136,16 @@ impl Default for SentBlobs {
 impl SentBlobs {
     pub(crate) fn contains(&self, blob: BlobRef) -> bool {
         self.contains_segment(Segment { blob, index: 0 })
+    }
+
+    /// Judges a blob of more than [`MAX_SAMPLE_COUNT`] segments by that many evenly spaced ones.
+    pub(crate) fn has_sent_all(&self, blob: BlobRef) -> bool {
+        let segment_count = blob.size.div_ceil(SEGMENT_SIZE);
+        let sample_count = segment_count.min(MAX_SAMPLE_COUNT);
+        (0..sample_count).all(|sample| {
+            let offset = sample * segment_count / sample_count * SEGMENT_SIZE;
+            self.contains_segment(Segment::from_offset(blob, offset))
+        })
     }
 
     pub(crate) fn contains_segment(&self, segment: Segment) -> bool {
