@@ -39,6 +39,6 @@ async def count_connections(cluster):
 with Cluster(edge_count=8, origin_settings=[f"admission.max_connections={MAX_CONNECTIONS}"]) as cluster:
     first_count, second_count = asyncio.run(count_connections(cluster))
 report_result(
-    first_count <= MAX_CONNECTIONS * 8 // 9,
+    first_count <= MAX_CONNECTIONS * 8 // 9 and second_count >= 80,
     f"one address holds {first_count} of {MAX_CONNECTIONS} connections (8/9 is {MAX_CONNECTIONS * 8 // 9}); a second prefix is refused after {second_count}",
 )
