@@ -15,7 +15,7 @@ fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
     // The history and the logs stay for diagnosis.
     let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/faults");
     let report = Command::new(find_binary("splitkey-faults")?)
-        .args("run --seed 1 --faults 37 --origins 3 --edges 2 --clients 24".split(' '))
+        .args("run --seed 1 --faults 43 --origins 3 --edges 2 --clients 24".split(' '))
         .args(["--output-directory", output_directory])
         .run_checked()?;
     let sources = [
@@ -43,10 +43,11 @@ fn every_kind_of_fault_keeps_the_guarantees() -> Result<()> {
         "after a redirect: 200",
         "must outlive their origin",
         "to a revoked edge",
+        "during restarts of healthy nodes",
     ] {
         assert!(report.contains(name), "no {name} in\n{report}");
     }
-    assert!(report.contains(" 37  faults\n"), "{report}");
+    assert!(report.contains(" 43  faults\n"), "{report}");
     Ok(())
 }
 

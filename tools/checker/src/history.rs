@@ -72,6 +72,10 @@ pub enum Event {
         kind: String,
         nodes: Vec<String>,
     },
+    /// From `start_time` until this event, nodes restarted in place within `drain_timeout`, and none failed.
+    HealthyRestarts {
+        start_time: u64,
+    },
     /// From the end of all faults until a publish was confirmed and every edge served every path.
     Recovery {
         time: Range<u64>,

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod continuity;
 pub mod history;
 pub mod load;
 mod model;
@@ -27,7 +28,8 @@ pub fn check_history(history: &[Event]) -> Report {
     let model = Model::new(history);
     let write_order = ordering::check_writes(history, &model, &mut report);
     ordering::check_responses(history, &model, &write_order, &mut report);
-    check_continuity(history, &mut report);
+    continuity::check_tolerated_faults(history, &mut report);
+    continuity::check_healthy_restarts(history, &model, &mut report);
     settings::check_settings(history, &model, &mut report);
 
     let mut session_values = HashSet::new();
@@ -41,6 +43,7 @@ pub fn check_history(history: &[Event]) -> Report {
             | Event::ImmutablePrefix(_)
             | Event::PreviousRelease
             | Event::Upgrade(_)
+            | Event::HealthyRestarts { .. }
             | Event::SettingsWrite(_)
             | Event::RedirectedRequest(_)
             | Event::Revocation { .. } => {}
@@ -115,31 +118,6 @@ pub fn check_history(history: &[Event]) -> Report {
         );
     }
     report
-}
-
-/// Publishes, garbage collection, eviction and these faults abort no response. A history without
-/// `Fault` events is exempt, because something else injected its faults.
-fn check_continuity(history: &[Event], report: &mut Report) {
-    const TOLERATED_FAULTS: [&str; 3] =
-        ["FullOriginDisk", "FullEdgeDisk", "CorruptRunningEdgeDisk"];
-    let kinds = Vec::from_iter(history.iter().filter_map(|event| match event {
-        Event::Fault { kind, .. } => Some(kind.as_str()),
-        _ => None,
-    }));
-    if kinds.is_empty() || !kinds.iter().all(|kind| TOLERATED_FAULTS.contains(kind)) {
-        return;
-    }
-    for event in history {
-        if let Event::Exchange(exchange) = event
-            && exchange.response.is_some()
-            && exchange.failure.is_some()
-        {
-            report.add_violation(
-                Guarantee::Continuity,
-                format!("a response was cut: {exchange:?}"),
-            );
-        }
-    }
 }
 
 /// Applies the rules that hold in every generation.

@@ -20,9 +20,13 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
     let (mut targets, mut exchanges, mut redirected_requests) =
         (HashMap::new(), Vec::new(), Vec::new());
     let start_time = model.upgrade_time;
+    let mut first_move_time = u64::MAX;
     for event in history {
         match event {
             Event::SettingsWrite(write) => {
+                if (targets.values()).any(|target| *target != write.redirect_target) {
+                    first_move_time = first_move_time.min(write.time.start);
+                }
                 targets.insert(write.version, write.redirect_target.as_str());
                 possible.record_generation(write.time.start, write.version);
                 if write.is_confirmed && write.time.start >= start_time {
@@ -64,7 +68,7 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
         }
     }
     for request in redirected_requests {
-        match check_redirect(request, &targets, model, start_time) {
+        match check_redirect(request, &targets, model, first_move_time) {
             Ok(None) => {}
             Ok(Some(status)) => {
                 report.add_count(format!("responses after a redirect: {status}"), 1)
@@ -75,12 +79,12 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
 }
 
 /// Returns the final status, or the violated rule. `targets` is by version of the
-/// settings, and no publish changes one. A copy from before `start_time` is not checked.
+/// settings, and no publish changes one. A copy from before an upgrade is not checked.
 fn check_redirect(
     request: &RedirectedRequest,
     targets: &HashMap<u64, &str>,
     model: &Model,
-    start_time: u64,
+    first_move_time: u64,
 ) -> Result<Option<u16>, &'static str> {
     let Some(redirect) = get_answer(&request.redirect) else {
         return Ok(None);
@@ -88,9 +92,16 @@ fn check_redirect(
     let Request {
         ranges, condition, ..
     } = &request.redirect.request;
-    // The resume guard needs an entity tag, or a date after the redirect's last change.
-    let is_guarded = !ranges.is_empty() && !matches!(condition, Some(Condition::IfRangeTag(_)));
-    if is_guarded && redirect.status == 412 {
+    // Release 0.2.0 recorded no redirects, so any may have moved under it.
+    let may_have_moved = |time| first_move_time < time || model.upgrade_time > 0;
+    // Earlier releases also refused a date at the redirect itself.
+    let has_date = matches!(condition, Some(Condition::IfRangeDate(_)));
+    let lacks_validator =
+        condition.is_none() || has_date && request.redirect.request_time < model.upgrade_time;
+    let is_guarded = |response: &Response| {
+        !ranges.is_empty() && lacks_validator && may_have_moved(response.head_time)
+    };
+    if redirect.status == 412 && is_guarded(redirect) {
         return Ok(Some(412));
     }
     let location =
@@ -109,11 +120,11 @@ fn check_redirect(
     let is_file = response.etag.as_ref() == Some(&file.hash)
         && [Body::Unidentified, Body::Version(file.version)].contains(&response.body);
     let has_other_copy = (request.copy.as_ref())
-        .is_some_and(|(etag, time)| *etag != file.hash && *time >= start_time);
+        .is_some_and(|(etag, time)| *etag != file.hash && *time >= model.upgrade_time);
     match response.status {
         206 | 304 if has_other_copy => Err("the client extends or keeps a copy of other content"),
         200 | 206 | 304 if is_file => Ok(Some(response.status)),
-        412 if is_guarded => Ok(Some(412)),
+        412 if is_guarded(response) => Ok(Some(412)),
         _ => Err("expected the target's content"),
     }
 }

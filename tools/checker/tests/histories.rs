@@ -478,6 +478,40 @@ fn full_disk_may_cut_no_response() {
     }
 }
 
+#[test]
+fn restart_of_healthy_nodes_may_fail_no_request() {
+    let create_refusal = |reason: &str| {
+        create_edited_read(50, 1, |_, response| {
+            (response.status, response.retry_after) = (503, Some(1));
+            response.refusal_message = Some(format!("The request was refused ({reason})."));
+        })
+    };
+    let create_failure = |connection, has_response: bool| {
+        let Event::Exchange(mut exchange) = create_read(50, 1) else {
+            unreachable!()
+        };
+        exchange.connection = connection;
+        exchange.response = exchange.response.filter(|_| has_response);
+        exchange.failure = Some(Failure::Network("reset".into()));
+        Event::Exchange(exchange)
+    };
+    for (exchange, expected) in [
+        (create_refusal("no_quorum"), &[Continuity][..]),
+        (create_refusal("uplink"), &[]),
+        (
+            create_failure(ConnectionState::Pipelined, true),
+            &[Continuity],
+        ),
+        (create_failure(ConnectionState::New, false), &[Continuity]),
+        (create_failure(ConnectionState::Open, false), &[]),
+    ] {
+        let create_restarts = |start_time| Event::HealthyRestarts { start_time };
+        assert_violations([exchange.clone(), create_restarts(40)], expected);
+        assert_violations([exchange.clone(), create_restarts(60)], &[]);
+        assert_violations([create_restarts(40), exchange], &[]);
+    }
+}
+
 /// Version 1 of the settings is confirmed in 210..220, and version 2 in 300..400.
 fn create_settings_writes() -> impl Iterator<Item = Event> {
     [(210..220, 1), (300..400, 2)]
@@ -536,6 +570,45 @@ fn redirect_resumes_and_validates_only_a_copy_of_its_target() {
             create_settings_writes().chain([Event::RedirectedRequest(request.into())]),
             expected,
         );
+    }
+}
+
+#[test]
+fn only_a_moved_redirect_refuses_a_range() {
+    let create_exchange = |status, condition: &Option<Condition>| {
+        let Event::Exchange(exchange) = create_edited_read(500, 2, |exchange, response| {
+            exchange.request.ranges.push(10..30);
+            exchange.request.condition = condition.clone();
+            (response.status, response.settings_version) = (status, Some(2));
+            response.location = Some("/pool/a".into());
+        }) else {
+            unreachable!()
+        };
+        *exchange
+    };
+    for (move_time, condition, expected) in [
+        (450, None, &[][..]),
+        (550, None, &[Redirects]),
+        (450, Some(Condition::IfRangeDate(2)), &[Redirects]),
+    ] {
+        for (status, target_status) in [(412, None), (302, Some(412))] {
+            let request = RedirectedRequest {
+                copy: None,
+                redirect: create_exchange(status, &condition),
+                target: target_status.map(|status| create_exchange(status, &condition)),
+            };
+            let write = SettingsWrite {
+                time: move_time..600,
+                version: 3,
+                redirect_target: "pool/b".into(),
+                is_confirmed: true,
+            };
+            let events = [
+                Event::SettingsWrite(write),
+                Event::RedirectedRequest(request.into()),
+            ];
+            assert_violations(create_settings_writes().chain(events), expected);
+        }
     }
 }
 

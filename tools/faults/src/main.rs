@@ -69,8 +69,8 @@ fn main() -> Result<()> {
                 )?;
                 let site = machines.describe_site();
                 let workload = Workload::new(&site, recorder, binary, TIMEOUT)?;
-                workload.record_history(&options, |is_stopped| {
-                    Injector::new(&machines, recorder, &workload, options.seed)
+                workload.record_history(&options, |is_stopped, publisher| {
+                    Injector::new(&machines, recorder, &workload, publisher, options.seed)
                         .inject_faults(&faults, is_stopped)
                 })
             })
@@ -88,7 +88,7 @@ fn main() -> Result<()> {
                     find_binary("splitkey")?,
                     duration + TIMEOUT,
                 )?
-                .record_history(&options, |_| wait_for_sigterm(duration))
+                .record_history(&options, |_, _| wait_for_sigterm(duration))
             })
         }
         Arguments::Trees(options) => tree_check::check_random_trees(&options),

@@ -16,6 +16,10 @@ pub enum FaultKind {
     ResetOriginConnections,
     SkewOriginClock,
     FullOriginDisk,
+    /// Each `fsync` takes up to 3 s
+    SlowOriginSync,
+    /// Each `fsync` fails with EIO
+    FailOriginSync,
     OldOriginDisk,
     EmptyOriginDisk,
     CorruptOriginDisk,
@@ -53,6 +57,14 @@ pub enum FaultKind {
     DelayAdminRequest,
     /// One after another, during long downloads that must complete
     KillOriginsInTurn,
+    /// In place, during audits, publishes and slow downloads. No download may fail
+    RestartHealthyNodes,
+    /// The followers' `fsync` stalls during elections. Then all origins crash, and the leader's disk is lost
+    ElectDuringStalledSyncs,
+    /// All origins crash, and one is lost. `recover` must refuse with half of the voters
+    RecoverWithoutOrigin,
+    /// One of the three procedures that restart origins, with a fault of another origin in each step
+    FaultsDuringProcedure,
 }
 
 use FaultKind::*;
@@ -79,6 +91,18 @@ impl FaultKind {
                 | RestartAfterVoterChange
                 | DelayAdminRequest
                 | KillOriginsInTurn
+                | RestartHealthyNodes
+                | ElectDuringStalledSyncs
+                | RecoverWithoutOrigin
+                | FaultsDuringProcedure
+        )
+    }
+
+    /// Such a fault follows the upgrade, because releases 0.2.0 and 0.3.0 do not withstand it.
+    pub fn breaks_previous_release(self) -> bool {
+        matches!(
+            self,
+            RestartHealthyNodes | ElectDuringStalledSyncs | RecoverWithoutOrigin
         )
     }
 

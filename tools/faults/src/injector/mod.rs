@@ -4,8 +4,10 @@
 //! not wait for recovery, except that an origin loses data only when all origins were ready before
 //! the round, and never together with a majority.
 
+mod full_restart;
 mod kind;
 mod procedures;
+mod restart_in_place;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -15,18 +17,21 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::ValueEnum;
 use kind::FaultKind::{self, *};
+use parking_lot::Mutex;
 use rand::prelude::*;
 use splitkey_checker::history::Event;
 use splitkey_harness::{Metrics, wait_until};
 
 use crate::machines::{
-    MAX_VOTER_COUNT, Machines, REGION_SIZE, clear_directory, corrupt_files, fill_disk, free_disk,
+    DiskFault, MAX_VOTER_COUNT, Machines, REGION_SIZE, clear_directory, corrupt_files, fill_disk,
+    free_disk,
 };
 use crate::recorder::Recorder;
-use crate::workload::Workload;
+use crate::workload::{Publisher, Workload};
 
 /// Exceeds `relay.link_timeout` and the silence after which an edge leaves the fleet.
 const LONG_FAULT_DURATION: Duration = Duration::from_secs(12);
+const EIO: i32 = 5;
 
 #[derive(clap::Args)]
 pub struct InjectorOptions {
@@ -39,7 +44,7 @@ pub struct InjectorOptions {
     /// Give each pair of origins a region, and so regional barriers
     #[arg(long)]
     pub regions: bool,
-    /// Start the nodes with this build of release 0.2.0. A restart upgrades a node other than origin-0
+    /// Start the nodes with this build of release 0.2.0 or 0.3.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
     pub previous_binary: Option<PathBuf>,
@@ -54,15 +59,18 @@ pub struct InjectorOptions {
     kinds: Vec<FaultKind>,
 }
 
-pub struct Injector<'a> {
+pub struct Injector<'a, 'w> {
     machines: &'a Machines,
     recorder: &'a Recorder,
     workload: &'a Workload<'a>,
+    publisher: &'a Mutex<Publisher<'w>>,
     /// Draws the schedule. Choices that depend on the cluster's state use forks of it.
     random: StdRng,
     /// Indexes of the nodes that this injector has stopped and not started again.
     stopped_indexes: Vec<usize>,
     has_corrupted_blobs: bool,
+    /// The running procedure has a fault in each step.
+    has_step_faults: bool,
     revoked_index: Option<usize>,
     /// Indexes of the origins that this round has removed from the cluster.
     removed_indexes: Vec<usize>,
@@ -70,21 +78,24 @@ pub struct Injector<'a> {
     suspension_times: HashMap<usize, Instant>,
 }
 
-impl<'a> Injector<'a> {
+impl<'a, 'w> Injector<'a, 'w> {
     pub fn new(
         machines: &'a Machines,
         recorder: &'a Recorder,
         workload: &'a Workload,
+        publisher: &'a Mutex<Publisher<'w>>,
         seed: u64,
     ) -> Self {
         Self {
             machines,
             recorder,
             workload,
+            publisher,
             random: StdRng::seed_from_u64(seed),
             stopped_indexes: (machines.origin_count..machines.cluster.origins.len()).collect(),
             suspension_times: HashMap::new(),
             has_corrupted_blobs: false,
+            has_step_faults: false,
             revoked_index: None,
             removed_indexes: Vec::new(),
         }
@@ -105,7 +116,10 @@ impl<'a> Injector<'a> {
             kinds.shuffle(&mut self.random);
             kinds.clone()
         });
-        let schedule: Vec<_> = shuffles.flatten().take(options.faults).collect();
+        let mut schedule: Vec<_> = shuffles.flatten().take(options.faults).collect();
+        if self.machines.is_mixed() {
+            schedule.sort_by_key(|kind| kind.breaks_previous_release());
+        }
         let mut schedule = schedule.into_iter().peekable();
         while schedule.peek().is_some() && !is_stopped.load(SeqCst) {
             let mut round: Vec<FaultKind> = Vec::new();
@@ -135,16 +149,8 @@ impl<'a> Injector<'a> {
         for &kind in kinds {
             let mut random = StdRng::from_rng(&mut self.random);
             let indexes = self.choose_nodes(kind, &mut random);
-            let nodes: Vec<_> = indexes
-                .iter()
-                .map(|index| self.machines.get_node(*index).name.clone())
-                .collect();
             let start_time = self.recorder.get_time();
-            eprintln!(
-                "{:9.3} s  {kind:?} {}",
-                start_time as f64 / 1e6,
-                nodes.join(" ")
-            );
+            let nodes = self.announce_fault(kind, &indexes);
             self.ensure_nodes_running()?;
             self.start_fault(kind, &indexes, &mut random)?;
             faults.push((kind, indexes, nodes, start_time));
@@ -171,6 +177,15 @@ impl<'a> Injector<'a> {
         removed_indexes
             .into_iter()
             .try_for_each(|index| self.machines.add_origin(self.machines.get_node(index)))
+    }
+
+    /// Prints the start of a fault, and returns the names of its nodes.
+    fn announce_fault(&self, kind: FaultKind, indexes: &[usize]) -> Vec<String> {
+        let get_name = |index: &usize| self.machines.get_node(*index).name.clone();
+        let names = Vec::from_iter(indexes.iter().map(get_name));
+        let seconds = self.recorder.get_time() as f64 / 1e6;
+        eprintln!("{seconds:9.3} s  {kind:?} {}", names.join(" "));
+        names
     }
 
     fn sleep_randomly(&mut self, max_duration: Duration) {
@@ -264,6 +279,10 @@ impl<'a> Injector<'a> {
             RestartAfterVoterChange => return self.restart_after_voter_change(random),
             DelayAdminRequest => return self.delay_admin_request(random),
             KillOriginsInTurn => return self.kill_origins_in_turn(random),
+            RestartHealthyNodes => return self.restart_healthy_nodes(random),
+            ElectDuringStalledSyncs => return self.elect_during_stalled_syncs(),
+            RecoverWithoutOrigin => return self.recover_without_origin(random),
+            FaultsDuringProcedure => return self.run_procedure_with_faults(random),
             _ if kind.is_partition() => self.start_partition(kind, indexes, random),
             _ => {}
         }
@@ -304,6 +323,11 @@ impl<'a> Injector<'a> {
                         .set_clock_offset(node, if random.random() { seconds } else { -seconds })?;
                 }
                 FullOriginDisk | FullEdgeDisk => fill_disk(node)?,
+                SlowOriginSync => {
+                    let delay_ms = random.random_range(20..3000);
+                    machines.set_disk_fault(node, DiskFault::SyncDelayMs, delay_ms)?
+                }
+                FailOriginSync => machines.set_disk_fault(node, DiskFault::SyncErrno, EIO)?,
                 OldOriginDisk | OldEdgeDisk => {
                     free_disk(node).and_then(|()| machines.restore_disk(node))?
                 }
@@ -373,6 +397,8 @@ impl<'a> Injector<'a> {
                 .for_each(|proxy| proxy.set_delay(Duration::ZERO)),
             SkewOriginClock | SkewEdgeClock => machines.set_clock_offset(node, 0)?,
             FullOriginDisk | FullEdgeDisk => free_disk(node)?,
+            SlowOriginSync => machines.set_disk_fault(node, DiskFault::SyncDelayMs, 0)?,
+            FailOriginSync => machines.set_disk_fault(node, DiskFault::SyncErrno, 0)?,
             _ if kind.is_partition() => machines.set_partition(|_, _| false),
             _ if kind.stops_nodes() && self.stopped_indexes.contains(&index) => {
                 self.stopped_indexes

@@ -6,23 +6,24 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use splitkey_checker::history::Event;
-use splitkey_harness::{Direction, TIMEOUT, remove_faketime_files, wait_until};
+use splitkey_harness::{Direction, Node, wait_until};
 
 use super::Injector;
+use super::kind::FaultKind::*;
 use crate::machines::{MAX_VOTER_COUNT, PreviousReleaseScope, REGION_SIZE, clear_directory};
 
 /// Lets a restarted origin load its snapshot well before it learns what the log has dropped since.
 const LINK_STALL_DURATION: Duration = Duration::from_secs(1);
 /// Lets the origins that start first recover and serve, if they wrongly can.
 const STAGGER_DURATION: Duration = Duration::from_secs(5);
-/// Lasts until after the successor has started. The predecessor exits only once that is ready.
-const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(5);
 /// Lets a command send its request, or clients see the effect of one.
-const REQUEST_DURATION: Duration = Duration::from_secs(1);
+pub(super) const REQUEST_DURATION: Duration = Duration::from_secs(1);
 /// Lets a restarted origin get the descriptors of running downloads, and edges connect to it.
-const REJOIN_DURATION: Duration = Duration::from_secs(2);
+pub(super) const REJOIN_DURATION: Duration = Duration::from_secs(2);
+/// Also the longest delay before such a fault. It exceeds the notice of a restart in place.
+const MAX_STEP_FAULT_DURATION: Duration = Duration::from_millis(2500);
 
-impl Injector<'_> {
+impl Injector<'_, '_> {
     pub(super) fn finish_upgrade(&mut self) -> Result<()> {
         eprintln!("upgrading all nodes");
         self.wait_until_all_ready()?;
@@ -36,6 +37,60 @@ impl Injector<'_> {
         self.recorder
             .record_event(Event::Upgrade(self.recorder.get_time()));
         Ok(())
+    }
+
+    pub(super) fn run_procedure_with_faults(&mut self, random: &mut StdRng) -> Result<()> {
+        let kinds = [
+            RestartOriginsInTurn,
+            RestartNodesInPlace,
+            RestartAfterVoterChange,
+        ];
+        let kind = kinds[random.random_range(..kinds.len())];
+        eprintln!("{kind:?} with faults");
+        self.has_step_faults = true;
+        let result = self.start_fault(kind, &[], random);
+        self.has_step_faults = false;
+        result
+    }
+
+    /// In a procedure with faults, applies one to an origin that is not in `busy_indexes`, while the
+    /// step that has just begun takes effect. Returns whether it did.
+    pub(super) fn inject_step_fault(
+        &mut self,
+        busy_indexes: &[usize],
+        may_stop: bool,
+        random: &mut StdRng,
+    ) -> Result<bool> {
+        let candidates =
+            (0..self.machines.origin_count).filter(|index| !busy_indexes.contains(index));
+        let Some(index) = self
+            .has_step_faults
+            .then(|| candidates.choose(random))
+            .flatten()
+        else {
+            return Ok(false);
+        };
+        let mut kinds = vec![
+            PauseOrigin,
+            PartitionOrigin,
+            ResetOriginConnections,
+            SlowOriginSync,
+        ];
+        if may_stop {
+            // An origin that is starting exits if `fsync` fails.
+            kinds.extend([KillOrigin, FailOriginSync]);
+        }
+        let kind = kinds[random.random_range(..kinds.len())];
+        std::thread::sleep(MAX_STEP_FAULT_DURATION.mul_f64(random.random::<f64>().powi(2)));
+        self.announce_fault(kind, &[index]);
+        self.start_fault(kind, &[index], random)?;
+        std::thread::sleep(MAX_STEP_FAULT_DURATION.mul_f64(random.random()));
+        self.end_fault(kind, index).map(|()| true)
+    }
+
+    pub(super) fn wait_for_origins(&self) -> Result<()> {
+        let origins = &self.machines.cluster.origins[..self.machines.origin_count];
+        origins.iter().try_for_each(Node::wait_until_ready)
     }
 
     pub(super) fn delay_admin_request(&self, random: &mut StdRng) -> Result<()> {
@@ -98,38 +153,9 @@ impl Injector<'_> {
                     std::thread::sleep(LINK_STALL_DURATION);
                     machines.set_partition(|_, _| false);
                 }
-                node.wait_until_ready()?;
+                self.inject_step_fault(&[index], true, random)?;
+                self.wait_for_origins()?;
             }
-        }
-        Ok(())
-    }
-
-    /// Replaces each origin and each edge but the revocable one. An origin that is cut off cannot
-    /// transfer its leadership, and the others do not learn that its incarnation has ended.
-    pub(super) fn restart_nodes_in_place(&mut self, random: &mut StdRng) -> Result<()> {
-        let machines = self.machines;
-        let first_edge_index = machines.cluster.origins.len();
-        let edge_indexes = first_edge_index..machines.list_nodes().count() - 1;
-        let mut indexes = Vec::from_iter((0..machines.origin_count).chain(edge_indexes));
-        indexes.shuffle(random);
-        for index in indexes {
-            let node = machines.get_node(index);
-            let is_cut_off = index < first_edge_index && random.random();
-            if is_cut_off {
-                machines.set_partition(|sender, receiver| {
-                    let ends = [sender, receiver];
-                    ends.contains(&Some(index))
-                        && (ends.iter()).all(|end| end.is_some_and(|end| end < first_edge_index))
-                });
-            }
-            let predecessor = machines.start_successor(node)?;
-            if is_cut_off {
-                std::thread::sleep(HANDOVER_PARTITION_DURATION);
-                machines.set_partition(|_, _| false);
-            }
-            predecessor.wait_for_exit(TIMEOUT)?;
-            remove_faketime_files(predecessor.pid);
-            node.wait_until_ready()?;
         }
         Ok(())
     }
@@ -184,6 +210,7 @@ impl Injector<'_> {
             }
             std::thread::sleep(delay);
         }
+        self.inject_step_fault(&[], false, random)?;
         for node in &machines.cluster.origins {
             node.wait_until_ready()?;
         }
@@ -192,7 +219,11 @@ impl Injector<'_> {
 
     /// Adds the spare origins, and kills one voter after another while learners can take their
     /// votes. Returns the killed origins, in that order.
-    fn replace_voters(&self, voters: &BTreeSet<usize>, random: &mut StdRng) -> Result<Vec<usize>> {
+    fn replace_voters(
+        &mut self,
+        voters: &BTreeSet<usize>,
+        random: &mut StdRng,
+    ) -> Result<Vec<usize>> {
         let machines = self.machines;
         let learner_count = machines.cluster.origins.len() - MAX_VOTER_COUNT;
         let mut absent = Vec::from_iter(voters.iter().copied());
@@ -206,8 +237,10 @@ impl Injector<'_> {
         for (absent_count, &index) in absent.iter().enumerate() {
             machines.get_node(index).kill()?;
             if absent_count == 0 {
-                machines.add_spare_origins()?;
+                machines.add_spare_origins(machines.cluster.origins.len())?;
             }
+            // After a second restart, the cluster could be waiting for the absent origins.
+            self.inject_step_fault(&absent[..=absent_count], false, random)?;
             wait_until("other origins have become voters", || {
                 (machines.read_voters()).is_ok_and(|voters| {
                     voters.len() == MAX_VOTER_COUNT

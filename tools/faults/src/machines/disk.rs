@@ -1,4 +1,4 @@
-//! Copying, filling and corrupting a node's disk.
+//! Copying, filling, slowing and corrupting a node's disk.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -9,7 +9,35 @@ use anyhow::{Context, Result};
 use rand::prelude::*;
 use splitkey_harness::{Node, RunCommand};
 
+use super::Machines;
+
 pub(super) const DISK_SIZE: &str = "4G";
+
+/// The fields of the file that faulty_disk.c reads, in their order. The value 0 ends a fault.
+#[derive(Clone, Copy)]
+pub enum DiskFault {
+    SyncDelayMs,
+    SyncErrno,
+    UnlinkDelayMs,
+}
+
+impl Machines {
+    /// Applies to the node's running and later processes.
+    pub fn set_disk_fault(&self, node: &Node, fault: DiskFault, value: i32) -> Result<()> {
+        let path = self.get_file_path(node, "disk-faults");
+        let file = fs::File::options().write(true).open(path)?;
+        Ok(file.write_all_at(&value.to_ne_bytes(), fault as u64 * 4)?)
+    }
+}
+
+/// Gives a stopped origin's next audit `count` blobs to delete before it lists most of the store.
+pub fn create_unreferenced_blobs(node: &Node, count: usize, random: &mut StdRng) -> Result<()> {
+    for _ in 0..count {
+        let name = format!("blobs/00/00{}-1", hex::encode(random.random::<[u8; 31]>()));
+        fs::write(node.data_directory.join(name), [0])?;
+    }
+    Ok(())
+}
 
 pub(super) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     fs::create_dir_all(destination)?;

@@ -26,7 +26,7 @@ impl Machines {
         })
     }
 
-    fn read_admin_output(&self, arguments: &[&str]) -> Result<String> {
+    pub fn read_admin_output(&self, arguments: &[&str]) -> Result<String> {
         Command::new(&self.cluster.binary)
             .args(arguments)
             .arg("--config")
@@ -101,9 +101,9 @@ impl Machines {
         self.run_admin_command(&["origins", "add", &node.name, address], None)
     }
 
-    pub fn add_spare_origins(&self) -> Result<()> {
-        self.configure_origins(self.cluster.origins.len())?;
-        (self.cluster.origins[self.origin_count..].iter())
+    pub fn add_spare_origins(&self, member_count: usize) -> Result<()> {
+        self.configure_origins(member_count)?;
+        (self.cluster.origins[self.origin_count..member_count].iter())
             .try_for_each(|node| self.add_origin(node))
     }
 

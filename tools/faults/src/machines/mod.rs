@@ -9,16 +9,18 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use disk::{DISK_SIZE, copy_directory};
-pub use disk::{clear_directory, corrupt_files, fill_disk, free_disk};
+pub use disk::{
+    DiskFault, clear_directory, corrupt_files, create_unreferenced_blobs, fill_disk, free_disk,
+};
 use parking_lot::Mutex;
 use splitkey_harness::dev_cluster::DevCluster;
 use splitkey_harness::{
     ClusterOptions, Direction, FAKETIME_LIBRARY, Node, Process, ProcessGroup, Proxy, RunCommand,
-    create_faketime_command, remove_faketime_files,
+    create_faketime_command, remove_faketime_files, wait_until,
 };
 
 use crate::workload::Site;
@@ -127,7 +129,7 @@ impl Machines {
             previous_binary: previous_binary.map(Into::into),
             previous_release_scope: PreviousReleaseScope::AllNodes.into(),
         };
-        machines.build_clock_library()?;
+        machines.build_fault_library()?;
         machines.list_nodes().try_for_each(Node::kill)?;
         for index in 0..machines.list_nodes().count() {
             let paths = machines.insert_proxies(index)?;
@@ -147,6 +149,7 @@ impl Machines {
                 machines.get_file_path(node, "stopped-clock"),
                 0_i64.to_ne_bytes(),
             )?;
+            fs::write(machines.get_file_path(node, "disk-faults"), [0; 12])?;
         }
         for (index, node) in machines.cluster.origins.iter().enumerate() {
             let origins = node.read_config()?["origins"].clone();
@@ -167,16 +170,23 @@ impl Machines {
         Ok(machines)
     }
 
-    fn get_clock_library_path(&self) -> PathBuf {
-        self.cluster.group.directory.join("stopped_clock.so")
+    fn get_fault_library_path(&self) -> PathBuf {
+        self.cluster.group.directory.join("faults.so")
     }
 
-    fn build_clock_library(&self) -> Result<()> {
-        let source_path = self.get_clock_library_path().with_extension("c");
-        fs::write(&source_path, include_str!("stopped_clock.c"))?;
-        Command::new("cc")
+    fn build_fault_library(&self) -> Result<()> {
+        let mut command = Command::new("cc");
+        for (name, source) in [
+            ("stopped_clock.c", include_str!("stopped_clock.c")),
+            ("faulty_disk.c", include_str!("faulty_disk.c")),
+        ] {
+            let path = self.cluster.group.directory.join(name);
+            fs::write(&path, source)?;
+            command.arg(path);
+        }
+        command
             .args(["-O2", "-shared", "-fPIC", "-o"])
-            .args([self.get_clock_library_path(), source_path])
+            .arg(self.get_fault_library_path())
             .run_checked()
             .map(drop)
     }
@@ -256,10 +266,18 @@ impl Machines {
         self.start_process(node)
     }
 
-    /// Frequent audits would hide a defect that lasts until the next one.
     pub fn start_origin_without_audits(&self, node: &Node) -> Result<()> {
-        node.set_config(AUDIT_INTERVAL_KEY, "10m")?;
+        disable_audits(node)?;
         self.start_process(node)
+    }
+
+    /// Starts a process that cuts no response when it is replaced, and waits until it is ready.
+    pub fn start_node_with_long_drain(&self, node: &Node) -> Result<()> {
+        let drain_timeout = node.read_config()?["drain_timeout"].clone();
+        node.set_config("drain_timeout", "1h")?;
+        self.start_node(node)?;
+        node.wait_until_ready()?;
+        node.set_config("drain_timeout", drain_timeout)
     }
 
     fn start_process(&self, node: &Node) -> Result<()> {
@@ -270,6 +288,29 @@ impl Machines {
     /// Starts a process with `--take-over`, and returns its predecessor.
     pub fn start_successor(&self, node: &Node) -> Result<Arc<Process>> {
         node.replace_process(self.create_node_command(node)?.arg("--take-over"))
+    }
+
+    /// Waits for the report with which `splitkey restart` would exit with 0.
+    pub fn wait_for_takeover(&self, node: &Node) -> Result<()> {
+        let successor = node.get_process();
+        let prefix = format!("process {} (version ", successor.pid);
+        let is_report = |line: &str| line.contains(&prefix) && line.contains("has taken over");
+        wait_until(&format!("{} has a new process", node.name), || {
+            !successor.is_running()
+                || (self.read_log(node)).is_ok_and(|log| log.lines().any(is_report))
+        })?;
+        ensure!(
+            successor.is_running(),
+            "the successor of {} exited",
+            node.name
+        );
+        Ok(())
+    }
+
+    fn read_log(&self, node: &Node) -> Result<String> {
+        Ok(fs::read_to_string(
+            self.get_file_path(node, "restarted.log"),
+        )?)
     }
 
     pub fn set_previous_release_scope(&self, scope: PreviousReleaseScope) {
@@ -299,7 +340,7 @@ impl Machines {
         }
         let libraries = format!(
             "{} {FAKETIME_LIBRARY}",
-            self.get_clock_library_path().display()
+            self.get_fault_library_path().display()
         );
         let mut command = create_faketime_command(previous_binary.unwrap_or(&self.cluster.binary));
         command
@@ -310,6 +351,7 @@ impl Machines {
                 "STOPPED_CLOCK_FILE",
                 self.get_file_path(node, "stopped-clock"),
             )
+            .env("DISK_FAULTS_FILE", self.get_file_path(node, "disk-faults"))
             .env("FAKETIME_TIMESTAMP_FILE", self.get_file_path(node, "clock"))
             .env("FAKETIME_CACHE_DURATION", "1");
         Ok(command)
@@ -325,16 +367,21 @@ impl Machines {
         Ok(file.write_all_at(&offset.to_ne_bytes(), 0)?)
     }
 
-    /// Fails if the node has exited, unless it refused to start because its clock was past the
-    /// expiry of its credential. Then it is started again, as the systemd unit would do.
+    /// Fails if the node has exited, unless a fault kept it from starting: `fsync` failed, or its clock
+    /// was past the expiry of a credential that is still valid. Then it is started again, as the systemd unit would do.
     pub fn ensure_running(&self, node: &Node) -> Result<()> {
         if node.get_process().is_running() {
             return Ok(());
         }
-        let log = fs::read_to_string(self.get_file_path(node, "restarted.log"))?;
+        let log = self.read_log(node)?;
         let last_line = log.lines().next_back().unwrap_or_default();
+        let expiry_time = (last_line.strip_prefix("splitkey: ")).and_then(|message| {
+            let (time, _) = message.split_once(".pem expired at ")?.1.split_once(';')?;
+            humantime::parse_rfc3339(time).ok()
+        });
         ensure!(
-            last_line.starts_with("splitkey: ") && last_line.contains(".pem expired at "),
+            expiry_time.is_some_and(|time| time > SystemTime::now())
+                || last_line.ends_with("key `data_directory`: Input/output error (os error 5)"),
             "{} exited by itself: {last_line}",
             node.name
         );
@@ -344,7 +391,7 @@ impl Machines {
     /// A panic may end only one task, or a process that a fault restarts before its exit is noticed.
     pub fn check_logs_for_panics(&self) -> Result<()> {
         for node in self.list_nodes() {
-            let log = fs::read_to_string(self.get_file_path(node, "restarted.log"))?;
+            let log = self.read_log(node)?;
             if let Some(line) = log.lines().find(|line| line.contains("panicked at")) {
                 anyhow::bail!("{}: {line}", node.name);
             }
@@ -403,9 +450,29 @@ impl Machines {
         copy_directory(&node.data_directory, &self.get_file_path(node, "backup"))
     }
 
+    /// Copies the catalog of an origin that is not writing it, for [`Self::restore_catalog`].
+    pub fn save_catalog(&self, node: &Node) -> Result<()> {
+        copy_directory(
+            &node.data_directory.join("catalog"),
+            &self.get_file_path(node, "catalog"),
+        )
+    }
+
+    pub fn restore_catalog(&self, node: &Node) -> Result<()> {
+        copy_directory(
+            &self.get_file_path(node, "catalog"),
+            &node.data_directory.join("catalog"),
+        )
+    }
+
     pub fn restore_disk(&self, node: &Node) -> Result<()> {
         copy_directory(&self.get_file_path(node, "backup"), &node.data_directory)
     }
+}
+
+/// Applies to the origin's next process. Frequent audits would hide a defect that lasts until the next one.
+pub fn disable_audits(node: &Node) -> Result<()> {
+    node.set_config(AUDIT_INTERVAL_KEY, "10m")
 }
 
 impl Drop for Machines {

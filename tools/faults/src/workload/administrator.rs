@@ -29,8 +29,9 @@ impl Administrator {
         timeout: Duration,
     ) -> Result<bool> {
         let version = self.confirmed_version + 1;
-        // Every other version leaves the redirect as it is.
-        let redirect_target = RELEASE_PATHS[version as usize / 2 % RELEASE_PATHS.len()];
+        // The first 7 versions, and then every other one, leave the redirect as it is.
+        let move_count = version.saturating_sub(6) as usize / 2;
+        let redirect_target = RELEASE_PATHS[move_count % RELEASE_PATHS.len()];
         let path = workload.group.directory.join("settings.toml");
         std::fs::write(
             &path,

@@ -19,14 +19,16 @@ use super::Workload;
 use super::connection::{Connection, classify_error};
 use super::multipart::MIN_RANGE_LENGTH;
 use super::tree::{
-    IMAGE_PATH, LISTING_PATH, LONG_FILE_PATH, REDIRECTED_PATH, get_content_name, get_minimum_size,
-    list_small_paths,
+    CONSTANT_PATH, IMAGE_PATH, LISTING_PATH, LONG_FILE_PATH, REDIRECTED_PATH, get_content_name,
+    get_minimum_size, list_small_paths,
 };
 
 /// Makes an image take a few seconds, so that publishes and faults happen during it.
 const SLOW_READ_DELAY: Duration = Duration::from_millis(4);
 /// After each record of the long file, which then takes longer than a minute.
 const LONG_FILE_READ_DELAY: Duration = Duration::from_millis(15);
+/// Makes an image take about a minute.
+const SLOWEST_READ_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Client<'a> {
     workload: &'a Workload<'a>,
@@ -111,6 +113,31 @@ impl<'a> Client<'a> {
         exchange
     }
 
+    /// Like [`Self::download_long_file`] for the image. Then requests a small file on that connection.
+    pub fn download_image_and_file(
+        &mut self,
+        has_started: &AtomicBool,
+        is_unthrottled: &AtomicBool,
+    ) {
+        let mut connection = None;
+        for path in [IMAGE_PATH, CONSTANT_PATH] {
+            let request = Request {
+                path: path.into(),
+                ..Request::default()
+            };
+            let exchange =
+                self.exchange_request(&mut connection, request, path != IMAGE_PATH, |status| {
+                    has_started.fetch_or(status == 200, SeqCst);
+                    SLOWEST_READ_DELAY * u32::from(!is_unthrottled.load(SeqCst))
+                });
+            let has_failed = exchange.failure.is_some() || exchange.is_refused();
+            (self.workload.recorder).record_event(Event::Exchange(exchange));
+            if has_failed {
+                return;
+            }
+        }
+    }
+
     /// Downloads the redirected path. After up to `max_delay`, resumes or revalidates that copy.
     pub fn reuse_redirected_copy(&mut self, max_delay: Duration) {
         let request = Request {
@@ -164,10 +191,20 @@ impl<'a> Client<'a> {
         response.and_then(|response| response.etag.zip(response.last_modified))
     }
 
-    /// Uses a random edge. `get_read_delay` takes the response's status.
     fn exchange_on_new_connection(
         &mut self,
         request: Request,
+        get_read_delay: impl Fn(u16) -> Duration,
+    ) -> Box<Exchange> {
+        self.exchange_request(&mut None, request, true, get_read_delay)
+    }
+
+    /// Without a `connection`, opens one to a random edge. `get_read_delay` takes the response's status.
+    fn exchange_request(
+        &mut self,
+        connection: &mut Option<Connection>,
+        request: Request,
+        is_last: bool,
         get_read_delay: impl Fn(u16) -> Duration,
     ) -> Box<Exchange> {
         let site = self.workload.site;
@@ -178,18 +215,26 @@ impl<'a> Client<'a> {
             .expect("a site has an edge");
         let mut exchange = self.start_exchange(request, ConnectionState::New);
         exchange.edge = Some(address);
-        let result = self
-            .open_connection(address)
-            .map_err(classify_error)
-            .and_then(|mut connection| {
-                (connection.send_request(site, &exchange.request, true)).map_err(classify_error)?;
-                let response = exchange
-                    .response
-                    .insert(connection.read_head(self.workload.recorder)?);
-                let status = response.status;
-                connection.read_body(&exchange.request, response, || get_read_delay(status))?;
+        let connection = match connection {
+            Some(connection) => {
+                (exchange.connection, exchange.edge) = (ConnectionState::Open, connection.edge);
+                Ok(connection)
+            }
+            None => (self.open_connection(address)).map(|opened| connection.insert(opened)),
+        };
+        let result = connection.map_err(classify_error).and_then(|connection| {
+            (connection.send_request(site, &exchange.request, is_last)).map_err(classify_error)?;
+            let response = exchange
+                .response
+                .insert(connection.read_head(self.workload.recorder)?);
+            let status = response.status;
+            connection.read_body(&exchange.request, response, || get_read_delay(status))?;
+            if is_last {
                 connection.read_end()
-            });
+            } else {
+                Ok(())
+            }
+        });
         exchange.failure = result.err();
         exchange
     }

@@ -256,13 +256,16 @@ impl<'a> Committer<'a> {
         Ok(hashes)
     }
 
+    /// Exports the generation that is `age` before the current one.
+    pub fn record_export(&self, age: u64) -> Result<()> {
+        let generation = self.generation - age;
+        let hashes = self.export_generation(generation, Duration::ZERO)?;
+        (self.workload.recorder).record_event(Event::Export { generation, hashes });
+        Ok(())
+    }
+
     pub fn export_recent_generations(&mut self) -> Result<()> {
-        for generation in (0..=self.generation).rev().take(self.recent_trees.len()) {
-            let hashes = self.export_generation(generation, Duration::ZERO)?;
-            self.workload
-                .recorder
-                .record_event(Event::Export { generation, hashes });
-        }
+        (0..self.recent_trees.len() as u64).try_for_each(|age| self.record_export(age))?;
         let generation = self.record_status();
         self.add_foreign_generations(generation.context("the final status has no generation")?);
         Ok(())

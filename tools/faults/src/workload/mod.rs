@@ -17,8 +17,8 @@ use std::time::Duration;
 use administrator::Administrator;
 use anyhow::{Context, Result};
 use client::Client;
-use parking_lot::Mutex;
-use publisher::Publisher;
+use parking_lot::{Mutex, MutexGuard};
+pub use publisher::Publisher;
 use rayon::prelude::*;
 use splitkey_checker::history::{ClientKind, Event, OriginSample};
 use splitkey_harness::Target;
@@ -49,6 +49,8 @@ const SETTINGS_INTERVAL: Duration = Duration::from_millis(500);
 /// A long download of this age must outlive its origin.
 const TAKEOVER_AGE: Duration = Duration::from_secs(10);
 const SPLIT_CLIENT_KINDS: [ClientKind; 2] = [ClientKind::SplitSha1, ClientKind::SplitSha256];
+/// Enough passthrough downloads that every origin probably has one.
+const SLOW_DOWNLOADS_PER_ORIGIN: usize = 4;
 const SENT_BYTES_METRIC: &str = "splitkey_origin_sent_bytes_total";
 
 #[derive(clap::Args)]
@@ -116,6 +118,8 @@ pub struct Workload<'a> {
     proxy_address: SocketAddr,
     /// A write that is still repeated after this time is an outage.
     commit_timeout: Duration,
+    /// Slow downloads finish at full speed, and no new one starts.
+    is_unthrottled: AtomicBool,
 }
 
 impl<'a> Workload<'a> {
@@ -135,6 +139,7 @@ impl<'a> Workload<'a> {
             group,
             proxy_address,
             commit_timeout,
+            is_unthrottled: AtomicBool::new(false),
         };
         let mut command = workload.create_digest_command("proxy", "/");
         workload
@@ -146,13 +151,14 @@ impl<'a> Workload<'a> {
         Ok(workload)
     }
 
-    /// Applies load while `inject_faults` runs. Its argument is set if the load ends with an error.
+    /// Applies load while `inject_faults` runs. Its flag is set if the load ends with an error.
+    /// Locking the publisher suspends the random changes.
     pub fn record_history(
-        &self,
+        &'a self,
         options: &WorkloadOptions,
-        inject_faults: impl FnOnce(&AtomicBool) -> Result<()>,
+        inject_faults: impl FnOnce(&AtomicBool, &Mutex<Publisher<'a>>) -> Result<()>,
     ) -> Result<()> {
-        let mut publisher = Publisher::start(self, options.seed)?;
+        let publisher = Mutex::new(Publisher::start(self, options.seed)?);
         // Settings apply to the whole site.
         let owns_site = self.site.prefix.is_none();
         let change_settings =
@@ -169,9 +175,14 @@ impl<'a> Workload<'a> {
         };
         std::thread::scope(|scope| {
             let mut threads = vec![scope.spawn(|| {
-                (publisher.commit_rare_changes())
+                (publisher.lock().commit_rare_changes())
                     .inspect_err(|_| is_stopped.store(true, SeqCst))?;
-                repeat_step(&mut || publisher.commit_random_change(options.max_write_delay))
+                repeat_step(&mut || {
+                    let mut publisher = publisher.lock();
+                    publisher.commit_random_change(options.max_write_delay)?;
+                    MutexGuard::unlock_fair(publisher);
+                    Ok(())
+                })
             })];
             let kinds = HTTP_CLIENT_KINDS.into_iter().cycle().take(options.clients);
             let clients = kinds.zip(MAX_REQUEST_DELAYS.into_iter().cycle());
@@ -186,7 +197,9 @@ impl<'a> Workload<'a> {
                 threads.push(scope.spawn(move || {
                     let mut client = Client::new(self, kind, seed)?;
                     repeat_step(&mut || {
-                        client.download_long_file(&AtomicBool::default(), is_stopped);
+                        if !self.is_unthrottled.load(SeqCst) {
+                            client.download_long_file(&AtomicBool::default(), &self.is_unthrottled);
+                        }
                         std::thread::sleep(MAX_REQUEST_DELAYS[1]);
                         Ok(())
                     })
@@ -217,13 +230,15 @@ impl<'a> Workload<'a> {
                     })
                 }));
             }
-            let result = inject_faults(is_stopped);
+            let result = inject_faults(is_stopped, &publisher);
             is_stopped.store(true, SeqCst);
+            self.is_unthrottled.store(true, SeqCst);
             result?;
             threads
                 .into_iter()
                 .try_for_each(|thread| thread.join().expect("a workload thread panicked"))
         })?;
+        let mut publisher = publisher.into_inner();
         self.wait_for_recovery(&mut publisher)?;
         self.measure_offload(&mut publisher)?;
         publisher.committer.export_recent_generations()
@@ -235,34 +250,76 @@ impl<'a> Workload<'a> {
         seed: u64,
         inject_faults: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        let (start_flags, is_unthrottled) = (<[AtomicBool; 4]>::default(), &AtomicBool::new(false));
+        let download = |client: &mut Client, has_started: &AtomicBool, is_unthrottled: &_| {
+            let exchange = client.download_long_file(has_started, is_unthrottled);
+            if let Some(response) = &exchange.response
+                && has_started.load(SeqCst)
+            {
+                let size = response.content_length.unwrap_or(u64::MAX);
+                self.recorder
+                    .record_event(Event::TakeoverDownload { size, exchange });
+            }
+        };
+        self.run_during_downloads(&SPLIT_CLIENT_KINDS.repeat(2), seed, download, || {
+            std::thread::sleep(TAKEOVER_AGE);
+            inject_faults()
+        })
+    }
+
+    /// Runs `inject_faults` during downloads that cannot move to another origin. Each is followed by
+    /// another request on its connection.
+    pub fn run_during_slow_downloads(
+        &self,
+        seed: u64,
+        inject_faults: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let count = SLOW_DOWNLOADS_PER_ORIGIN * self.site.origin_metrics.len();
+        let kinds = [
+            &vec![ClientKind::Passthrough; count][..],
+            &SPLIT_CLIENT_KINDS,
+        ]
+        .concat();
+        let download = |client: &mut Client, has_started: &_, is_unthrottled: &_| {
+            client.download_image_and_file(has_started, is_unthrottled)
+        };
+        self.run_during_downloads(&kinds, seed, download, inject_faults)
+    }
+
+    /// Each client repeats `download` until that sets its first flag. The second flag is set when
+    /// `inject_faults` has returned.
+    fn run_during_downloads(
+        &self,
+        kinds: &[ClientKind],
+        seed: u64,
+        download: impl Fn(&mut Client, &AtomicBool, &AtomicBool) + Sync,
+        inject_faults: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let start_flags = Vec::from_iter(kinds.iter().map(|_| AtomicBool::new(false)));
+        let (download, is_unthrottled) = (&download, &AtomicBool::new(false));
         std::thread::scope(|scope| {
             for (index, has_started) in start_flags.iter().enumerate() {
-                let kind = SPLIT_CLIENT_KINDS[index % SPLIT_CLIENT_KINDS.len()];
-                let mut client = Client::new(self, kind, seed ^ index as u64)?;
+                let mut client = Client::new(self, kinds[index], seed ^ index as u64)?;
                 scope.spawn(move || {
                     while !has_started.load(SeqCst) && !is_unthrottled.load(SeqCst) {
                         std::thread::sleep(MAX_REQUEST_DELAYS[1]);
-                        let exchange = client.download_long_file(has_started, is_unthrottled);
-                        if let Some(response) = &exchange.response
-                            && has_started.load(SeqCst)
-                        {
-                            let size = response.content_length.unwrap_or(u64::MAX);
-                            self.recorder
-                                .record_event(Event::TakeoverDownload { size, exchange });
-                        }
+                        download(&mut client, has_started, is_unthrottled);
                     }
                 });
             }
             let have_started = || start_flags.iter().all(|flag| flag.load(SeqCst));
-            let result =
-                wait_until("the long downloads have started", have_started).and_then(|()| {
-                    std::thread::sleep(TAKEOVER_AGE);
-                    inject_faults()
-                });
+            let result = wait_until("the downloads have started", have_started)
+                .and_then(|()| inject_faults());
             is_unthrottled.store(true, SeqCst);
             result
         })
+    }
+
+    /// Lets the continuous downloads of the long file end while `wait` runs.
+    pub fn run_unthrottled(&self, wait: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.is_unthrottled.store(true, SeqCst);
+        let result = wait();
+        self.is_unthrottled.store(false, SeqCst);
+        result
     }
 
     fn sample_origin(&self, origin_index: usize) {

@@ -65,10 +65,7 @@ impl<'a> Publisher<'a> {
             }
             17..20 if tree.contains_key(package_path) => self.expire_path(package_path, 1),
             20..35 => self.committer.commit_random_rollback(),
-            35..55 => {
-                let path = format!("{ARCHIVE_DIRECTORY}/{}", self.random.next_u64());
-                self.publish_file(&path)
-            }
+            35..55 => self.publish_archive_file(),
             55..60 => {
                 let has_padding = self.random.random_ratio(1, 20);
                 self.attempt_forbidden_write(has_padding)
@@ -78,6 +75,11 @@ impl<'a> Publisher<'a> {
             }
             choice => self.publish_tree(choice >= 96),
         }
+    }
+
+    pub fn publish_archive_file(&mut self) -> Result<()> {
+        let path = format!("{ARCHIVE_DIRECTORY}/{}", self.random.next_u64());
+        self.publish_file(&path)
     }
 
     fn publish_file(&mut self, path: &str) -> Result<()> {

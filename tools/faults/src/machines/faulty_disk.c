@@ -1,0 +1,44 @@
+// Preloaded into a node, this delays or fails its calls to the disk. DISK_FAULTS_FILE holds a native
+// int32_t for each variant of `DiskFault` in disk.rs. Direct system calls, such as syncfs, pass.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#define POLL_INTERVAL_MS 5
+
+static const volatile struct { int32_t sync_delay_ms, sync_errno, unlink_delay_ms; } *faults;
+
+__attribute__((constructor)) static void map_faults(void) {
+    faults = mmap(NULL, sizeof *faults, PROT_READ, MAP_SHARED,
+                  open(getenv("DISK_FAULTS_FILE"), O_RDONLY | O_CLOEXEC), 0);
+    if (faults == MAP_FAILED) abort();
+}
+
+// Returns early if the fault ends.
+static void delay_call(const volatile int32_t *delay_ms) {
+    for (int32_t elapsed_ms = 0; elapsed_ms < *delay_ms; elapsed_ms += POLL_INTERVAL_MS)
+        usleep(POLL_INTERVAL_MS * 1000);
+}
+
+static int run_sync(const char *name, int descriptor) {
+    delay_call(&faults->sync_delay_ms);
+    int error = faults->sync_errno;
+    if (!error) return ((int (*)(int))dlsym(RTLD_NEXT, name))(descriptor);
+    errno = error;
+    return -1;
+}
+
+int fsync(int descriptor) { return run_sync("fsync", descriptor); }
+
+int fdatasync(int descriptor) { return run_sync("fdatasync", descriptor); }
+
+int unlink(const char *path) {
+    // The constructor of another library may run first.
+    if (faults) delay_call(&faults->unlink_delay_ms);
+    return unlinkat(AT_FDCWD, path, 0);
+}
