@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use splitkey_harness::{Cluster, RunCommand, find_binary, identify_version};
 
+const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(300);
+
 #[test]
 fn two_publishers_keep_each_others_paths() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
@@ -23,9 +25,19 @@ fn two_publishers_keep_each_others_paths() -> Result<()> {
         .arg("--output-directory")
         .arg(cluster.create_directory()?);
     let recording = std::thread::spawn(move || command.run_checked());
+    let (mut interval, mut previous_generation) = (MIN_PUBLISH_INTERVAL, 0);
     for version in (1..).take_while(|_| !recording.is_finished()) {
         cluster.publish_seeded_file("/other", version, 100)?;
-        std::thread::sleep(Duration::from_millis(300));
+        // The recorder's conditional write commits only between two of these publishes.
+        let generation = cluster.get_generation()?;
+        let has_recorder_committed = generation > previous_generation + 1;
+        interval = if has_recorder_committed {
+            MIN_PUBLISH_INTERVAL
+        } else {
+            interval * 3 / 2
+        };
+        previous_generation = generation;
+        std::thread::sleep(interval);
         let response = cluster.get(0, "/other")?;
         assert_eq!(identify_version("/other", 0, &response.body), Ok(version));
     }

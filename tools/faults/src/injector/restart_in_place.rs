@@ -47,8 +47,8 @@ impl Injector<'_, '_> {
                 std::thread::sleep(HANDOVER_PARTITION_DURATION);
                 machines.set_partition(|_, _| false);
             }
-            if self.inject_step_fault(&[index], true, random)? {
-                // The fault may have made the predecessor refuse the handover.
+            if self.inject_step_fault(&[index], true, random)? || is_cut_off {
+                // The predecessor refuses the handover if it cannot confirm the others' quorum.
                 wait_until("the predecessor or its successor has exited", || {
                     !predecessor.is_running() || !node.get_process().is_running()
                 })?;
