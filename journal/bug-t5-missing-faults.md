@@ -29,3 +29,20 @@ One fault does not always show L1: 2 of 3 single ones missed it, because an orig
 
 ## On the fixed code
 
+Development builds of this round's commits, with `--edges 2 --clients 24`, on 32 cores at a load average of 30 to 150. None violated a guarantee.
+
+| Arguments | Runs |
+|---|---|
+| `--faults 43 --origins 3`, seed 1 | 3, and one that the injector ended (below) |
+| `--faults 43 --origins 4`, seeds 2 and 8 | 2 |
+| `--faults 43 --origins 6 --regions`, seed 3 | 1 |
+| `--faults 43 --origins 3 --previous-binary FILE` with 0.3.0, seed 5 | 1 |
+| `--kinds restart-healthy-nodes` alone or with disk faults | 17 faults in 3 runs |
+
+An origin that starts while `fsync` fails exits with "key `data_directory`: Input/output error". The suite starts it again, as systemd would.
+
+## Checks that this round's fixes had outdated
+
+- A cut-off origin may refuse its restart, after 5 s. The partition also lasted 5 s, so `restart-nodes-in-place` failed by chance. It now repeats the restart.
+- `two_publishers_keep_each_others_paths` livelocked. After each rejected write the recorder exports a generation, which took 350 ms, and the other
+  publisher committed every 300 ms. That interval now grows until the recorder commits.
