@@ -6,7 +6,7 @@
 
 **Cause:** Commands waited for the names of all origins, and a connection waited for a whole lookup as long as none had succeeded.
 
-**Fix:** A command waits for the first name that resolves, and 500 ms for the others. Only a name's first lookup is awaited, for
+**Fix:** A command waits for a majority of the names (see B36), and 500 ms for the others. Only a name's first lookup is awaited, for
 12 s from its start.
 
 **Cost:** None.

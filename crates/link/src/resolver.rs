@@ -115,11 +115,17 @@ pub(crate) async fn wait_for_addresses(address: &str) -> Vec<SocketAddr> {
 /// Resolves the names of `endpoints`, so that the timeouts of later requests do not include that.
 /// Those requests report any failure.
 pub async fn resolve_endpoints(endpoints: &[Endpoint]) {
-    /// A slow name server delays every name equally, so a later one has a fault of its own.
+    /// A slow name server delays every name that is not in /etc/hosts, so one that is later than the
+    /// majority has a fault of its own.
     const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
     let lookups = (endpoints.iter()).map(|endpoint| resolve_address(&endpoint.address));
     let mut lookups = FuturesUnordered::from_iter(lookups);
-    while let Some(Err(_)) = lookups.next().await {}
+    let mut resolved_count = 0;
+    while resolved_count <= endpoints.len() / 2
+        && let Some(result) = lookups.next().await
+    {
+        resolved_count += usize::from(result.is_ok());
+    }
     drop(timeout(STRAGGLER_TIMEOUT, lookups.count()).await);
 }
 

@@ -283,6 +283,10 @@ impl OriginNode {
             .context("key `tls.certificates`")
     }
 
+    pub fn check_successor_certificates(&self, config: &OriginConfig) -> anyhow::Result<()> {
+        (self.certificates.check_replacement(&config.tls)).context("key `tls.certificates`")
+    }
+
     pub fn reopen_access_log(&self) -> anyhow::Result<()> {
         self.access_log.reopen()
     }

@@ -64,7 +64,19 @@ impl SiteCertificates {
     /// One of [`Self::list_warnings`] passes if it is in use already, so that it blocks no renewal.
     pub fn reload(&self, config: &TlsConfig) -> anyhow::Result<()> {
         Self::check_validity(config)?;
-        let (acceptor, current) = (Acceptor::load(config)?, self.0.load());
+        let acceptor = Acceptor::load(config)?;
+        self.check_new_intermediates(&acceptor)?;
+        self.0.store(Arc::new(acceptor));
+        Ok(())
+    }
+
+    /// Fails if `config` adds a certificate of [`Self::list_warnings`] to those in use.
+    pub fn check_replacement(&self, config: &TlsConfig) -> anyhow::Result<()> {
+        self.check_new_intermediates(&Acceptor::load(config)?)
+    }
+
+    fn check_new_intermediates(&self, acceptor: &Acceptor) -> anyhow::Result<()> {
+        let current = self.0.load();
         for (certificate, path) in &acceptor.upper_certificates {
             if (current.upper_certificates.iter()).all(|(other, _)| other != certificate) {
                 check_dates(
@@ -73,7 +85,6 @@ impl SiteCertificates {
                 )?;
             }
         }
-        self.0.store(Arc::new(acceptor));
         Ok(())
     }
 

@@ -180,6 +180,10 @@ impl Daemon for OriginNode {
         self.reload_certificates(config)
     }
 
+    fn check_successor(&self, config: &OriginConfig) -> anyhow::Result<()> {
+        self.check_successor_certificates(config)
+    }
+
     async fn prepare_hand_over(&self) {
         self.prepare_hand_over().await;
     }

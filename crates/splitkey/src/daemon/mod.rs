@@ -125,6 +125,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         Ok(())
     }
 
+    /// Fails if a successor with `config` would be worse in a way that only this process can see.
+    fn check_successor(&self, _config: &Self::Config) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Runs before [`Self::hand_over`], while the node still has its listeners.
     fn prepare_hand_over(&self) -> impl Future<Output = ()> {
         async {}

@@ -183,6 +183,13 @@ impl<D: Daemon> Process<D> {
                 Request::Restart if D::HANDOVER_ORDER == HandoverOrder::Unsupported => {
                     (stream, Err(create_unsupported_error::<D>()))
                 }
+                // The successor may be a release with other keys, so it judges a file that does not load.
+                Request::Restart
+                    if let Ok(config) = load_config(&self.file)
+                        && let Err(error) = self.node.check_successor(&config) =>
+                {
+                    (stream, Err(error))
+                }
                 Request::Restart => (
                     stream,
                     handover::start_successor(&control, &self.listeners).await,
