@@ -19,7 +19,7 @@ const MAX_COST_FRACTION: f64 = 1.0 / 4.0;
 /// A charge ends when its bytes are drained, or once its fill has had time to arrive and no fill waits.
 const MIN_CHARGE_DURATION: Duration = Duration::from_millis(250);
 /// While other fill keeps the uplink busy, a slow client's charge ends after this time.
-const MAX_CHARGE_DURATION: Duration = Duration::from_secs(5);
+const MAX_CHARGE_DURATION: Duration = Duration::from_secs(10);
 
 const MAX_FILL_DELAY: Duration = Duration::from_secs(1);
 /// Light clients are refused only at 8 s, shortly before package managers time out.
@@ -111,7 +111,9 @@ impl ClientShare {
             }
             cold.clients.add_cost(self.prefix, body.length);
             let cost = body.get_cost(ledger.budgets[ColdContent].capacity);
-            (body.needs_fill && cost > 0).then(|| {
+            // Another worker may have taken the room since the check. What is left belongs to other prefixes.
+            let has_room = ledger.get_available(ColdContent) >= cost as f64;
+            (body.needs_fill && cost > 0 && has_room).then(|| {
                 ledger.charge(ColdContent, Charge::Hold(cost as f64));
                 ColdPermit {
                     client: self.clone(),

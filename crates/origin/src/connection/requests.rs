@@ -469,7 +469,10 @@ fn classify_body(
         return None;
     }
     let needs_fill = mode != Mode::Passthrough && !environment.sent_blobs.has_sent_all(blob);
-    let is_requested = needs_fill && environment.served_blobs.is_requested(blob, now);
+    // Without a pin, the earlier responses were aborted.
+    let is_requested = needs_fill
+        && environment.served_blobs.is_requested(blob, now)
+        && environment.store.is_pinned(blob);
     (!is_requested).then(|| ColdBody {
         length,
         is_bulk: is_bulk(&Segment { blob, index: 0 }),

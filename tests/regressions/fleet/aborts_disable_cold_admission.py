@@ -1,0 +1,47 @@
+"""P5, ADM-2 (H4): after a download of a new file was aborted, further ones are queued without limit instead of being refused.
+
+Trigger: one client starts and aborts each of 30 new files of 24 MiB. Clients then request each file once, five a second, which is ten
+times the origin's uplink cap (100 Mbit/s).
+Expected: over a quarter get 503, although each file's start is cached. --control omits the aborted downloads.
+"""
+
+import asyncio
+import collections
+
+from fleet_helpers import IS_CONTROL
+from harness import KIB, MIB, Cluster, Connection, create_content, report_result
+
+suffix = create_content(0, 24 * MIB)
+files = {f"/{index}.iso": b"%8d" % index + suffix for index in range(30)}
+
+
+async def start_download(cluster, path, source_address, buffer_size):
+    connection = await Connection.open(cluster, cluster.edges[0], source_address, buffer_size)
+    connection.send_request(path)
+    return connection, (await connection.read_head())[0]
+
+
+async def discard_body(connection):
+    while await connection.reader.read(MIB):
+        pass
+
+
+async def count_statuses(cluster):
+    for path in [] if IS_CONTROL else files:
+        connection, _ = await start_download(cluster, path, "127.2.0.1", 64 * KIB)
+        connection.close()
+        await asyncio.sleep(0.6)
+    await asyncio.sleep(3)
+    statuses, tasks = collections.Counter(), []
+    for index, path in enumerate(files):
+        connection, status = await start_download(cluster, path, f"127.1.{index}.1", 256 * KIB)
+        statuses[status] += 1
+        tasks.append(asyncio.create_task(discard_body(connection)))
+        await asyncio.sleep(0.2)
+    return statuses
+
+
+with Cluster(origin_settings=["admission.uplink_megabits_per_second=100", "workers=1"]) as cluster:
+    cluster.publish_files(files)
+    statuses = asyncio.run(count_statuses(cluster))
+report_result(statuses[503] > len(files) / 4, f"statuses {dict(statuses)}")
