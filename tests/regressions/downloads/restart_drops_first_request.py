@@ -3,16 +3,18 @@
 Trigger: three origins restart in turn while clients connect over a link with a round trip of 1.5 s (a full queue on a slow link).
 Expected: every client exits with 0. Got: the replaced process finishes the handshake and closes without a response.
 Clients repeat a request only on a reused connection. `--control` leaves the restarts out.
+With `--sole-origin`, the site has one origin.
 """
 
 import collections
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from download_support import IS_CONTROL, create_repository, run_client, start_link
 from harness import Cluster, report_result, require_condition
 
-with Cluster(origin_count=3) as cluster, ThreadPoolExecutor(120) as executor:
+with Cluster(origin_count=1 if "--sole-origin" in sys.argv else 3) as cluster, ThreadPoolExecutor(120) as executor:
     cluster.publish_files(create_repository("repository", [b"package"]))
     url = f"https://localhost:{start_link(cluster.edges[0]['port'], 0.75)}/repository"
 

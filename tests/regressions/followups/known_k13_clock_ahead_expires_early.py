@@ -4,6 +4,7 @@ Trigger: `--delete-after 3days` keeps a package, and 20 publishes follow. The or
 Expected: the package is served, and a rollback to a generation of a few seconds ago works. Got: 404, and "not retained".
 
 --restart starts the origin again while its clock is ahead.
+--majority does so with two origins of three, whose clocks stay ahead for 10 s.
 --control leaves the clock alone. Needs cc. All settings are defaults.
 """
 
@@ -15,20 +16,26 @@ from followup_helpers import AdjustableClock
 from harness import report_result
 from site_helpers import get_generation, run_logged
 
-with ConsensusCluster() as cluster:
-    clock = AdjustableClock(cluster, cluster.origins)
+IS_MAJORITY = "--majority" in sys.argv
+
+with ConsensusCluster(3 if IS_MAJORITY else 1) as cluster:
+    adjusted_origins = cluster.origins[:2]
+    clock = AdjustableClock(cluster, adjusted_origins)
     cluster.publish_files({"old.deb": b"package", "InRelease": b"first"}, "--prefix", "/debian")
     generation = get_generation(cluster)
     for index in range(20):
         cluster.publish_files({"InRelease": b"%d" % index}, "--prefix", "/debian", "--delete-after", "3days")
     clock.set_offset(0 if IS_CONTROL else 4 * 86400)
-    if "--restart" in sys.argv:
-        cluster.kill_node(cluster.origins[0])
+    if "--restart" in sys.argv or IS_MAJORITY:
+        for origin in adjusted_origins:
+            cluster.kill_node(origin)
         environment, cluster.environment = cluster.environment, clock.environment
-        cluster.start_node(cluster.origins[0])
+        for origin in adjusted_origins:
+            cluster.start_node(origin)
         cluster.environment = environment
-        cluster.wait_until_ready(cluster.origins[0])
-    time.sleep(3)
+        for origin in adjusted_origins:
+            cluster.wait_until_ready(origin)
+    time.sleep(10 if IS_MAJORITY else 3)
     clock.set_offset(0)
     status = cluster.fetch_until_answered("/debian/old.deb", 10)[0]
     result = run_logged(cluster, "rollback", generation, "--prefix", "/debian")

@@ -27,7 +27,9 @@ def run_checked(cluster, command, *arguments, **options):
 
 def delete_origin_entry(path, origin):
     pattern = rf'\[\[origins\]\]\naddress = "[^"]*"\nname = "{origin["name"]}"\n'
-    Path(path).write_text(re.sub(pattern, "", Path(path).read_text()))
+    text, count = re.subn(pattern, "", Path(path).read_text())
+    require_condition(count == 1, f"{path} has {count} entries for {origin['name']}, expected 1")
+    Path(path).write_text(text)
 
 
 def fetch_path(cluster, path, headers=None, edge=None, method="GET", timeout=20):

@@ -2,8 +2,9 @@
 
 Trigger: the edge is cut off from the remaining origin from the removal of the other until that one rehearses `restore`.
 With --three-origins, the site has three and the edge misses the removal of two, which rehearse together.
+With --start-edge, the edge starts during the partition, with the removed origin still in its configuration.
 Expected: once the partition ends, the edge serves the confirmed version. Got: the backup's version.
---control has no partition. Needs its own network namespace.
+--control has no partition, and the edge's configuration is up to date. Needs its own network namespace.
 """
 
 import collections
@@ -15,8 +16,10 @@ import time
 from harness import Cluster, delay_origin_links, report_result, reserve_base_port
 from procedures import IS_CONTROL, delete_origin_entry, fetch_when_available, run_checked
 
+IS_EDGE_STARTED = "--start-edge" in sys.argv
+
 with Cluster(origin_count=3 if "--three-origins" in sys.argv else 2) as cluster:
-    member, *spares = cluster.origins
+    (member, *spares), (edge,) = cluster.origins, cluster.edges
     port, backup_directory = reserve_base_port(), cluster.directory / "backup"
     delay_origin_links(cluster, cluster.edges, port, 0)
     cluster.publish_files({"package": b"old"})
@@ -33,8 +36,10 @@ with Cluster(origin_count=3 if "--three-origins" in sys.argv else 2) as cluster:
     for spare in spares:
         run_checked(cluster, "origins remove", spare["name"])
         cluster.kill_node(spare)
-        for path in [cluster.admin_config, member["config"], cluster.edges[0]["config"]]:
+        for path in [cluster.admin_config, member["config"]]:
             delete_origin_entry(path, spare)
+        if IS_CONTROL or not IS_EDGE_STARTED:
+            delete_origin_entry(edge["config"], spare)
     cluster.publish_files({"package": b"new"})
     for spare in spares:
         shutil.rmtree(spare["data_directory"])
@@ -45,6 +50,10 @@ with Cluster(origin_count=3 if "--three-origins" in sys.argv else 2) as cluster:
     for spare in spares:
         cluster.wait_until_ready(spare)
     set_partition("" if IS_CONTROL else rule.replace(ports, str(port)))
+    if IS_EDGE_STARTED:
+        cluster.kill_node(edge)
+        cluster.start_node(edge)
+        cluster.wait_until_ready(edge)
     time.sleep(4)
     set_partition("")
     time.sleep(15)

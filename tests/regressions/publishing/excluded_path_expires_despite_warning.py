@@ -2,9 +2,11 @@
 
 Trigger: `publish --delete-after` omits a local file by mistake. Within the period, the administrator adds `--exclude` for it.
 Expected: the file stays, or the command does not claim so. Got: "is skipped or excluded, but stays public", and it is removed at the old time.
+--require-kept accepts only that the file stays.
 --control has the --exclude from the start.
 """
 
+import sys
 import time
 
 from harness import Cluster, report_result
@@ -17,6 +19,5 @@ with Cluster() as cluster:
     warning = cluster.publish_files({"index": b"index"}, *options, *exclusion).stderr.strip()
     time.sleep(9)
     status = get_status(cluster, "/debian/local.iso")
-    report_result(
-        status == 200 or "stays public;" not in warning, f"the excluded file gives {status} after {warning!r}"
-    )
+    is_expiry_accepted = "--require-kept" not in sys.argv and "stays public;" not in warning
+    report_result(status == 200 or is_expiry_accepted, f"the excluded file gives {status} after {warning!r}")

@@ -2,13 +2,19 @@
 
 Trigger: chmod 600 and a publish withdraw a file. A later bad publish is rolled back to a generation from before the chmod.
 Expected: the file stays 404, or the rollback is refused. Got: exit 0 without a warning, and 200.
+With --upgrade, release 0.3.0 withdraws the file, and the site is then upgraded. That needs `$SPLITKEY_0_3`.
 --control rolls back to the generation that withdrew the file.
 """
 
-from harness import Cluster, report_result, require_condition, write_files
+import sys
+
+from harness import BINARY, Cluster, report_result, require_condition, write_files
+from procedures import get_release_binary, install_binary
 from site_helpers import IS_CONTROL, get_generation, get_status, run_checked, run_logged
 
-with Cluster() as cluster:
+IS_UPGRADE = "--upgrade" in sys.argv
+
+with Cluster(binary=get_release_binary("SPLITKEY_0_3") if IS_UPGRADE else BINARY) as cluster:
     source_directory = cluster.directory / "debian"
     write_files(source_directory, {"Packages": b"good", "signing.key": b"private key"})
     run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
@@ -16,6 +22,12 @@ with Cluster() as cluster:
     (source_directory / "signing.key").chmod(0o600)
     run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
     require_condition(get_status(cluster, "/debian/signing.key") == 404, "the publish did not withdraw the file")
+    if IS_UPGRADE:
+        install_binary(cluster, BINARY)
+        for node in cluster.origins + cluster.edges:
+            cluster.kill_node(node)
+            cluster.start_node(node)
+            cluster.wait_until_ready(node)
     write_files(source_directory, {"Packages": b"bad"})
     run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
     result = run_logged(cluster, "rollback", generation + IS_CONTROL, "--prefix", "/debian")

@@ -3,9 +3,11 @@
 Trigger: warm edges serve a 4 KiB file on open connections. Expected: under 5%; its handshakes and two tags per response take 1.5%.
 Got: 11%, of which 7 points are the head, which the origin sends whole each time. With --control, the file has 59 kB.
 304s and new connections are only logged: their tags and handshakes alone exceed 5%.
+--not-modified judges the 304s on open connections instead, unless --control is given.
 """
 
 import os
+import sys
 
 import blake3
 
@@ -37,4 +39,6 @@ with start_cluster() as cluster:
             f"status {304 if headers else 200}, {requests_per_connection} per connection: share {shares[-1]:.1%}; handshakes and tags {minimum_bytes / delivered_bytes:.1%}; "
             f"with heads {(minimum_bytes + head_bytes) / delivered_bytes:.1%}"
         )
+if "--not-modified" in sys.argv and not IS_CONTROL:
+    report_result(shares[2] < 0.05, f"origin share {shares[2]:.1%} for status 304 on open connections")
 report_result(shares[0] < 0.05, f"origin share {shares[0]:.1%} for {len(content)} bytes on open connections")

@@ -1,0 +1,34 @@
+"""PUB-15: taken-down content stays in an origin's unreadable pack while that origin lacks another file.
+
+Trigger: every read of a sole origin's pack of 100 files fails with EIO (strace). One of the files is taken down.
+Expected: the origin deletes the content. Got: the pack stays whole, because it may have the last copies of the other files.
+--control runs strace without the error.
+"""
+
+from pathlib import Path
+
+from harness import Cluster, create_content, report_result, require_condition
+from procedures import run_checked
+from storage_helpers import IS_CONTROL, start_wrapped_node, wait_until
+
+TIMEOUT = 20
+files = {f"/{index}.key": create_content(index, 1000) for index in range(100)}
+
+with Cluster() as cluster:
+    (origin,) = cluster.origins
+
+    def find_packs():
+        packs = Path(origin["data_directory"]).glob("blobs/packs/*")
+        return [path for path in packs if files["/0.key"] in path.read_bytes()]
+
+    cluster.publish_files(files)
+    cluster.kill_node(origin)
+    packs = find_packs()
+    require_condition(len(packs) == 1, f"/0.key is in {len(packs)} packs, expected 1")
+    injection = [] if IS_CONTROL else ["-e", "inject=read,pread64,preadv2:error=EIO"]
+    start_wrapped_node(cluster, origin, ["strace", "-f", "-qq", "-o", "/dev/null", f"-P{packs[0]}", *injection])
+    delay = wait_until(lambda: cluster.run_command("history").returncode == 0, 60, 0.5)
+    require_condition(delay is not None, "the origin does not answer `history` after 60 s")
+    run_checked(cluster, "takedown", "/0.key")
+    is_deleted = wait_until(lambda: not find_packs(), TIMEOUT, 0.5) is not None
+report_result(is_deleted, f"the origin deleted the content within {TIMEOUT} s of its takedown: {is_deleted}")
