@@ -4,7 +4,7 @@
 - **Cause:** it drew no slow or failed `fsync`, no audit across a handover, no `recover` and no fault during a procedure. It also restarted
   any node that reported an expired credential.
 - **Fix:** six kinds of fault. A node is restarted only if the credential is valid by the true clock, or if an injected `fsync` error ended its start.
-- **Cost:** CI's run has 43 faults instead of 37, which adds about 80 s.
+- **Cost:** CI's run has 43 faults instead of 37, which adds about 80 s on a loaded machine.
 
 ## On 0.3.0
 
@@ -33,9 +33,9 @@ Development builds of this round's commits, with `--edges 2 --clients 24`, on 32
 
 | Arguments | Runs |
 |---|---|
-| `--faults 43 --origins 3`, seed 1 | 3, and one that the injector ended (below) |
+| `--faults 43 --origins 3`, seed 1 | 4, and one that the injector ended (below) |
 | `--faults 43 --origins 4`, seeds 2 and 8 | 2 |
-| `--faults 43 --origins 6 --regions`, seed 3 | 1 |
+| `--faults 43 --origins 6 --regions`, seeds 3 and 12 | 2 |
 | `--faults 43 --origins 3 --previous-binary FILE` with 0.3.0, seed 5 | 1 |
 | `--kinds restart-healthy-nodes` alone or with disk faults | 17 faults in 3 runs |
 
@@ -44,5 +44,7 @@ An origin that starts while `fsync` fails exits with "key `data_directory`: Inpu
 ## Checks that this round's fixes had outdated
 
 - A cut-off origin may refuse its restart, after 5 s. The partition also lasted 5 s, so `restart-nodes-in-place` failed by chance. It now repeats the restart.
+  The check of the quorum had also delayed each such handover until the partition was over, so the partition now starts 1.8 s into the restart.
+- The mutation `ignored-revocation` was no longer a defect, because origins enforce revocations through their credentials too. It now disables both.
 - `two_publishers_keep_each_others_paths` livelocked. After each rejected write the recorder exports a generation, which took 350 ms, and the other
   publisher committed every 300 ms. That interval now grows until the recorder commits.

@@ -11,8 +11,10 @@ use super::Injector;
 use super::procedures::REJOIN_DURATION;
 use crate::machines::{DiskFault, create_unreferenced_blobs, disable_audits};
 
+/// Usually after the checks of the quorum, which a partition would block, and before the 2 s notice ends.
+const HANDOVER_PARTITION_DELAY: Duration = Duration::from_millis(1800);
 /// Lasts until after the successor has started. The predecessor exits only once that is ready.
-const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(5);
+const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(4);
 /// Together, these make an audit last for 60 s, unless the delay ends.
 const UNREFERENCED_BLOB_COUNT: usize = 6000;
 const UNLINK_DELAY_MS: i32 = 10;
@@ -35,15 +37,14 @@ impl Injector<'_, '_> {
         for index in self.shuffle_nodes(random) {
             let node = machines.get_node(index);
             let is_cut_off = index < first_edge_index && random.random();
+            let predecessor = machines.start_successor(node)?;
             if is_cut_off {
+                std::thread::sleep(HANDOVER_PARTITION_DELAY);
                 machines.set_partition(|sender, receiver| {
                     let ends = [sender, receiver];
                     ends.contains(&Some(index))
                         && (ends.iter()).all(|end| end.is_some_and(|end| end < first_edge_index))
                 });
-            }
-            let predecessor = machines.start_successor(node)?;
-            if is_cut_off {
                 std::thread::sleep(HANDOVER_PARTITION_DURATION);
                 machines.set_partition(|_, _| false);
             }
