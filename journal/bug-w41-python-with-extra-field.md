@@ -6,3 +6,5 @@
 - **Fix:** Neither applies if the fields start or end as Python's libraries arrange them.
 - **Cost:** None.
 - **Test:** tests/regressions/cases/w41.txt, which fails without the fix.
+- **Changed test:** the comparison with nginx imitated curl with exactly urllib's fields. It now sends curl's own, with `Accept`, and
+  still requires the length.

@@ -69,8 +69,10 @@ pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: 
         header.name == "Want-Digest" || header.value.ends_with(b"application/metalink+xml")
     });
     // `http.client` adds the first field before those of the program, and urllib surrounds them.
+    // Unlike curl, it adds no `Accept`.
     let is_python = headers.iter().take(2).any(is_identity)
-        || matches!(headers, [first, .., last] if first.name == "Host" && is_close(last));
+        || (matches!(headers, [first, .., last] if first.name == "Host" && is_close(last))
+            && headers.iter().all(|header| header.name != "Accept"));
     let is_other_client = !is_python && (is_aria2 || has_agent(&RESEMBLING_AGENTS));
     let may_ignore_truncation = has_library_order(headers, user_agent)
         || (!is_proxied && !is_other_client && resembles_library(headers, user_agent));

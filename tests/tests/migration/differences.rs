@@ -96,7 +96,11 @@ fn list_cases(mirror: &Mirror) -> Result<Vec<Case>> {
         &[("If-Unmodified-Since", FILE_DATE)],
         &[("If-None-Match", "*")],
         &[("If-Match", "\"other\"")],
-        &[("Accept-Encoding", "gzip"), ("User-Agent", "curl/8")],
+        &[
+            ("User-Agent", "curl/8"),
+            ("Accept", "*/*"),
+            ("Accept-Encoding", "gzip"),
+        ],
         &[("User-Agent", "aria2/1.37.0")],
     ] {
         cases.push(Case::new("GET", FILE, fields));
