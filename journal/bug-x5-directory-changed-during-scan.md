@@ -3,7 +3,7 @@
 - **Found by:** the publishing tester (a model).
 - **Symptom:** a directory became private, or a symlink to the outside, and its files were published.
 - **Cause:** the scan tested the directory when it read the parent, and opened it by path later.
-- **Fix:** it opens each directory relative to its parent's descriptor with `O_NOFOLLOW`, and tests that descriptor's mode before
-  and after reading its tree.
-- **Cost:** one descriptor for each level of a scan in progress.
+- **Fix:** it opens each component of a directory's path with `O_NOFOLLOW`, and tests the last descriptor's mode before
+  and after reading it.
+- **Cost:** see [H64](bug-h64-deep-tree.md).
 - **Test:** `publishing/directory_changed_during_scan_leaks_files.py`.

@@ -172,7 +172,7 @@ impl Scanner<'_> {
     pub fn scan_source(&self) -> Result<Vec<SourceDirectory>> {
         let root = open_directory(CWD, self.root)
             .with_context(|| format!("cannot read directory {:?}", self.root))?;
-        let directories = self.scan_directory(root, self.root.into(), self.prefix.clone())?;
+        let directories = self.scan_directory(&root, self.root.into(), self.prefix.clone())?;
         directories
             .par_iter()
             .try_for_each(|directory| self.check_unchanged(directory))?;
@@ -194,33 +194,42 @@ impl Scanner<'_> {
         is_excluded.then_some(SkipReason::Excluded)
     }
 
-    /// Opens subdirectories relative to `descriptor`, so that no rename can lead it out of the tree.
+    /// Opens `disk_path` from the descriptor `root`, a component at a time, so that no symlink can lead
+    /// out of the tree.
+    fn open_below_root(&self, root: &OwnedFd, disk_path: &Path) -> Result<OwnedFd> {
+        let mut descriptor = root.try_clone()?;
+        for name in disk_path.strip_prefix(self.root)? {
+            descriptor = open_directory(&descriptor, Path::new(name))?;
+        }
+        Ok(descriptor)
+    }
+
     fn scan_directory(
         &self,
-        descriptor: OwnedFd,
+        root: &OwnedFd,
         disk_path: PathBuf,
         catalog_path: CatalogPath,
     ) -> Result<Vec<SourceDirectory>> {
+        let descriptor = (self.open_below_root(root, &disk_path))
+            .with_context(|| format!("cannot read directory {disk_path:?}"))?;
         self.check_public(&descriptor, &disk_path)?;
         let directory = self.read_directory(&descriptor, disk_path, catalog_path)?;
+        self.check_public(&descriptor, &directory.disk_path)?;
+        // A descriptor for each level on each thread would exceed the process's limit.
+        drop(descriptor);
         let subdirectories = Vec::from_iter(
             (directory.children.iter()).filter(|child| child.content == Content::Directory),
         );
         let descendants: Vec<_> = subdirectories
             .into_par_iter()
             .map(|child| {
-                let name = Path::new(OsStr::from_bytes(&child.name));
-                let disk_path = directory.disk_path.join(name);
-                let descriptor = open_directory(&descriptor, name)
-                    .with_context(|| format!("cannot read directory {disk_path:?}"))?;
                 self.scan_directory(
-                    descriptor,
-                    disk_path,
+                    root,
+                    directory.disk_path.join(OsStr::from_bytes(&child.name)),
                     directory.catalog_path.join(&child.name)?,
                 )
             })
             .collect::<Result<_>>()?;
-        self.check_public(&descriptor, &directory.disk_path)?;
         Ok(std::iter::once(directory)
             .chain(descendants.into_iter().flatten())
             .collect())
