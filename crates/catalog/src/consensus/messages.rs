@@ -30,6 +30,8 @@ pub enum Request {
     /// Returns whether the log has space for this many bytes. Release 0.3.0 closes the connection at
     /// this request.
     ReserveLogSpace(u64),
+    /// Returns the Unix time in seconds. Release 0.3.0 closes the connection at this request.
+    GetTime,
 }
 
 /// Keeps the index of a variant that no supported release sends.

@@ -17,6 +17,7 @@ use super::{
     messages::{IncarnationRequest, Request},
     network::AppendReply,
     node::{Node, Raft},
+    recovery::read_unix_time,
     storage::Applied,
     transport::Connection,
     types::{LogId, NodeId, Types, Vote},
@@ -72,6 +73,7 @@ impl Node {
                 }
                 Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
+                Request::GetTime => send_reply(output, read_unix_time()).await?,
                 Request::GetReport => send_reply(output, self.get_report()).await?,
                 Request::GetDetailedReport => {
                     send_reply(output, self.get_detailed_report()).await?

@@ -33,7 +33,7 @@ use super::{
     node::Node,
     storage::DiskCondition,
     transport::retry_until,
-    types::{Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH},
+    types::{Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH, is_placeholder_id},
 };
 use crate::state::{Command, FormatVersion};
 
@@ -54,12 +54,36 @@ pub enum SiteHistory {
     Lost,
 }
 
-fn create_history_loss_command() -> anyhow::Result<Command> {
-    let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
-    Ok(Command::RecordHistoryLoss { time })
+pub fn read_unix_time() -> anyhow::Result<u64> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())
 }
 
 impl Node {
+    /// Dates the loss by the median clock of the origins in `reports`. Of two middle clocks it takes the
+    /// later one, because only a date that is too early lets clients keep lost content.
+    async fn create_history_loss_command(
+        &self,
+        endpoints: &BTreeMap<String, Endpoint>,
+        reports: &Reports,
+    ) -> anyhow::Result<Command> {
+        let peers = (endpoints.values())
+            .filter(|peer| peer.name != self.endpoint.name && reports.contains_key(&peer.name));
+        let readings = peers.map(async |peer| {
+            let (transport, timeout) = (&self.transport, self.transport.request_timeout);
+            let latest: FormatVersion =
+                (transport.call(peer, &Request::GetLatestFormat, timeout)).await?;
+            if latest < FormatVersion::FIFTH {
+                return Ok(None);
+            }
+            (transport.call(peer, &Request::GetTime, timeout).await).map(Some)
+        });
+        let mut times = Vec::from_iter(try_join_all(readings).await?.into_iter().flatten());
+        times.push(read_unix_time()?);
+        times.sort_unstable();
+        let time = times[times.len() / 2];
+        Ok(Command::RecordHistoryLoss { time })
+    }
+
     /// Attempts a recovery whenever there is no leader.
     pub async fn run_recovery(&self) {
         let earliest_recovery_time = Instant::now() + self.get_discovery_delay();
@@ -151,7 +175,8 @@ impl Node {
                 "a majority of the voters has started since this command began; run it again to \
                  record a loss"
             );
-            let command = create_history_loss_command()?;
+            let command =
+                (self.create_history_loss_command(&survey.endpoints, &survey.reports)).await?;
             let command = self
                 .order_command(id, "the site's history", command)
                 .await?;
@@ -238,8 +263,16 @@ impl Node {
             is_bootstrap,
         };
         let mut commands = Vec::new();
-        if site_history == SiteHistory::Lost {
-            commands.push(create_history_loss_command()?);
+        // `restore` leaves only placeholders, and had one machine's clock to date its loss.
+        let is_restored = (reports[&plan.coordinator].membership.nodes())
+            .map(|(node_id, _)| *node_id)
+            .max()
+            .is_some_and(is_placeholder_id);
+        if site_history == SiteHistory::Lost || is_restored {
+            commands.push(
+                self.create_history_loss_command(&endpoints, &reports)
+                    .await?,
+            );
             // In an earlier format, the next commit would take the number of a lost generation.
             let version = FormatVersion::LATEST;
             if is_bootstrap && (self.check_format_support(&plan.members, version).await).is_ok() {
