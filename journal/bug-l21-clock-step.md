@@ -8,6 +8,9 @@
   Peers report both times, so a step on a majority is ignored too. The file `blobs/clock` carries a sole origin's steady time across
   a restart; after a reboot, the downtime counts as a step.
 - **Failed attempt:** using that file on several origins overruled a majority that had started with a new time, which must decide.
+- **No fix is left for a majority's start:** PUB-18 says that expiry follows a majority's clocks. The open case restarts two of three
+  origins some days ahead and expects no expiry. `a_leader_whose_clock_is_ahead_expires_nothing_early` does the same and, by that
+  promise, expects it. They differ only in whether the clocks go back later.
 - **Limit:** a step that lasts 24 h cannot be told from a correction, and the first start on an empty disk has nothing to compare
   with. Commits are [dated late](bug-b34-corrected-sole-clock.md) for 24 h after a backward correction.
 - **Cost:** after a right correction on a majority, or a sole origin's reboot, expiry is late by the step or the downtime, for at

@@ -18,3 +18,6 @@ A plain Python TLS server cut one response for each client in six ways: with a l
 
 rclone deletes files whose `HEAD` found a dead edge; no server takes part in that. Behind a proxy that terminates TLS, the proxy chooses the
 framing. `http.client` with its own `User-Agent` and then its own `Accept-Encoding` sends Go's fields, and still gets the length, as all Go programs would otherwise lose it.
+
+apt, dnf and zypper notice the cut and keep their old data, but can treat a failed download as a warning. An edge that drops the connection
+before the handshake has the same effect, and no origin sees that request, so no response can change their exit code.
