@@ -9,7 +9,7 @@
 The parameter is gone. Each worker indexes the recorded redirects by target (`redirect_index.rs`). A file's URL inherits the guard and the
 date of every URL that leads to it and has had other content. An exact redirect to a directory covers the files below it.
 
-A former target gets its own date back, and since W31 keeps the guard. Otherwise each move would redate every earlier release. Content that replaces a
+A former target keeps the guard since W31, and its inherited date since W43. Later moves do not redate it. Content that replaces a
 file there has its publish time, which exceeds any inherited date.
 
 A chain passes each target once: with `/pub` redirecting to `/`, every file would otherwise have the aliases `/pub/x`, `/pub/pub/x` and so on.

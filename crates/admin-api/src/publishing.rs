@@ -184,6 +184,8 @@ define_requests! {
     "log-space": CheckLogSpace {} -> ();
     /// Returns the paths that overlap `prefix` and were withdrawn as private after `generation`.
     "private-paths": GetPrivatePaths { generation: u64, prefix: CatalogPath } -> BTreeSet<CatalogPath>;
+    /// Counts the numbers between two generations that were skipped after a loss of history.
+    "skipped-generations": CountSkippedGenerations { first_generation: u64, last_generation: u64 } -> u64;
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

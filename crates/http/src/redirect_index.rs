@@ -3,7 +3,10 @@
 //! A client applies its copy of such a URL to the target, often without showing its `Range` or its
 //! date to the redirect. See journal/bug-w5-moved-redirect.md.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    ops::Range,
+};
 
 use splitkey_catalog::state::{CatalogState, UrlAction};
 
@@ -29,7 +32,8 @@ struct Redirect {
     path: Vec<u8>,
     /// `None` if the target is a path.
     target_host: Option<String>,
-    is_active: bool,
+    /// See [`CatalogState::iterate_all_url_rules`].
+    period: Range<u64>,
     /// Whether clients reach the URLs below the target through it, if only by a listing's links.
     covers_subtree: bool,
 }
@@ -40,8 +44,9 @@ pub(super) struct Alias<'a> {
     pub path: Vec<u8>,
     /// The length of the prefix of `path` that the redirect matches, without a final slash.
     pub redirect_length: usize,
-    /// Whether all redirects from it to the requested URL are in force.
-    pub is_active: bool,
+    /// The dates at which all redirects from it to the requested URL were in force. It ends at `u64::MAX`
+    /// if they still are, and at 0 if there is no known date.
+    pub period: Range<u64>,
     /// The targets of those redirects. Without this, `/pub` to `/` would give `/pub/pub/...`.
     targets: Vec<(&'a str, &'a [u8])>,
 }
@@ -51,7 +56,7 @@ impl RedirectIndex {
         let mut index = Self::default();
         index.hosts.insert(String::new());
         let mut roots = BTreeSet::from([""]);
-        for (path, rule, is_active) in state.iterate_all_url_rules() {
+        for (path, rule, period) in state.iterate_all_url_rules() {
             index.hosts.extend(rule.host.clone());
             if let UrlAction::Root(root) = &rule.action {
                 roots.insert(root);
@@ -69,11 +74,11 @@ impl RedirectIndex {
                 target_host: split_authority(url).map(|(authority, _)| {
                     parse_host(authority.as_bytes()).unwrap_or_default().into()
                 }),
-                is_active,
+                period,
                 // Thousands of removed pages may redirect to the home page.
                 covers_subtree: !rule.is_exact
                     || target.path != b"/"
-                    || state.iterate_url_rules(path).nth(1).is_some(),
+                    || state.iterate_url_rules(path, u64::MAX).nth(1).is_some(),
             };
             let key = trim_final_slash(&target.path).into();
             (index.redirects_by_target.entry(key).or_default()).push(redirect);
@@ -101,14 +106,14 @@ impl RedirectIndex {
             host,
             path: path.into(),
             redirect_length: path.len(),
-            is_active: true,
+            period: 0..u64::MAX,
             targets: Vec::new(),
         };
         let (mut aliases, mut visited) = (Vec::new(), HashSet::new());
         let mut pending = self.find_direct_aliases(&url)?;
         while let Some(alias) = pending.pop() {
             let key = (alias.host, alias.path.clone());
-            if visited.insert((key, alias.redirect_length, alias.is_active)) {
+            if visited.insert((key, alias.redirect_length, alias.period.end)) {
                 pending.extend(self.find_direct_aliases(&alias)?);
                 aliases.push(alias);
             }
@@ -144,6 +149,8 @@ impl RedirectIndex {
                     (Some(_), None) => self.hosts.iter().map(String::as_str).collect(),
                 };
                 let directory = trim_final_slash(&redirect.path);
+                let start = url.period.start.max(redirect.period.start);
+                let end = url.period.end.min(redirect.period.end);
                 aliases.extend(hosts.into_iter().map(|host| Alias {
                     host,
                     path: match rest {
@@ -151,7 +158,7 @@ impl RedirectIndex {
                         _ => [directory, rest].concat(),
                     },
                     redirect_length: directory.len(),
-                    is_active: url.is_active && redirect.is_active,
+                    period: if start < end { start..end } else { 0..0 },
                     targets: [&url.targets[..], &[target]].concat(),
                 }));
                 if aliases.len() > MAX_ALIAS_COUNT {

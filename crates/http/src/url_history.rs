@@ -56,13 +56,15 @@ pub(super) enum Source<'a> {
 impl UrlHistory {
     /// A client that mirrors a directory saves the files below the target of that directory's redirect,
     /// so exact redirects of the parents of `path` count too. Those of parents shorter than
-    /// `redirect_length` count only with the catalog's content.
+    /// `redirect_length` count only with the catalog's content. Changes of the settings from `end_date`
+    /// on are left out.
     pub fn collect(
         state: &CatalogState,
         settings: &Settings,
         request: &Request,
         (host, path): (&str, &[u8]),
         redirect_length: usize,
+        end_date: u64,
     ) -> Self {
         let mut history = Self::default();
         if state.get_settings_date() == 0 && state.iterate_undated_roots(host).next().is_none() {
@@ -76,7 +78,7 @@ impl UrlHistory {
         }];
         let mut url_index = 0;
         while let Some(url) = urls.get(url_index).cloned() {
-            for (target, rest, is_exact) in history.add_rules(state, &url) {
+            for (target, rest, is_exact) in history.add_rules(state, &url, end_date) {
                 let is_catalog_only =
                     url.is_catalog_only || (is_exact && rest.len() + redirect_length > path.len());
                 if urls.len() + history.external_urls.len() >= MAX_URL_COUNT {
@@ -84,7 +86,9 @@ impl UrlHistory {
                     if !is_catalog_only {
                         // The target's own rules may have changed later.
                         history.is_incomplete = true;
-                        history.changed_at = state.get_settings_date();
+                        if state.get_settings_date() < end_date {
+                            history.changed_at = state.get_settings_date();
+                        }
                     }
                     continue;
                 }
@@ -127,6 +131,7 @@ impl UrlHistory {
         &mut self,
         state: &'a CatalogState,
         url: &'a VisitedUrl,
+        end_date: u64,
     ) -> Vec<(&'a str, &'a [u8], bool)> {
         let (host, path) = (&url.host, &url.path);
         let to_catalog_path = |root: &str| join_path(root, path).into_owned();
@@ -135,7 +140,7 @@ impl UrlHistory {
         for (prefix, rest) in iterate_prefixes(path) {
             let directory_path = path.get(..=prefix.len());
             let rules = ([Some(prefix), directory_path].into_iter().flatten())
-                .flat_map(|key| state.iterate_url_rules(key))
+                .flat_map(|key| state.iterate_url_rules(key, end_date))
                 .filter(|(rule, _)| rule.host.as_ref().is_none_or(|name| name == host));
             for (rule, changed_at) in rules {
                 let is_match = !rule.is_exact || rest.is_empty();

@@ -1,7 +1,9 @@
 //! The queries with which a plan reads one generation.
 
 use futures::{StreamExt, TryStreamExt};
-use splitkey_admin_api::publishing::{GetProvenances, Scope, get_unix_time};
+use splitkey_admin_api::publishing::{
+    CountSkippedGenerations, GetCommitTime, GetProvenances, Scope, get_unix_time,
+};
 use splitkey_catalog::state::{CatalogPath, Content, Entry, Escaped};
 
 use super::{
@@ -45,6 +47,12 @@ impl Planner<'_> {
         get_unix_time().max(self.origin_time)
     }
 
+    /// Returns the Unix time that a commit would get now. Origins of release 0.3.0 do not report it.
+    pub(super) async fn read_commit_time(self) -> Result<u64> {
+        let time = self.session.call_if_supported(GetCommitTime {}).await?;
+        Ok(time.unwrap_or_else(|| self.get_latest_time()))
+    }
+
     /// Fails unless every generation after `expected` is known not to overlap `prefix`. Without a
     /// prefix, any generation counts.
     pub(super) async fn check_unchanged_since(
@@ -62,13 +70,18 @@ impl Planner<'_> {
                 first_generation: expected,
             })
             .await?;
-        let is_disjoint = |generation| {
-            provenances
-                .get(&generation)
-                .is_some_and(|later| !later.overlaps(prefix))
+        let disjoint_count = (provenances.iter())
+            .filter(|&(&number, later)| {
+                expected < number && number <= current && !later.overlaps(prefix)
+            })
+            .count() as u64;
+        let request = CountSkippedGenerations {
+            first_generation: expected,
+            last_generation: current,
         };
-        let is_unchanged =
-            prefix.is_some() && expected < current && (expected + 1..=current).all(is_disjoint);
+        let skipped_count = self.session.call_if_supported(request).await?.unwrap_or(0);
+        let is_unchanged = prefix.is_some()
+            && current.checked_sub(expected) == Some(disjoint_count + skipped_count);
         is_unchanged
             .then_some(())
             .ok_or(PublishError::Conflict { expected, current })

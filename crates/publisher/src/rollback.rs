@@ -81,7 +81,7 @@ impl Planner<'_> {
                 .unwrap_or_default(),
         };
         let mut skipped_private_paths = BTreeSet::new();
-        let now = self.get_latest_time();
+        let now = self.read_commit_time().await?;
         for (((path, target), current), attributes) in
             differences.into_iter().zip(current_entries).zip(attributes)
         {

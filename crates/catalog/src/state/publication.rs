@@ -155,7 +155,8 @@ impl CatalogState {
             return Some(Ok(*generation));
         }
         let retained_count = self.iter_commits_after(id.base_generation).count() as u64;
-        (retained_count < self.generation.saturating_sub(id.base_generation))
+        let skipped_count = self.count_skipped_generations(id.base_generation, self.generation);
+        (retained_count + skipped_count < self.generation.saturating_sub(id.base_generation))
             .then(|| Err(Rejection::GenerationNotRetained(id.base_generation + 1)))
     }
 

@@ -87,6 +87,7 @@ impl Selection<'_> {
                 self.request,
                 (self.host, path),
                 path.len(),
+                u64::MAX,
             )
             .has_unexamined_targets
     }
@@ -102,26 +103,36 @@ impl Selection<'_> {
         let mut inherited = AliasHistory::default();
         for alias in aliases {
             let url = (alias.host, &alias.path[..]);
-            let history = UrlHistory::collect(
-                self.state,
-                self.settings,
-                self.request,
-                url,
-                alias.redirect_length,
-            );
-            let Some(alias_date) = history.find_change_date(self.state, source) else {
+            let find_date_before = |end_date| {
+                let history = UrlHistory::collect(
+                    self.state,
+                    self.settings,
+                    self.request,
+                    url,
+                    alias.redirect_length,
+                    end_date,
+                );
+                Some(
+                    file.changed_at
+                        .max(history.find_change_date(self.state, source)?),
+                )
+            };
+            let Some(date) = find_date_before(u64::MAX) else {
                 continue;
             };
             // A client that has followed a former alias requests this URL for the rest of its run.
-            let date = file.changed_at.max(alias_date);
             let rules = self.settings.find_rules(alias.host, &alias.path);
             inherited.is_guarded |= self.is_guarded(&rules, date);
-            let change_date = match alias.is_active {
-                true => Some(date),
-                // A former alias may have given earlier content its date.
-                false => {
-                    (self.state.has_held_other_content(catalog_path)).then_some(file.changed_at)
+            let change_date = match alias.period.end {
+                u64::MAX => Some(date),
+                end_date
+                    if file.changed_at < end_date
+                        && let Some(date) = find_date_before(end_date) =>
+                {
+                    Some(date)
                 }
+                // A former alias may have given earlier content its date.
+                _ => (self.state.has_held_other_content(catalog_path)).then_some(file.changed_at),
             };
             inherited.change_date = inherited.change_date.max(change_date);
         }

@@ -69,6 +69,7 @@ impl Selection<'_> {
             self.request,
             (self.host, path),
             path.len(),
+            u64::MAX,
         )
         .find_change_date(self.state, source)
     }

@@ -85,6 +85,38 @@ fn redirects_that_never_moved_leave_their_targets_unchanged() {
 }
 
 #[test]
+fn former_target_keeps_the_date_that_it_has_inherited() {
+    for template in [
+        "{ prefix = '/latest', redirect = '/vN' }",
+        "{ path = '/latest/', redirect = '/vN/' }",
+        "{ prefix = '/old', redirect = '/stable' }, { prefix = '/stable', redirect = '/vN' }",
+    ] {
+        let mut state = create_releases();
+        let mut dates = std::collections::BTreeMap::new();
+        for number in [1, 2, 1].into_iter().chain(3..40).chain([2]) {
+            let (text, url) = (number.to_string(), format!("/v{number}/d/f"));
+            if number > 2 {
+                publish_with_date(&mut state, &[&url[1..]], text.as_bytes(), Some(1000));
+            }
+            set_locations(&mut state, &template.replace('N', &text));
+            let date = get_date(&state, &url);
+            assert!(
+                dates.values().all(|earlier| *earlier < date),
+                "{template}: {url}"
+            );
+            dates.insert(url, date);
+            for (url, expected) in &dates {
+                assert_eq!(
+                    get_date(&state, url),
+                    *expected,
+                    "{template}: {url} at {number}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn content_that_replaces_a_former_target_has_a_later_date() {
     let mut state = create_releases();
     set_locations(&mut state, "{ prefix = '/old', redirect = '/v2' }");

@@ -65,6 +65,14 @@ pub(super) async fn get_provenances(
         .collect())
 }
 
+pub(super) async fn count_skipped_generations(
+    context: Context,
+    request: CountSkippedGenerations,
+) -> Reply<CountSkippedGenerations> {
+    let state = context.read_state().await?;
+    Ok(state.count_skipped_generations(request.first_generation, request.last_generation))
+}
+
 pub(super) async fn get_format_version(
     context: Context,
     _: GetFormatVersion,

@@ -37,6 +37,19 @@ impl CatalogState {
                 nonce,
             });
         }
+        let skipped = parent_generation + 1..self.generation;
+        if self.has_fifth_format() && !skipped.is_empty() {
+            Arc::make_mut(&mut self.extensions_v5.skipped_generations).push(skipped);
+        }
+    }
+
+    /// Counts the skipped numbers between the generations `first` and `last`. A range that contains
+    /// `first` is left out, because `first` then belongs to a lost history.
+    pub fn count_skipped_generations(&self, first: u64, last: u64) -> u64 {
+        (self.extensions_v5.skipped_generations.iter())
+            .filter(|skipped| first < skipped.start && skipped.end <= last)
+            .map(|skipped| skipped.end - skipped.start)
+            .sum()
     }
 
     /// Returns the nonce of the site's first commit in catalog format 4, which a restored site keeps.

@@ -20,6 +20,7 @@ mod site_settings;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
@@ -74,6 +75,9 @@ pub(super) struct ExtensionsV5 {
     /// By author.
     history_usage: Arc<BTreeMap<String, HistoryUsage>>,
     withdrawals: private_paths::Withdrawals,
+    /// The numbers that the first commit after each loss of history has skipped.
+    skipped_generations: Arc<Vec<Range<u64>>>,
+    removed_rules: Arc<site_settings::RemovedRules>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -68,6 +69,10 @@ pub(in crate::state) struct SettingsHistory {
     changed_at: u64,
 }
 
+/// The rules that were removed in catalog format 5, by path. Each has the dates of its first addition
+/// and of the last one that has ended.
+pub(super) type RemovedRules = BTreeMap<Vec<u8>, BTreeMap<UrlRule, [u64; 2]>>;
+
 impl CatalogState {
     /// Returns text that only the HTTP layer interprets. It is empty until it is set.
     pub fn get_site_settings(&self) -> &Arc<str> {
@@ -93,19 +98,41 @@ impl CatalogState {
         roots.into_iter().flatten().map(String::as_str)
     }
 
-    /// Iterates over the current and former rules with exactly `path`, each with the date at which it
-    /// was last added or removed.
-    pub fn iterate_url_rules(&self, path: &[u8]) -> impl Iterator<Item = (&UrlRule, u64)> {
+    /// Iterates over the rules with exactly `path` that were in force at any date before `end_date`, each
+    /// with the last such date at which it is known to have been added or removed.
+    pub fn iterate_url_rules<'a>(
+        &'a self,
+        path: &'a [u8],
+        end_date: u64,
+    ) -> impl Iterator<Item = (&'a UrlRule, u64)> {
         let rules = self.extensions_v3.settings_history.rules_by_path.get(path);
-        (rules.into_iter().flatten()).map(|(rule, status)| (rule, status.changed_at))
+        (rules.into_iter().flatten()).filter_map(move |(rule, status)| {
+            if status.changed_at < end_date {
+                return Some((rule, status.changed_at));
+            }
+            let mut dates = self.get_addition_dates(path, rule)?.into_iter();
+            Some((rule, dates.rfind(|date| *date < end_date)?))
+        })
     }
 
-    /// Iterates over all current and former rules, each with its path and whether it is in force.
-    pub fn iterate_all_url_rules(&self) -> impl Iterator<Item = (&[u8], &UrlRule, bool)> {
+    /// Iterates over all current and former rules, each with its path and the dates of its last period in
+    /// force. That ends at `u64::MAX` for a current rule, and is empty if it is unknown.
+    pub fn iterate_all_url_rules(&self) -> impl Iterator<Item = (&[u8], &UrlRule, Range<u64>)> {
         let rules_by_path = &self.extensions_v3.settings_history.rules_by_path;
-        rules_by_path.iter().flat_map(|(path, rules)| {
-            (rules.iter()).map(|(rule, status)| (&path[..], rule, status.is_active))
+        rules_by_path.iter().flat_map(move |(path, rules)| {
+            rules.iter().map(move |(rule, status)| {
+                let period = match status.is_active {
+                    true => status.changed_at..u64::MAX,
+                    false => (self.get_addition_dates(path, rule))
+                        .map_or(0..0, |[_, added_at]| added_at..status.changed_at),
+                };
+                (&path[..], rule, period)
+            })
         })
+    }
+
+    fn get_addition_dates(&self, path: &[u8], rule: &UrlRule) -> Option<[u64; 2]> {
+        (self.extensions_v5.removed_rules.get(path)?.get(rule)).copied()
     }
 
     /// Applies a log entry of catalog format 2.
@@ -135,6 +162,7 @@ impl CatalogState {
                 "the catalog's dates are too far ahead of the clock".into(),
             ));
         }
+        let records_removals = self.has_fifth_format();
         let keeps_undated_key = self.has_fourth_format() && self.has_had_undated_settings();
         let undated_roots = Arc::unwrap_or_clone(std::mem::take(&mut self.extensions.root_history));
         if keeps_undated_key {
@@ -152,6 +180,13 @@ impl CatalogState {
         for (path, rules) in &mut history.rules_by_path {
             for (rule, status) in rules {
                 let is_active = update.rules.contains(&(path.clone(), rule.clone()));
+                if records_removals && status.is_active && !is_active {
+                    let removed_rules = Arc::make_mut(&mut self.extensions_v5.removed_rules);
+                    (removed_rules.entry(path.clone()).or_default())
+                        .entry(rule.clone())
+                        .and_modify(|[_, added_at]| *added_at = status.changed_at)
+                        .or_insert([status.changed_at; 2]);
+                }
                 if status.changed_at == 0 || status.is_active != is_active {
                     (status.is_active, status.changed_at) = (is_active, date);
                 }

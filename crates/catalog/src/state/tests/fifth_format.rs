@@ -182,3 +182,17 @@ fn only_first_content_of_a_publication_of_the_fifth_format_has_the_date_zero() {
         assert_eq!(dates, [NOW, 0, NOW]);
     }
 }
+
+#[test]
+fn skipped_numbers_do_not_count_as_expired_generations() {
+    let mut state = create_fifth_format_state();
+    let base = state.publish_below("a", "a/x=1");
+    for (time, changes) in [(NOW, "a/x=2"), (NOW + 10, "a/x=3")] {
+        state.apply(Command::RecordHistoryLoss { time }).unwrap();
+        state.publish_below("a", changes);
+        state = state.reload_snapshot();
+        assert!(state.begin_scoped(base, Some("b"), NOW).is_ok());
+        assert!(state.begin_scoped(base, Some("a"), NOW).is_err());
+        assert!(state.begin_scoped(base + 1, Some("b"), NOW).is_err());
+    }
+}
