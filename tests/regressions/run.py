@@ -49,6 +49,9 @@ def run_case(case: Case) -> str:
     """Runs `case`, prints its outcome and returns it."""
     script, *arguments = case.command
     command = [
+        # Linux shares the CPU between sessions, and each node has one. In the caller's, a script's proxies would starve.
+        "setsid",
+        "--wait",
         "timeout",
         "--kill-after=10",
         str(TIMEOUT_SECONDS),
