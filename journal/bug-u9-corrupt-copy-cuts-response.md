@@ -9,7 +9,7 @@
 **Fix.** A task whose read finds damage moves to a thread of its own, with the tags that it has so far. That thread takes the segment from another origin, verifies
 it, and finishes the task. It uses the route of the blob exchange, so origins of 0.3.0 answer too. Waiting for the repair instead would stall a download for the copy of a whole image.
 
-**Cost.** One thread. If no origin sends the segment, the cut comes up to 8 s later, and other damaged reads wait behind it. Once the copy is known to be
+**Cost.** One thread. If no origin sends the segment, the cut comes up to 8 s later. Once the copy is known to be
 corrupt, a first request for it still gets 503 until the repair.
 
 **Tests.** `cases/u9.txt`.

@@ -135,7 +135,13 @@ impl OriginNode {
             catalog.clone(),
         );
         let (reader, runtime) = (replicator.clone(), tokio::runtime::Handle::current());
-        tagging.start_recovery(move |segment| runtime.block_on(reader.read_from_peers(segment)))?;
+        tagging.start_recovery(move |segment, send_result| {
+            let reader = reader.clone();
+            let _context = runtime.enter();
+            splitkey_link::spawn_supervised(async move {
+                send_result(reader.read_from_peers(segment).await)
+            });
+        })?;
         let admission = Admission::new(&config.admission);
         let token_signer = Arc::new(TokenSigner::generate());
         let fleet = Fleet::start(catalog.clone(), token_signer.clone());

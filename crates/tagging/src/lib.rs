@@ -196,19 +196,26 @@ impl Tagging {
         Ok(tagging)
     }
 
-    /// From now on, content that the store has lost comes from `fetch_segment`, which may block. It
-    /// returns a segment's verified content, if any other origin has it.
+    /// From now on, content that the store has lost comes from `start_fetch`, which must not block. It
+    /// passes a segment's verified content to its callback, or `None` if no other origin has it.
     pub fn start_recovery(
         &self,
-        mut fetch_segment: impl FnMut(Segment) -> Option<Bytes> + Send + 'static,
+        start_fetch: impl Fn(Segment, Box<dyn FnOnce(Option<Bytes>) + Send>) + Send + 'static,
     ) -> io::Result<()> {
         let ((sender, tasks), shared) =
             (crossbeam_channel::unbounded(), Arc::downgrade(&self.shared));
-        let finish_tasks = move || {
-            while let (Ok(first_task), Some(shared)) = (tasks.recv(), shared.upgrade()) {
-                let mut recovery = Recovery::new(&mut fetch_segment);
-                for task in std::iter::once(first_task).chain(tasks.try_iter()) {
-                    recovery.finish_task(task, &shared.cache);
+        let finish_tasks = move || -> Option<()> {
+            let (result_sender, results) = crossbeam_channel::unbounded();
+            let mut recovery = Recovery::default();
+            loop {
+                crossbeam_channel::select! {
+                    recv(tasks) -> task => recovery.advance_task(task.ok()?, None, &shared.upgrade()?.cache),
+                    recv(results) -> result => recovery.finish_fetch(result.ok()?, &shared.upgrade()?.cache),
+                }
+                while let Some(segment) = recovery.start_fetch() {
+                    let sender = result_sender.clone();
+                    let send_result = move |content| drop(sender.send((segment, content)));
+                    start_fetch(segment, Box::new(send_result));
                 }
             }
         };
