@@ -5,10 +5,6 @@
 - **Cause:** the scripts. Linux shares the CPU between sessions. Each node had its own, while all scripts shared one with the load. A proxy
   also started two threads per connection. Once that outlasted the origins' connect timeout of 1 s, they retried faster than the proxies
   accepted, so no handshake finished. The origins rightly reported a partition.
-- **Fix:** `run.py` gives each script a session, and one event loop runs all `StallingProxy` connections. No limit or workload has changed.
-- **Test:** L4's `restarted_learner_skips_blob_check.py` on one core, with busy loops in the caller's session:
-
-| Busy loops | Threads | Event loop | Own session, either proxy |
-|---|---|---|---|
-| 12 | No verdict | Passes | Not run |
-| 30 | No verdict | No verdict | Passes |
+- **Fix:** `run.py` gives each script a session. No limit or workload has changed.
+- **Failed attempt:** with one event loop for all proxies instead, both cases still failed.
+- **Test:** on one core with 30 busy loops in the script's session, both cases failed in the same way. With a session of its own, each passes.

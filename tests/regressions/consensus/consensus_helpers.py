@@ -1,8 +1,6 @@
 """Operator and client actions that the consensus scripts share."""
 
-import asyncio
 import contextlib
-import functools
 import http.client
 import itertools
 import json
@@ -182,78 +180,38 @@ def set_link(proxies, left, right, is_up):
             event.set() if is_up else event.clear()
 
 
-@functools.cache
-def get_proxy_loop():
-    """All proxies share one thread. On a loaded machine, starting threads for a connection can outlast an origin's connect timeout."""
-    loop = asyncio.new_event_loop()
-    threading.Thread(target=loop.run_forever, daemon=True).start()
-    return loop
-
-
-class ProxyEvent(threading.Event):
-    """An event that any thread sets, and that the proxies' tasks await."""
-
-    def __init__(self):
-        super().__init__()
-        self.signal = asyncio.Event()
-
-    def set(self):
-        super().set()
-        get_proxy_loop().call_soon_threadsafe(self.wake_tasks)
-
-    def wake_tasks(self):
-        self.signal.set()
-        self.signal.clear()
-
-    async def wait_until_set(self):
-        if not self.is_set():
-            await self.signal.wait()
-
-
 class StallingProxy:
     """Forwards TCP on loopback. Bytes toward `target_port` wait while `is_sending` is clear, and replies while `is_receiving` is."""
 
     def __init__(self, target_port):
         self.listener, self.target_port = socket.create_server(("127.0.0.1", 0)), target_port
         self.port = self.listener.getsockname()[1]
-        self.is_sending, self.is_receiving = ProxyEvent(), ProxyEvent()
+        self.is_sending, self.is_receiving = threading.Event(), threading.Event()
         self.delay, self.bytes_per_second = 0, None
         self.is_sending.set()
         self.is_receiving.set()
-        self.listener.setblocking(False)
-        self.loop, self.tasks = get_proxy_loop(), set()
-        asyncio.run_coroutine_threadsafe(self.accept_connections(), self.loop)
+        threading.Thread(target=self.accept_connections, daemon=True).start()
 
-    async def accept_connections(self):
+    def accept_connections(self):
         while True:
-            client, _ = await self.loop.sock_accept(self.listener)
-            task = asyncio.create_task(self.serve_connection(client))
-            self.tasks.add(task)
-            task.add_done_callback(self.tasks.remove)
+            threading.Thread(target=self.serve_connection, args=(self.listener.accept()[0],), daemon=True).start()
 
-    async def serve_connection(self, client):
-        with contextlib.suppress(OSError), client, socket.socket() as target:
+    def serve_connection(self, client):
+        with contextlib.suppress(OSError), client, socket.create_connection(("127.0.0.1", self.target_port)) as target:
             for stream in (client, target):
-                stream.setblocking(False)
                 stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self.loop.sock_connect(target, ("127.0.0.1", self.target_port))
-            await asyncio.gather(
-                self.copy_bytes(client, target, self.is_sending), self.copy_bytes(target, client, self.is_receiving)
-            )
+            replies = threading.Thread(target=self.copy_bytes, args=(target, client, self.is_receiving), daemon=True)
+            replies.start()
+            self.copy_bytes(client, target, self.is_sending)
+            replies.join()
 
-    async def inspect_request(self, data, byte_count):
-        """Runs before `data` goes to the target. `byte_count` is the connection's total in that direction, with `data`."""
-
-    async def copy_bytes(self, source, destination, is_enabled):
-        byte_count = 0
+    def copy_bytes(self, source, destination, is_enabled):
         with contextlib.suppress(OSError):
-            while data := await self.loop.sock_recv(source, 65536):
-                byte_count += len(data)
-                await asyncio.sleep(self.delay + len(data) / (self.bytes_per_second or float("inf")))
-                if is_enabled is self.is_sending:
-                    await self.inspect_request(data, byte_count)
-                await is_enabled.wait_until_set()
-                await self.loop.sock_sendall(destination, data)
+            while data := source.recv(65536):
+                if delay := self.delay + len(data) / (self.bytes_per_second or float("inf")):
+                    time.sleep(delay)
+                is_enabled.wait()
+                destination.sendall(data)
         for stream in (source, destination):
             with contextlib.suppress(OSError):
                 stream.shutdown(socket.SHUT_RDWR)

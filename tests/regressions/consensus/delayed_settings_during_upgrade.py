@@ -9,26 +9,32 @@ Got: the first command's.
 --control upgrades all three origins.
 """
 
+import contextlib
 import os
 import subprocess
 import threading
 from pathlib import Path
 
-from consensus_helpers import IS_CONTROL, ConsensusCluster, ProxyEvent, StallingProxy
+from consensus_helpers import IS_CONTROL, ConsensusCluster, StallingProxy
 from harness import BINARY, report_result, require_condition
 
 # More than a handshake and the requests that precede the settings.
 FORWARDED_BYTE_COUNT = 12_000
-is_holding, is_released = threading.Event(), ProxyEvent()
+is_holding, is_released = threading.Event(), threading.Event()
 
 
 class LongRequestProxy(StallingProxy):
     """Holds back what a client sends after FORWARDED_BYTE_COUNT bytes, until `is_released` is set."""
 
-    async def inspect_request(self, data, byte_count):
-        if byte_count > FORWARDED_BYTE_COUNT:
-            is_holding.set()
-            await is_released.wait_until_set()
+    def copy_bytes(self, source, destination, is_enabled):
+        byte_count = 0
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                byte_count += len(data)
+                if is_enabled is self.is_sending and byte_count > FORWARDED_BYTE_COUNT:
+                    is_holding.set()
+                    is_released.wait()
+                destination.sendall(data)
 
 
 with ConsensusCluster(3, 1, binary=Path(os.environ["SPLITKEY_0_2"]).resolve()) as cluster:

@@ -8,22 +8,24 @@ Expected: the token works for 60 s, and the response completes. Got: a reset at 
 """
 
 import http.client
+import socket
 import threading
 import time
 
 from client_support import start_splitkey_proxy
-from consensus_helpers import IS_CONTROL, ConsensusCluster, ProxyEvent, StallingProxy
+from consensus_helpers import IS_CONTROL, ConsensusCluster, StallingProxy
 from harness import MIB, create_content, log_line, report_result, require_condition
 from site_helpers import run_checked
 
 
 class ContentDelayProxy(StallingProxy):
-    has_content_connection, is_released = threading.Event(), ProxyEvent()
+    has_content_connection, is_released = threading.Event(), threading.Event()
 
-    async def inspect_request(self, data, byte_count):
-        if b"splitkey-blob/1" in data:
+    def serve_connection(self, client):
+        if b"splitkey-blob/1" in client.recv(4096, socket.MSG_PEEK):
             self.has_content_connection.set()
-            await self.is_released.wait_until_set()
+            self.is_released.wait()
+        super().serve_connection(client)
 
 
 with ConsensusCluster() as cluster:

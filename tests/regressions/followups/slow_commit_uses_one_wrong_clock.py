@@ -27,19 +27,20 @@ with ConsensusCluster(3, 1) as cluster:
     cluster.environment = clock.environment
     delayed_proxies = [] if IS_CONTROL else [proxy for names, proxy in proxies.items() if names[0] == origin["name"]]
 
-    class DelayTrigger(StallingProxy):
+    class DelayTrigger(threading.Event):
         """Each request of the publisher starts a delay of 1.2 s, unless one is in progress."""
 
-        async def inspect_request(self, data, byte_count):
+        def wait(self):
             for proxy in filter(lambda proxy: proxy.is_sending.is_set(), delayed_proxies):
                 proxy.is_sending.clear()
                 threading.Timer(1.2, proxy.is_sending.set).start()
 
     config, admin_proxy = (
         cluster.create_admin_config([origin]),
-        DelayTrigger(int(origin["link_address"].rsplit(":", 1)[1])),
+        StallingProxy(int(origin["link_address"].rsplit(":", 1)[1])),
     )
     config.write_text(config.read_text().replace(origin["link_address"], f"127.0.0.1:{admin_proxy.port}"))
+    admin_proxy.is_sending = DelayTrigger()
     for attempt_index in range(6):
         cluster.publish_files({"file": b"good %d" % attempt_index})
         generation, publish = get_generation(cluster), cluster.start_publish({"file": b"hello\n"}, config=config)
