@@ -379,9 +379,12 @@ impl Machines {
             let (time, _) = message.split_once(".pem expired at ")?.1.split_once(';')?;
             humantime::parse_rfc3339(time).ok()
         });
+        // On an empty disk, the error also names the directory whose format marker was not synced.
+        let blobs_prefix = format!("{}: ", node.data_directory.join("blobs").display());
+        let message = last_line.replace(&blobs_prefix, "");
         ensure!(
             expiry_time.is_some_and(|time| time > SystemTime::now())
-                || last_line.ends_with("key `data_directory`: Input/output error (os error 5)"),
+                || message.ends_with("key `data_directory`: Input/output error (os error 5)"),
             "{} exited by itself: {last_line}",
             node.name
         );
