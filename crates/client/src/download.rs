@@ -2,7 +2,7 @@
 
 use std::{
     fs::{File, Permissions},
-    io::{self, Write},
+    io::{self, Seek, Write},
     os::{
         fd::AsRawFd,
         unix::fs::{MetadataExt, PermissionsExt, fchown},
@@ -39,6 +39,14 @@ pub enum Output<'a> {
     Stdout,
 }
 
+/// What an output needs after its final byte.
+enum Completion {
+    None,
+    /// The file's earlier content may be longer.
+    Truncation,
+    Rename(PendingFile),
+}
+
 impl Client {
     /// Downloads `url` and returns its length. If an interrupted version is no longer offered, the
     /// download restarts with the new one. `report_progress` gets the bytes received and the total.
@@ -49,7 +57,7 @@ impl Client {
         mut report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<u64, Error> {
         for _ in 0..=MAX_RESTARTS {
-            let (mut file, pending_file) = open_output(output).await.map_err(Error::Output)?;
+            let (mut file, completion) = open_output(output).await.map_err(Error::Output)?;
             let (sender, mut receiver) = mpsc::channel::<Bytes>(WRITE_QUEUE_LENGTH);
             let writer = spawn_blocking(move || {
                 std::iter::from_fn(|| receiver.blocking_recv())
@@ -77,11 +85,22 @@ impl Client {
             drop(sender);
             let file = join_output_task(writer).await?;
             match result {
-                Err(Error::VersionChanged) if pending_file.is_some() || received == 0 => continue,
+                Err(Error::VersionChanged)
+                    if matches!(completion, Completion::Rename(_)) || received == 0 =>
+                {
+                    continue;
+                }
                 result => result?,
             }
-            join_output_task(spawn_blocking(|| close_file(file))).await?;
-            if let Some(pending_file) = pending_file {
+            let needs_truncation = matches!(completion, Completion::Truncation);
+            join_output_task(spawn_blocking(move || {
+                if needs_truncation {
+                    truncate_at_offset(&file)?;
+                }
+                close_file(file)
+            }))
+            .await?;
+            if let Completion::Rename(pending_file) = completion {
                 // A blocking task would still rename the file after this future is dropped.
                 let directory = pending_file.rename_file().map_err(Error::Output)?;
                 join_output_task(spawn_blocking(move || sync_directory(&directory))).await?;
@@ -110,30 +129,47 @@ fn find_descriptor_link(path: &Path) -> Option<PathBuf> {
         })
 }
 
-/// `link` leads to a regular file. Another process's offset cannot be shared, so its file is appended to.
-fn open_descriptor_link(link: &Path) -> io::Result<File> {
-    let number = link
-        .file_name()
-        .and_then(|name| name.to_str()?.parse().ok());
-    match number {
-        Some(number) if link.starts_with(Path::new("/proc/self").canonicalize()?) => {
-            duplicate_descriptor(number)
-        }
-        _ => File::options().append(true).open(link),
+fn truncate_at_offset(mut file: &File) -> io::Result<()> {
+    // In this order, writes of other processes that share the offset cause no truncation.
+    let (length, offset) = (file.metadata()?.len(), file.stream_position()?);
+    if offset < length {
+        file.set_len(offset)?;
     }
+    Ok(())
 }
 
-/// Returns the file to write and, if it is temporary, its destination.
-async fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile>)> {
+/// `link` leads to a regular file. Another process's offset cannot be shared, so its file is written
+/// from the start unless the descriptor appends.
+fn open_descriptor_link(link: &Path) -> io::Result<(File, Completion)> {
+    let name = link.file_name().unwrap_or_default();
+    let status = std::fs::read_to_string(link.with_file_name("../fdinfo").join(name))?;
+    let flags = (status.lines())
+        .find_map(|line| i32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
+    let appends = flags.ok_or(io::ErrorKind::InvalidData)? & nix::libc::O_APPEND != 0;
+    let file = match name.to_str().and_then(|name| name.parse().ok()) {
+        Some(number) if link.starts_with(Path::new("/proc/self").canonicalize()?) => {
+            duplicate_descriptor(number)?
+        }
+        _ => File::options().write(true).append(appends).open(link)?,
+    };
+    Ok(match appends {
+        true => (file, Completion::None),
+        false => (file, Completion::Truncation),
+    })
+}
+
+async fn open_output(output: Output<'_>) -> io::Result<(File, Completion)> {
     let path = match output {
-        Output::Stdout => return Ok((duplicate_descriptor(io::stdout().as_raw_fd())?, None)),
+        Output::Stdout => {
+            return Ok((
+                duplicate_descriptor(io::stdout().as_raw_fd())?,
+                Completion::None,
+            ));
+        }
         Output::File(path) => path,
     };
     if let Some(link) = find_descriptor_link(path).filter(|link| link.is_file()) {
-        return Ok((
-            spawn_blocking(move || open_descriptor_link(&link)).await??,
-            None,
-        ));
+        return spawn_blocking(move || open_descriptor_link(&link)).await?;
     }
     let (path, replaced) = match path.metadata() {
         Ok(metadata) if metadata.is_file() => (path.canonicalize()?, Some(metadata)),
@@ -141,7 +177,7 @@ async fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile
         Ok(_) => {
             let path = path.to_owned();
             let file = spawn_blocking(|| File::options().write(true).open(path)).await??;
-            return Ok((file, None));
+            return Ok((file, Completion::None));
         }
         Err(_) => (path.into(), None),
     };
@@ -153,5 +189,5 @@ async fn open_output(output: Output<'_>) -> io::Result<(File, Option<PendingFile
         let _ = fchown(&file, Some(replaced.uid()), Some(replaced.gid()));
         let _ = file.set_permissions(Permissions::from_mode(mode));
     }
-    Ok((file, Some(pending_file)))
+    Ok((file, Completion::Rename(pending_file)))
 }
