@@ -79,7 +79,8 @@ fn read_cache(path: &Path) -> Option<Vec<CacheRecord>> {
 impl Hasher {
     /// Loads the cache of the canonical path `root`, unless it is damaged or `ignores_cache` is set.
     pub fn open(root: &Path, ignores_cache: bool) -> Self {
-        let cache_path = find_cache_path("hashes-v1", root.as_os_str().as_bytes());
+        // Version 1 can have one file's hash under the key of another with the same inode number.
+        let cache_path = find_cache_path("hashes-v2", root.as_os_str().as_bytes());
         let records = cache_path
             .as_deref()
             .filter(|_| !ignores_cache)
