@@ -1,0 +1,9 @@
+# W46: urllib with `Accept` accepted a prefix
+
+- **Found by:** the budgets tester (a model).
+- **Symptom:** with `Accept` and `Accept-Encoding`, and wget's `User-Agent` or `Want-Digest`, it got `Content-Length` and missed a cut.
+- **Cause:** the exception for curl's fields applied to every `User-Agent`.
+- **Fix:** it applies only to `curl/`.
+- **Limit:** urllib with all of curl's fields, its name included, sends the same request as curl.
+- **Cost:** other clients with `Host` first and `Connection: close` last lose `Content-Length`.
+- **Test:** `cases/w46.txt`, which fails without the fix.
