@@ -6,9 +6,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     ops::Range,
+    sync::{Mutex, PoisonError},
 };
 
 use splitkey_catalog::state::{CatalogState, UrlAction};
+use splitkey_store::BlobRef;
 
 use super::target::{
     Target, iterate_prefixes, join_path, parse_host, split_authority, trim_final_slash,
@@ -24,7 +26,12 @@ pub(super) struct RedirectIndex {
     redirects_by_target: BTreeMap<Vec<u8>, Vec<Redirect>>,
     /// The host names of all rules, and an empty one that represents every other name.
     hosts: BTreeSet<String>,
-    home_directories: BTreeSet<Vec<u8>>,
+    /// The catalog paths that have had content and whose URLs redirect to `/`. [`Self::find_aliases`]
+    /// omits them for other URLs.
+    home_directories: Vec<Vec<u8>>,
+    /// By a served file's first component, the indexes of up to `MAX_ALIAS_COUNT + 1` of
+    /// `home_directories` that have had a child with that name.
+    home_directories_by_child: Mutex<BTreeMap<Vec<u8>, Vec<usize>>>,
 }
 
 struct Redirect {
@@ -94,6 +101,8 @@ impl RedirectIndex {
             (index.home_directories)
                 .extend(paths.filter(|path| state.has_held_content([&path[..], b"/"].concat())));
         }
+        index.home_directories.sort_unstable();
+        index.home_directories.dedup();
         index
     }
 
@@ -124,10 +133,31 @@ impl RedirectIndex {
         Some(aliases)
     }
 
-    /// Returns the catalog paths of former directories whose URLs redirect to `/`, which
-    /// [`Self::find_aliases`] omits for other URLs, or `None` if there are too many.
-    pub fn get_home_directories(&self) -> Option<&BTreeSet<Vec<u8>>> {
-        Some(&self.home_directories).filter(|paths| paths.len() <= MAX_ALIAS_COUNT)
+    /// Whether a directory that redirects to `/` may have held other content than `blob` at `path`.
+    pub fn has_other_home_content(
+        &self,
+        state: &CatalogState,
+        path: &[u8],
+        blob: &BlobRef,
+    ) -> bool {
+        let join_directory =
+            |index: usize, rest| [&self.home_directories[index][..], rest].concat();
+        let has_other_content =
+            |index| state.has_held_other_content_than(join_directory(index, path), blob);
+        if self.home_directories.len() <= MAX_ALIAS_COUNT {
+            return (0..self.home_directories.len()).any(has_other_content);
+        }
+        let name_length = path.iter().skip(1).position(|byte| *byte == b'/');
+        let child = name_length.map_or(path, |length| &path[..=length]);
+        let mut cache =
+            (self.home_directories_by_child.lock()).unwrap_or_else(PoisonError::into_inner);
+        let indexes = cache.entry(child.into()).or_insert_with(|| {
+            (0..self.home_directories.len())
+                .filter(|index| state.has_held_content(join_directory(*index, child)))
+                .take(MAX_ALIAS_COUNT + 1)
+                .collect()
+        });
+        indexes.len() > MAX_ALIAS_COUNT || indexes.iter().copied().any(has_other_content)
     }
 
     fn find_direct_aliases<'a>(&'a self, url: &Alias<'a>) -> Option<Vec<Alias<'a>>> {

@@ -76,11 +76,8 @@ impl Selection<'_> {
     /// way that is too costly to examine for the date of every response.
     fn has_directory_history(&self, blob: &BlobRef) -> bool {
         let path = &self.target.path[..];
-        let has_other_content = |directory: &Vec<u8>| {
-            (self.state).has_held_other_content_than([directory, path].concat(), blob)
-        };
-        (self.redirects.get_home_directories())
-            .is_none_or(|directories| directories.iter().any(has_other_content))
+        self.redirects
+            .has_other_home_content(self.state, path, blob)
             || UrlHistory::collect(
                 self.state,
                 self.settings,

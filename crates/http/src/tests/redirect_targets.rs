@@ -117,6 +117,25 @@ fn former_target_keeps_the_date_that_it_has_inherited() {
 }
 
 #[test]
+fn thousands_of_directories_that_redirect_home_guard_only_their_own_names() {
+    let mut state = create_releases();
+    let paths = Vec::from_iter((0..2000).map(|index| format!("{index}/index.html")));
+    publish(
+        &mut state,
+        &Vec::from_iter(paths.iter().map(String::as_str)),
+        b"page",
+    );
+    publish(&mut state, &["1999/v1/d/f"], b"other");
+    let format_location = |index| format!("{{ path = '/{index}/', redirect = '/' }},");
+    set_locations(
+        &mut state,
+        &String::from_iter((0..2000).map(format_location)),
+    );
+    let statuses = ["/v1/d/f", "/v2/d/f"].map(|url| send(&state, "GET", url, &[RESUME]).status);
+    assert_eq!(statuses, [412, 206]);
+}
+
+#[test]
 fn content_that_replaces_a_former_target_has_a_later_date() {
     let mut state = create_releases();
     set_locations(&mut state, "{ prefix = '/old', redirect = '/v2' }");
