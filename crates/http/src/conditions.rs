@@ -62,15 +62,17 @@ impl Validators<'_> {
         if request.if_none_match.is_empty() {
             // wget sends a partial file's own modification time. After a 200 it compares the size.
             let may_be_partial = self.may_match_partial_copy && request.is_from_wget;
-            let is_same_date = request
-                .if_modified_since
-                .and_then(|date| self.is_same_date(date));
-            is_same_date == Some(true) && !may_be_partial
+            self.matches_copy_date(request) && !may_be_partial
         } else {
             iterate_etags(&request.if_none_match).any(|etag| {
                 etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag))
             })
         }
+    }
+
+    /// Whether `If-Modified-Since` has the current version's date.
+    pub fn matches_copy_date(&self, request: &Request) -> bool {
+        (request.if_modified_since).is_some_and(|date| self.is_same_date(date) == Some(true))
     }
 
     fn is_same_etag(&self, quoted_etag: &[u8]) -> bool {

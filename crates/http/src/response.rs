@@ -9,6 +9,7 @@ use splitkey_store::BlobRef;
 use super::{
     ListingBody, Request, Settings,
     framing::{CHUNKED_BODY_END, Framing, encode_chunks},
+    resume_guard::Hazard,
 };
 
 /// micromamba ignores `no-cache`, and revalidates only with `max-age=0`. Without `must-revalidate`, npm
@@ -50,6 +51,8 @@ pub struct Response {
     pub(super) cache_control: Cow<'static, str>,
     /// The settings of the state that selected it. The worker's may change before it starts.
     pub(super) settings: Option<Arc<Settings>>,
+    /// The length that a listing must have for the client's copy to be complete.
+    pub(super) required_length: Option<u64>,
     head: Vec<u8>,
 }
 
@@ -66,6 +69,7 @@ impl Response {
             needs_digest: false,
             cache_control: REVALIDATE_CACHE_CONTROL.into(),
             settings: None,
+            required_length: None,
             head,
         }
     }
@@ -83,6 +87,19 @@ impl Response {
         let mut response = Self::with_message(StatusCode::SERVICE_UNAVAILABLE, &message);
         response.add_formatted_field("Retry-After", delay_seconds);
         response
+    }
+
+    /// Applies the part of the resume guard that needs a listing's length. The caller must have measured it.
+    pub fn check_listing_length(&mut self, request: &Request) {
+        if self
+            .required_length
+            .is_some_and(|length| length != self.body.get_length())
+        {
+            *self = Self {
+                settings: self.settings.take(),
+                ..Hazard::EarlierVersion.create_response(request)
+            };
+        }
     }
 
     /// Adds a field whose value is the concatenation of `value_parts`.

@@ -101,30 +101,31 @@ impl Selection<'_> {
 
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
         let etag = format_listing_etag(root, &listing);
-        // Only one slice is measured here, which bounds the time of a selection.
-        let has_complete_copy = self.request.is_from_wget
-            && self.get_resume_offset().is_some_and(|offset| {
-                let mut body = ListingBody::new(root, self.target.path.clone(), listing.clone());
-                body.measure_slice();
-                body.is_measured() && body.get_length() == offset
-            });
         let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),
             // In catalog format 2, a change of the settings advanced no date.
             is_date_unique: self.state.get_settings_date() > 0
                 || self.state.get_site_settings().is_empty(),
-            may_match_partial_copy: !has_complete_copy,
+            // wget needs a 200 for a complete copy too: it follows no link after a 304.
+            may_match_partial_copy: true,
         };
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.
             let ranges = self.get_ranges(range_version, u64::MAX).unwrap_or_default();
-            if range_version == RangeVersion::Unknown && ranges.iter().any(|range| range.start > 0)
-            {
+            let is_guarded = range_version == RangeVersion::Unknown
+                && ranges.iter().any(|range| range.start > 0);
+            let copy_length = self.get_resume_offset().filter(|_| {
+                is_guarded
+                    && self.request.is_from_wget
+                    && validators.matches_copy_date(self.request)
+            });
+            if is_guarded && copy_length.is_none() {
                 return Hazard::EarlierVersion.create_response(self.request);
             }
             let body = ListingBody::new(root, self.target.path.clone(), listing);
             let mut response = Response::new(StatusCode::OK, Body::Listing(Box::new(body)));
+            response.required_length = copy_length;
             response.add_field("Content-Type", &[b"text/html; charset=utf-8"]);
             response
         })

@@ -126,6 +126,7 @@ fn send_to_host(
             listing.measure_slice();
         }
     }
+    response.check_listing_length(&request);
     let status = response.status.as_u16();
     let (mut output, body) = site.finish_response(response, &request, "date");
     match body {
@@ -313,7 +314,7 @@ fn wget_revalidates_only_a_complete_listing() {
         reply.get_field("Last-Modified").unwrap()
     );
     let length: u64 = reply.get_field("Content-Length").unwrap().parse().unwrap();
-    for (offset, expected_status) in [(length, 304), (length - 1, 412)] {
+    for (offset, expected_status) in [(length, 200), (length - 1, 412)] {
         let range = format!("Range: bytes={offset}-");
         let fields = [&*condition, &*range, "User-Agent: Wget/1.21"];
         assert_eq!(
