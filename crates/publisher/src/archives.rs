@@ -10,6 +10,10 @@ use super::{Planner, Result};
 pub(super) struct Archives(BTreeSet<CatalogPath>);
 
 impl Archives {
+    pub fn iter_within(&self, prefix: &CatalogPath) -> impl Iterator<Item = &CatalogPath> {
+        self.0.iter().filter(|archive| prefix.contains(archive))
+    }
+
     /// Returns the innermost archive that contains `path`.
     pub fn find_containing(&self, path: &CatalogPath) -> Option<&CatalogPath> {
         (self.0.get(path)).or_else(|| path.iter_ancestors().find_map(|parent| self.0.get(&parent)))

@@ -1,13 +1,19 @@
 //! The patterns of `--exclude` and `--include-secret`, with rsync's meaning.
 
-use anyhow::{Context, Result, bail};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+
+use anyhow::{Context, Result, bail, ensure};
+use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 use regex::bytes::{RegexSet, RegexSetBuilder};
+use splitkey_catalog::state::Escaped;
 
 pub struct PatternSet {
     /// One expression for each of `rules`.
     files: RegexSet,
     directories: RegexSet,
     rules: Vec<Rule>,
+    /// The patterns as release 0.3.0 read them, for files and for directories.
+    legacy_globs: [GlobSet; 2],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -24,11 +30,11 @@ impl PatternSet {
     /// pattern `!` that its `--exclude` accepts. Fails on a malformed wildcard, and on `{a,b}`.
     pub fn parse(patterns: &[String]) -> Result<Self> {
         let (mut files, mut directories, mut rules) = (Vec::new(), Vec::new(), Vec::new());
-        for text in patterns
+        let patterns = patterns
             .rsplit(|text| text == "!")
             .next()
-            .unwrap_or_default()
-        {
+            .unwrap_or_default();
+        for text in patterns {
             let (rule, pattern) = match text.split_at_checked(2) {
                 Some(("+ ", pattern)) => (Rule::Exemption, pattern),
                 Some(("- ", pattern)) => (Rule::Match, pattern),
@@ -45,20 +51,65 @@ impl PatternSet {
             files: compile_expressions(files)?,
             directories: compile_expressions(directories)?,
             rules,
+            legacy_globs: compile_legacy_globs(patterns).unwrap_or_default(),
         })
+    }
+
+    fn get_expressions(&self, is_directory: bool) -> &RegexSet {
+        if is_directory {
+            &self.directories
+        } else {
+            &self.files
+        }
+    }
+
+    /// Fails if `path` matched in release 0.3.0 and no pattern of `option` decides it now. An unchanged
+    /// job would otherwise publish or delete it.
+    pub(super) fn check_legacy_match(
+        &self,
+        option: &str,
+        path: &[u8],
+        is_directory: bool,
+    ) -> Result<()> {
+        let globs = &self.legacy_globs[usize::from(is_directory)];
+        ensure!(
+            globs.is_empty()
+                || !globs.is_match(OsStr::from_bytes(path))
+                || self.get_expressions(is_directory).is_match(path),
+            "{0} matched {option} in release 0.3.0, but does not in rsync's syntax, where `/**/` needs a \
+             directory and a backslash escapes only in a pattern with a wildcard; nothing was changed. \
+             Correct the pattern, or add {option} '+ /{0}' if the path is not meant to match",
+            Escaped(path)
+        );
+        Ok(())
     }
 
     /// `path` is relative to the source directory. Its parents are not tested.
     pub fn is_match(&self, path: &[u8], is_directory: bool) -> bool {
-        let patterns = if is_directory {
-            &self.directories
-        } else {
-            &self.files
-        };
+        let patterns = self.get_expressions(is_directory);
         patterns.is_match(path)
             && (patterns.matches(path).iter().next())
                 .is_some_and(|index| self.rules[index] == Rule::Match)
     }
+}
+
+/// Fails for the lists that release 0.3.0 refused.
+fn compile_legacy_globs(patterns: &[String]) -> Result<[GlobSet; 2]> {
+    let (mut files, mut directories) = (GlobSetBuilder::new(), GlobSetBuilder::new());
+    for pattern in patterns {
+        let directory_pattern = pattern.strip_suffix("/***").or(pattern.strip_suffix('/'));
+        let pattern = directory_pattern.unwrap_or(pattern);
+        let anchored =
+            (pattern.strip_prefix('/')).map_or_else(|| format!("**/{pattern}"), String::from);
+        let glob = GlobBuilder::new(&anchored)
+            .literal_separator(true)
+            .build()?;
+        if directory_pattern.is_none() {
+            files.add(glob.clone());
+        }
+        directories.add(glob);
+    }
+    Ok([files.build()?, directories.build()?])
 }
 
 fn compile_expressions(expressions: Vec<String>) -> Result<RegexSet> {
@@ -259,6 +310,25 @@ mod tests {
             (expected != actual).then(|| format!("{patterns:?}: {:?}", &expected ^ &actual))
         }));
         assert!(differences.is_empty(), "{differences:#?}");
+    }
+
+    #[test]
+    fn path_that_only_an_earlier_release_matched_is_refused() {
+        for (list, path, is_refused) in [
+            (r"a\ b", "x/a b", true),
+            ("a/**/*", "a/d", true),
+            ("/**/*.tmp", "a.tmp", true),
+            ("a/**/*", "a/b/d", false),
+            ("a/**/*", "b/d", false),
+            ("a/**/*|a/*", "a/d", false),
+            ("a/**/*|+ /a/d", "a/d", false),
+        ] {
+            let patterns = PatternSet::parse(&Vec::from_iter(list.split('|').map(String::from)));
+            let result = patterns
+                .unwrap()
+                .check_legacy_match("--exclude", path.as_bytes(), false);
+            assert_eq!(result.is_err(), is_refused, "{list} on {path}");
+        }
     }
 
     #[test]

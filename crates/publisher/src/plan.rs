@@ -55,6 +55,8 @@ pub struct Plan {
     pub(super) expiry_delay: Duration,
     /// The outermost published paths that stay as they are because they are excluded or skipped.
     pub kept_paths: Vec<CatalogPath>,
+    /// Published paths that the plan leaves alone, whatever they hold.
+    pub(super) uncompared_paths: Vec<CatalogPath>,
     /// The outermost paths that `changes` withdraw because they have become private.
     pub(super) private_paths: Vec<CatalogPath>,
     /// Replaces the description in the `PublishRequest`.
@@ -253,6 +255,8 @@ impl Planner<'_> {
             kept_paths,
             private_paths,
         } = classify_omitted(omitted, directories, scanner, deletion, &archives);
+        plan.uncompared_paths =
+            list_uncompared_paths(directories, deletion, &archives, &kept_paths);
         (plan.kept_paths, plan.private_paths) = (kept_paths, private_paths);
         let root = &directories[0];
         if root.children.is_empty()
@@ -265,6 +269,10 @@ impl Planner<'_> {
         }
         let mut removed = self.add_descendants(replaced_directories).await?;
         check_replaceable(&removed, scanner)?;
+        for (path, entry) in absent.iter().chain(&removed) {
+            (scanner.check_legacy_match(path, entry.content == Content::Directory))
+                .map_err(PublishError::Local)?;
+        }
         removed.extend(confidential);
         // Paths that have an expiry time were withdrawn by an earlier publish.
         let (withdrawn, mut explained): (Vec<_>, Vec<_>) = (absent.iter())
@@ -330,6 +338,33 @@ impl Planner<'_> {
             .filter_map(|(path, entry)| Some((path, entry?)))
             .collect())
     }
+}
+
+/// Returns the shortest of `kept_paths` and, unless `deletion` applies, of the archives that the source
+/// lacks.
+fn list_uncompared_paths(
+    directories: &[SourceDirectory],
+    deletion: Deletion,
+    archives: &Archives,
+    kept_paths: &[CatalogPath],
+) -> Vec<CatalogPath> {
+    /// The catalog keeps no more.
+    const MAX_PATH_COUNT: usize = 256;
+    let mut absent_archives: HashSet<_> = (archives.iter_within(&directories[0].catalog_path))
+        .filter(|_| deletion == Deletion::Never)
+        .collect();
+    for directory in directories {
+        absent_archives.remove(&directory.catalog_path);
+        for (path, reason) in &directory.skipped_children {
+            if reason.is_confidential() {
+                absent_archives.retain(|archive| !path.contains(archive));
+            }
+        }
+    }
+    let mut paths = Vec::from_iter(absent_archives.into_iter().chain(kept_paths));
+    paths.sort_by_key(|&path| (path.as_bytes().len(), path));
+    paths.dedup();
+    paths.into_iter().take(MAX_PATH_COUNT).cloned().collect()
 }
 
 /// Downstream mirrors wait while such a file exists, so it gets no `--delete-after` period.

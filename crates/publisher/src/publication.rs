@@ -267,6 +267,17 @@ impl Publication<'_> {
                 let changes = Vec::from_iter(plan.private_paths.drain(..).map(Change::MarkPrivate));
                 batch_count = self.stage_changes(id, batch_count, &changes).await?;
             }
+            let changes_tree = |change: &Change| {
+                matches!(change, Change::Remove(_)) || change.get_entry().is_some()
+            };
+            if !plan.uncompared_paths.is_empty()
+                && !plan.changes.iter().any(changes_tree)
+                && has_fifth_format().await?
+            {
+                let changes =
+                    Vec::from_iter(plan.uncompared_paths.drain(..).map(Change::MarkUncompared));
+                batch_count = self.stage_changes(id, batch_count, &changes).await?;
+            }
             if !plan.expiring.is_empty() {
                 let own_time = get_unix_time();
                 // The origins add the time of the commit to a delay.

@@ -194,6 +194,17 @@ impl Scanner<'_> {
         is_excluded.then_some(SkipReason::Excluded)
     }
 
+    /// Fails if release 0.3.0 would have classified `path` otherwise, by a pattern that no longer matches.
+    pub(super) fn check_legacy_match(&self, path: &CatalogPath, is_directory: bool) -> Result<()> {
+        let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
+        let (patterns, option) = match is_secret(relative_path, is_directory, self.included_secrets)
+        {
+            true => (self.included_secrets, "--include-secret"),
+            false => (self.exclusions, "--exclude"),
+        };
+        patterns.check_legacy_match(option, relative_path, is_directory)
+    }
+
     /// Opens `disk_path` from the descriptor `root`, a component at a time, so that no symlink can lead
     /// out of the tree.
     fn open_below_root(&self, root: &OwnedFd, disk_path: &Path) -> Result<OwnedFd> {
@@ -335,6 +346,7 @@ impl Scanner<'_> {
             FileType::Unknown => FileType::from_raw_mode(read_status()?.st_mode),
             listed_type => listed_type,
         };
+        self.check_legacy_match(&path, file_type.is_dir())?;
         if let Some(reason) = self.classify_name(&path, file_type.is_dir()) {
             return skip_entry(reason);
         }

@@ -16,6 +16,7 @@ fn get_action_name(change: &Change) -> &'static str {
         Change::SetHeld(_, true) => "hold",
         Change::SetHeld(_, false) => "release",
         Change::MarkPrivate(_) => "private",
+        Change::MarkUncompared(_) => "uncompared",
         Change::AllowReplacement(_) => "replace",
         Change::SetTakenDown(_, true) => "takedown",
         Change::SetTakenDown(_, false) => "lift",

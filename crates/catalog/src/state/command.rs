@@ -71,6 +71,9 @@ pub enum Change {
     SetHeld(CatalogPath, bool),
     /// Records that the publication withdraws this path, and all below it, as private.
     MarkPrivate(CatalogPath),
+    /// Records that the publication has not compared this path or any below it. If it changes nothing,
+    /// it then does not conflict with changes there.
+    MarkUncompared(CatalogPath),
 }
 
 impl Change {
@@ -82,6 +85,7 @@ impl Change {
             | Self::SetImmutable(path, _)
             | Self::SetHeld(path, _)
             | Self::MarkPrivate(path)
+            | Self::MarkUncompared(path)
             | Self::AllowReplacement(path) => Some(path),
             Self::SetTakenDown(..) => None,
         }
@@ -101,7 +105,7 @@ impl Change {
                 FormatVersion::SECOND
             }
             Self::SetHeld(..) => FormatVersion::THIRD,
-            Self::MarkPrivate(_) => FormatVersion::FIFTH,
+            Self::MarkPrivate(_) | Self::MarkUncompared(_) => FormatVersion::FIFTH,
         }
     }
 

@@ -1,6 +1,6 @@
 //! The private copy of the site to which a publication applies its changes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use splitkey_store::BlobRef;
 
@@ -190,7 +190,7 @@ impl Draft {
                 self.prefix_change_count += 1;
                 self.replaceable_prefixes.set_membership(prefix, true);
             }
-            Change::MarkPrivate(_) => {}
+            Change::MarkPrivate(_) | Change::MarkUncompared(_) => {}
             Change::SetTakenDown(blob, is_taken_down) => {
                 self.takedowns.insert(*blob, *is_taken_down);
             }
@@ -366,6 +366,29 @@ impl Draft {
                 (self.site.immutable_prefixes).differs_within(&current.immutable_prefixes, prefix)
                     || self.site.holds.differs_within(&current.holds, prefix)
             })
+    }
+
+    /// Tells whether this draft may change anything at or below `prefix` but outside `ignored_paths`.
+    pub fn has_changes_within(&self, prefix: &CatalogPath, ignored_paths: &[CatalogPath]) -> bool {
+        let (base, site, root) = (&self.base, &self.site, CatalogPath::default());
+        let has_other_entry =
+            |path: &CatalogPath| site.tree.get_entry(path) != base.tree.get_entry(path);
+        let mut tree = site.tree.clone();
+        for path in ignored_paths {
+            // `copy_subtree` would restore a removed parent.
+            if path
+                .split_last()
+                .is_none_or(|(parent, _)| has_other_entry(&parent))
+            {
+                return true;
+            }
+            tree.copy_subtree(path, &base.tree);
+        }
+        has_other_entry(prefix)
+            || (site.immutable_prefixes).differs_within(&base.immutable_prefixes, &root)
+            || site.holds.differs_within(&base.holds, &root)
+            || (tree.visit_differences(&base.tree, prefix, &root, |_, _| ControlFlow::Break(())))
+                .is_break()
     }
 
     /// Fails if the changes below `prefix` take the immutable prefixes or the holds that `current`

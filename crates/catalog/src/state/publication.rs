@@ -8,6 +8,7 @@ use splitkey_store::BlobRef;
 use super::{
     CatalogPath, CatalogState, Change, CommitRequest, FormatVersion, Generation, GenerationSummary,
     MAX_CLOCK_TIME, Outcome, Provenance, PublicationId, Quota, Rejection, draft::Draft,
+    extensions::Confirmation,
 };
 
 /// Beyond this many open publications, the one renewed longest ago is aborted.
@@ -197,8 +198,12 @@ impl CatalogState {
             })
         });
         if id.base_generation > self.generation
-            || (self.iter_commits_after(id.base_generation))
-                .any(|(.., later)| is_conflict(later, provenance.as_ref(), self.format_version))
+            || (self.iter_commits_after(id.base_generation)).any(|(number, _, later)| {
+                is_conflict(later, provenance.as_ref(), self.format_version)
+                    && !self
+                        .get_confirmation(number)
+                        .is_some_and(|later| later.overlaps_partly(provenance.as_ref()))
+            })
         {
             return Err(self.describe_conflict(id));
         }
@@ -337,14 +342,33 @@ impl CatalogState {
     }
 
     /// Ends publication `id`, and makes those that overlap it conflict. That also follows a commit
-    /// without changes, which their delayed commits would otherwise undo.
-    fn close_publication(&mut self, id: PublicationId, provenance: Option<&Provenance>) {
+    /// without changes, which their delayed commits would otherwise undo. Those that its `confirmation`
+    /// overlaps partly are checked at their own commits.
+    fn close_publication(
+        &mut self,
+        id: PublicationId,
+        provenance: Option<&Provenance>,
+        confirmation: Option<&Confirmation>,
+    ) {
         self.release_abandoned_publications(provenance);
         let publications = &mut Arc::make_mut(&mut self.coordination).publications;
         publications.remove(&id);
         for other in publications.values_mut() {
             if other.draft.is_some()
                 && is_conflict(other.get_provenance(), provenance, self.format_version)
+                && !confirmation.is_some_and(|own| own.overlaps_partly(other.get_provenance()))
+            {
+                Arc::make_mut(other).discard_draft(Phase::Conflicted);
+            }
+        }
+    }
+
+    /// Makes the publications conflict whose commits would have been checked against `expired`.
+    pub(super) fn discard_drafts_before(&mut self, expired: &Confirmation) {
+        for (id, other) in &mut Arc::make_mut(&mut self.coordination).publications {
+            if other.draft.is_some()
+                && id.base_generation < expired.number
+                && expired.overlaps_partly(other.get_provenance())
             {
                 Arc::make_mut(other).discard_draft(Phase::Conflicted);
             }
@@ -364,19 +388,27 @@ impl CatalogState {
             return outcome;
         }
         self.check_durability_epoch(id, durability_epoch)?;
-        let publication = self.copy_publication(id)?;
+        let mut publication = self.copy_publication(id)?;
         let provenance = publication.get_provenance().cloned();
         let prefix = (provenance.as_ref()).and_then(|provenance| provenance.prefix.as_ref());
         let staged_count = publication.batches.len();
         if batch_count != staged_count {
             return Err(Rejection::BatchMismatch { staged_count });
         }
-        let mut draft = publication.draft.ok_or(self.describe_conflict(id))?;
+        let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
+        if self.may_undo_confirmation(id.base_generation, provenance.as_ref(), &draft) {
+            publication.discard_draft(Phase::Conflicted);
+            self.store_publication(id, publication)?;
+            return Err(self.describe_conflict(id));
+        }
         if self.has_third_format() {
             if !draft.differs_from(&self.site, prefix) {
-                self.close_publication(id, provenance.as_ref());
-                if self.has_fifth_format() {
-                    return Ok(self.append_confirmation(id.nonce, provenance));
+                let confirmation = (self.has_fifth_format()).then(|| {
+                    self.append_confirmation(id.nonce, provenance.clone(), &publication.batches)
+                });
+                self.close_publication(id, provenance.as_ref(), confirmation.as_deref());
+                if let Some(confirmation) = confirmation {
+                    return Ok(confirmation.number);
                 }
                 if self.has_fourth_format() {
                     return Ok(self.append_generation(id, provenance, time, description, 0));
@@ -394,7 +426,7 @@ impl CatalogState {
                 return Err(Rejection::DateLimitReached);
             }
         }
-        self.close_publication(id, provenance.as_ref());
+        self.close_publication(id, provenance.as_ref(), None);
         // The others have not reserved the blob that is no longer taken down.
         if draft.lifts_takedown() {
             let others = Arc::make_mut(&mut self.coordination)

@@ -3,14 +3,21 @@
 //! Each takes the next number, so that a command which compared an earlier number cannot undo it. It
 //! makes no generation: its number is another name for the generation that it confirms.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::{CatalogState, Provenance};
+use crate::state::{CatalogPath, CatalogState, Change, Provenance, draft::Draft};
 
 /// An older confirmation counts as an expired generation.
 const MAX_CONFIRMATION_COUNT: usize = 16_384;
+/// Bytes of one confirmation's uncompared paths. Further ones count as compared.
+const MAX_UNCOMPARED_SIZE: usize = 4096;
+/// Paths of confirmations that one commit examines. Past this, it conflicts.
+const MAX_EXAMINED_PATH_COUNT: usize = 4096;
 
 /// Oldest first.
 pub(super) type Confirmations = Arc<VecDeque<Arc<Confirmation>>>;
@@ -21,28 +28,83 @@ pub(in crate::state) struct Confirmation {
     pub nonce: u128,
     pub provenance: Option<Provenance>,
     pub confirmed_generation: u64,
+    /// See [`Change::MarkUncompared`].
+    uncompared_paths: Box<[CatalogPath]>,
+}
+
+impl Confirmation {
+    fn get_prefix(&self) -> Option<&CatalogPath> {
+        self.provenance.as_ref()?.prefix.as_ref()
+    }
+
+    /// Tells whether it overlaps the prefix of `provenance` but has not compared all of it. Whether they
+    /// conflict then depends on that publication's changes.
+    pub fn overlaps_partly(&self, provenance: Option<&Provenance>) -> bool {
+        let other = provenance.and_then(|provenance| provenance.prefix.as_ref());
+        self.get_prefix().zip(other).is_some_and(|(own, other)| {
+            own.overlaps(other)
+                && (!own.contains(other)
+                    || self
+                        .uncompared_paths
+                        .iter()
+                        .any(|path| path.overlaps(other)))
+        })
+    }
 }
 
 impl CatalogState {
-    /// Returns the confirmation's number.
+    /// Tells whether `draft` may change a path that a confirmation after `base_generation` has compared.
+    pub(in crate::state) fn may_undo_confirmation(
+        &self,
+        base_generation: u64,
+        provenance: Option<&Provenance>,
+        draft: &Draft,
+    ) -> bool {
+        let (mut examined, mut path_count) = (BTreeSet::new(), 0);
+        self.iter_confirmations_after(base_generation)
+            .filter(|later| later.overlaps_partly(provenance))
+            .filter_map(|later| Some((later.get_prefix()?, &later.uncompared_paths)))
+            .filter(|scope| examined.insert(*scope))
+            .any(|(prefix, uncompared_paths)| {
+                path_count += 1 + uncompared_paths.len();
+                path_count > MAX_EXAMINED_PATH_COUNT
+                    || draft.has_changes_within(prefix, uncompared_paths)
+            })
+    }
+
     pub(in crate::state) fn append_confirmation(
         &mut self,
         nonce: u128,
         provenance: Option<Provenance>,
-    ) -> u64 {
+        batches: &[Arc<[Change]>],
+    ) -> Arc<Confirmation> {
         let confirmed_generation = self.resolve_generation(self.generation);
         self.advance_generation(nonce);
-        let confirmations = Arc::make_mut(&mut self.extensions_v5.confirmations);
-        if confirmations.len() == MAX_CONFIRMATION_COUNT {
-            confirmations.pop_front();
-        }
-        confirmations.push_back(Arc::new(Confirmation {
+        let mut size = 0;
+        let uncompared_paths = (batches.iter().flat_map(|batch| batch.iter()))
+            .filter_map(|change| match change {
+                Change::MarkUncompared(path) => Some(path.clone()),
+                _ => None,
+            })
+            .take_while(|path| {
+                size += size_of_val(path) + path.as_bytes().len();
+                size <= MAX_UNCOMPARED_SIZE
+            });
+        let confirmation = Arc::new(Confirmation {
             number: self.generation,
             nonce,
             provenance,
             confirmed_generation,
-        }));
-        self.generation
+            uncompared_paths: uncompared_paths.collect(),
+        });
+        let confirmations = Arc::make_mut(&mut self.extensions_v5.confirmations);
+        confirmations.push_back(confirmation.clone());
+        if confirmations.len() > MAX_CONFIRMATION_COUNT
+            && let Some(oldest) = confirmations.pop_front()
+        {
+            self.discard_drafts_before(&oldest);
+        }
+        confirmation
     }
 
     pub(in crate::state) fn iter_confirmations_after(
@@ -54,21 +116,30 @@ impl CatalogState {
         confirmations.range(start..).map(Arc::as_ref)
     }
 
-    /// Returns the generation that `number` confirms, or `number` if it is no known confirmation.
-    pub(in crate::state) fn resolve_generation(&self, number: u64) -> u64 {
+    pub(in crate::state) fn get_confirmation(&self, number: u64) -> Option<&Confirmation> {
         (self
             .iter_confirmations_after(number.saturating_sub(1))
             .next())
         .filter(|confirmation| confirmation.number == number)
-        .map_or(number, |confirmation| confirmation.confirmed_generation)
+    }
+
+    /// Returns the generation that `number` confirms, or `number` if it is no known confirmation.
+    pub(in crate::state) fn resolve_generation(&self, number: u64) -> u64 {
+        self.get_confirmation(number)
+            .map_or(number, |confirmation| confirmation.confirmed_generation)
     }
 
     /// Discards the confirmations of expired generations that precede `expired_generation`. No
     /// comparison reaches past that one.
     pub(in crate::state) fn expire_confirmations(&mut self, expired_generation: u64) {
-        Arc::make_mut(&mut self.extensions_v5.confirmations).retain(|confirmation| {
+        let confirmations = self.extensions_v5.confirmations.iter().cloned();
+        let (retained, expired): (VecDeque<_>, _) = confirmations.partition(|confirmation| {
             confirmation.number > expired_generation
                 || (self.generations.get(&confirmation.confirmed_generation)).is_some()
         });
+        self.extensions_v5.confirmations = Arc::new(retained);
+        for confirmation in expired {
+            self.discard_drafts_before(&confirmation);
+        }
     }
 }

@@ -70,18 +70,21 @@ impl CatalogState {
         };
         let last_generation =
             (later_branches.first()).map_or(self.generation, |branch| branch.parent_generation);
-        let has_equal_nonces = earlier.generations.iter().all(|(generation, expected)| {
-            (self.generations.get(generation)).is_none_or(|own| own.nonce == expected.nonce)
-        });
-        let is_identified =
-            !earlier_lineage.is_empty() || self.generations.get(&earlier.generation).is_some();
+        let find_nonce = |number| {
+            (self.generations.get(&number).map(|own| own.nonce))
+                .or_else(|| Some(self.get_confirmation(number)?.nonce))
+        };
+        let has_equal_nonces = (earlier.iter_commits_after(0))
+            .all(|(number, expected, _)| find_nonce(number).is_none_or(|own| own == expected));
+        // A lineage does not show that the disks have returned to an earlier state.
+        let is_identified = find_nonce(earlier.generation).is_some();
         earlier.generation <= last_generation
             && has_equal_nonces
             && (is_identified || self.has_record_of_paths(earlier))
     }
 
     /// Tells whether each node of `earlier` is still present, or is recorded as replaced or removed.
-    /// Nothing else remains of an expired generation from before catalog format 4.
+    /// Nothing else remains of an expired generation.
     fn has_record_of_paths(&self, earlier: &Self) -> bool {
         let result = earlier.site.tree.0.visit_differences(
             &Directory::default(),

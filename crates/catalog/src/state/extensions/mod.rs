@@ -24,6 +24,7 @@ use std::{
     sync::Arc,
 };
 
+pub(super) use confirmations::Confirmation;
 pub use history_usage::HistoryUsage;
 use placements::PlacementRecord;
 pub use read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups};

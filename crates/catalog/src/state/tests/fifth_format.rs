@@ -196,3 +196,77 @@ fn skipped_numbers_do_not_count_as_expired_generations() {
         assert!(state.begin_scoped(base + 1, Some("b"), NOW).is_err());
     }
 }
+
+fn confirm_without(state: &mut CatalogState, prefix: &str, uncompared_path: &str) {
+    let changes = [Change::MarkUncompared(parse_path(uncompared_path))].into();
+    let id = state.stage_scoped(Some(prefix), changes, NOW).unwrap();
+    state.apply(state.build_commit(id)).unwrap();
+}
+
+#[test]
+fn confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared() {
+    for (prefix, changes, is_conflict) in [
+        ("a/b/c", "a/b/c/x=2", false),
+        ("a/b/c/d", "a/b/c/d/x=2", false),
+        ("a", "-a/b/c", false),
+        ("", "x=2 a/b/c/x=2", false),
+        ("", "a/x=2", true),
+        ("", "-a", true),
+        ("a", "a/x=1@2000000000", true),
+        ("a", "!a/b", true),
+        ("a/b", "a/b/x=2", true),
+        ("a/b", "a/b=2", true),
+        ("a/x", "a/x=2", true),
+    ] {
+        for is_open in [false, true] {
+            let mut state = create_fifth_format_state();
+            let base = state.publish_below("", "a/x=1 a/b/c/x=1");
+            let stage_changes = |state: &mut CatalogState| {
+                let id = state.begin_scoped(base, Some(prefix), NOW)?;
+                state.stage_first_batch(id, parse_changes(changes))
+            };
+            let staged = is_open.then(|| stage_changes(&mut state));
+            confirm_without(&mut state, "a", "a/b/c");
+            let mut state = state.reload_snapshot();
+            let staged = staged.unwrap_or_else(|| stage_changes(&mut state));
+            let outcome = staged.and_then(|id| state.apply(state.build_commit(id)));
+            assert_eq!(outcome.is_err(), is_conflict, "{changes} at /{prefix}");
+        }
+    }
+}
+
+#[test]
+fn oldest_confirmation_is_discarded_with_the_drafts_that_depend_on_it() {
+    let mut state = create_fifth_format_state();
+    let base = state.publish_below("", "a/x=1 b/x=1");
+    let ids =
+        [("", "a/x=2"), ("c", "c/x=2")].map(|(prefix, changes)| state.stage_below(prefix, changes));
+    confirm_without(&mut state, "a", "a/y");
+    (0..20_000).for_each(|index| {
+        confirm_without(&mut state, &format!("b/{index}"), &format!("b/{index}/y"))
+    });
+    assert_eq!(state.iter_commits_after(base).count(), 16_384);
+    assert_eq!(
+        ids.map(|id| state.apply(state.build_commit(id)).is_ok()),
+        [false, true]
+    );
+}
+
+#[test]
+fn reverted_disk_is_no_descendant_after_confirmations_or_expiry() {
+    for changes in [["x=1"; 3], ["x=2", "x=3", "x=4"]] {
+        let mut state = create_fifth_format_state();
+        state.publish_below("", "x=1");
+        let reverted = state.clone();
+        state.publish_below("", "y=1");
+        let backup = state.clone();
+        for (mut site, expected) in [(state, true), (reverted, false)] {
+            for change in changes {
+                let oldest_retained = site.publish_below("", change);
+                site.apply(Command::ExpireGenerations { oldest_retained })
+                    .unwrap();
+                assert_eq!(site.is_descendant_of(&backup), expected, "{change}");
+            }
+        }
+    }
+}

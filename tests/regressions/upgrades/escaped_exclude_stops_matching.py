@@ -1,0 +1,31 @@
+r"""PUB-9: after the upgrade, an unchanged job publishes and deletes what its `--exclude` protected under 0.3.0.
+
+Trigger: a pattern has a backslash escape and no wildcard, such as `staff\ only`. Release 0.3.0 removed the backslash. This
+release takes it literally, as rsync does, and the changelog's upgrade steps name only `{a,b}` and `a/**/d`.
+Expected: the patterns still match, or the command is refused.
+Got: exit 0 without a warning; the excluded directory is public, and the excluded archive is deleted.
+
+--control writes the patterns without backslashes.
+"""
+
+from harness import BINARY, Cluster, report_result, require_condition, write_files
+from procedures import IS_CONTROL, fetch_path, get_release_binary, install_binary, run_checked
+
+PATTERNS = ("staff only", "/c++") if IS_CONTROL else (r"staff\ only", r"/c\+\+")
+EXPECTED = {"/staff%20only/salaries": 404, "/c++/manual": 200}
+
+with Cluster(binary=get_release_binary("SPLITKEY_0_3")) as cluster:
+
+    def fetch_statuses():
+        return {path: fetch_path(cluster, path)[0] for path in EXPECTED}
+
+    source = cluster.directory / "source"
+    write_files(source, {"hello.txt": b"hello\n", "staff only/salaries": b"confidential"})
+    cluster.publish_files({"manual": b"manual"}, "--prefix", "/c++")
+    job = ("publish", source, "--delete", *(f"--exclude={pattern}" for pattern in PATTERNS))
+    run_checked(cluster, *job)
+    require_condition(fetch_statuses() == EXPECTED, "the patterns do not match under 0.3.0")
+    install_binary(cluster, BINARY)
+    result = cluster.run_command(*job)
+    statuses = fetch_statuses()
+report_result(statuses == EXPECTED, f"the job exited with {result.returncode}; got {statuses}")
