@@ -360,16 +360,17 @@ fn request_reports(
     }))
 }
 
+/// Assumes so unless a quorum answers. An origin that has just loaded the catalog may know no member yet.
 async fn can_any_member_serve(replicator: &Replicator, blobs: &[BlobRef], generation: u64) -> bool {
-    let mut replies = request_reports(replicator, generation, false);
-    while let Some(reply) = replies.next().await {
-        if let Some((_, Some(missing))) = reply
-            && blobs.iter().any(|blob| !missing.contains(blob))
-        {
+    let mut replies = request_reports(replicator, generation, false).filter_map(std::future::ready);
+    let mut reporter_names = BTreeSet::new();
+    while let Some((name, report)) = replies.next().await {
+        if report.is_some_and(|missing| blobs.iter().any(|blob| !missing.contains(blob))) {
             return true;
         }
+        reporter_names.insert(name);
     }
-    false
+    !(replicator.get_cluster_view()).is_quorum(|name| reporter_names.contains(name))
 }
 
 /// Fails unless every retained blob is on a majority of `request.voters`. A blob is disregarded as

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use splitkey::{admin::AdminConfig, config::load_config};
 use splitkey_admin_api::history::GetRateHistory;
 use splitkey_harness::{
-    Cluster, ClusterOptions, Mode, Node, Proxy, RunCommand,
+    Cluster, ClusterOptions, Direction, Mode, Node, Proxy, RunCommand,
     programs::{Browser, check_status_page},
     wait_until,
 };
@@ -288,8 +288,15 @@ fn latest_generation_has_its_time_author_and_kind() -> Result<()> {
     assert_shown(&cluster, "healthy", &texts).map(drop)
 }
 
-#[test]
-fn catch_up_shows_what_is_left() -> Result<()> {
+fn wait_for_catch_up(cluster: &Cluster) -> Result<Value> {
+    cluster.wait_for_status("the catch-up has begun", |status| {
+        status["origins"][2]["catch_up"]["missing_bytes"] == 8 << 20
+            && status["origins"][2]["error"].is_null()
+    })
+}
+
+/// Also returns the proxies between origin-2, whose disk was wiped, and the other origins.
+fn start_stalled_catch_up() -> Result<(Cluster, Vec<Proxy>)> {
     let cluster = Cluster::start(3, 2)?;
     cluster.publish_seeded_file("/image", 1, 8 << 20)?;
     let origin = &cluster.origins[2];
@@ -306,10 +313,31 @@ fn catch_up_shows_what_is_left() -> Result<()> {
     }
     origin.set_config("origins", endpoints)?;
     origin.start()?;
-    cluster.wait_for_status("the catch-up has begun", |status| {
-        status["origins"][2]["catch_up"]["missing_bytes"] == 8 << 20
-            && status["origins"][2]["error"].is_null()
-    })?;
+    wait_for_catch_up(&cluster)?;
+    Ok((cluster, proxies))
+}
+
+#[test]
+fn catch_up_does_not_end_while_the_other_origins_are_unreachable() -> Result<()> {
+    let (cluster, proxies) = start_stalled_catch_up()?;
+    for proxy in &proxies {
+        proxy.cut_new_connections_after(Some(1));
+        proxy.cut_connections();
+    }
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    for proxy in &proxies {
+        proxy.set_blocked(Direction::ToClient, true);
+        proxy.cut_new_connections_after(None);
+        proxy.hold_new_connections_after(Some(1 << 20));
+        proxy.cut_connections();
+        proxy.set_blocked(Direction::ToClient, false);
+    }
+    wait_for_catch_up(&cluster).map(drop)
+}
+
+#[test]
+fn catch_up_shows_what_is_left() -> Result<()> {
+    let (cluster, proxies) = start_stalled_catch_up()?;
     assert_shown(
         &cluster,
         "catch-up",
