@@ -110,18 +110,20 @@ impl Control {
         self.0.token_keys.get_key(id).await
     }
 
-    /// Starts the heartbeats on the current tokio runtime.
+    /// Starts the heartbeats on the current tokio runtime, and returns their client for other polls.
+    /// An origin limits the connections of all of an edge's processes together.
     pub fn start(
         &self,
         config: &ControlConfig,
         credentials: &Credentials,
         placement: Placement,
         get_load: impl Fn() -> EdgeLoad + Send + Sync + 'static,
-    ) {
+    ) -> rpc::Client {
+        let client = rpc::Client::new(credentials.clone());
         let sender = Arc::new(HeartbeatSender {
             state: self.0.clone(),
             config: config.clone(),
-            client: rpc::Client::new(credentials.clone()),
+            client: client.clone(),
             placement,
             get_load: Box::new(get_load),
             start_time: Instant::now(),
@@ -168,6 +170,7 @@ impl Control {
                 }
             }
         });
+        client
     }
 
     /// The edges and the token keys then stay as they are. Origins and revocations are still followed.

@@ -64,12 +64,6 @@ impl EdgeNode {
             .context("keys `data_directory` and `cache`")?;
         drop(fill_context);
 
-        splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
-            cache.clone(),
-            credentials.clone(),
-            control.subscribe_origins(),
-        ));
-
         let (digest_sender, digest_receiver) = mpsc::channel(DIGEST_QUEUE_LENGTH);
         let digest_drain_signal = CancellationToken::new();
         let digest_server = DigestServer {
@@ -137,7 +131,8 @@ impl EdgeNode {
             digest_drain_signal,
             drain_delay: config.drain_delay,
         };
-        node.control
+        let client = node
+            .control
             .start(&config.control, credentials, placement, move || {
                 let statistics = cache.get_statistics();
                 EdgeLoad {
@@ -148,6 +143,11 @@ impl EdgeNode {
                     ..relay.get_load()
                 }
             });
+        splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
+            node.cache.clone(),
+            client,
+            node.control.subscribe_origins(),
+        ));
         Ok(node)
     }
 

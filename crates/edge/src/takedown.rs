@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use splitkey_link::{
-    Credentials, Endpoint,
+    Endpoint,
     fill::takedown::{PollTakedownChanges, PollTakedowns},
     rpc,
 };
@@ -57,10 +57,9 @@ async fn poll_origin(client: rpc::Client, origin: Endpoint, takedowns: watch::Se
 /// No poll waits for another, so origins that are silent or behind delay nothing.
 pub async fn remove_taken_down_blobs(
     cache: Cache,
-    credentials: Credentials,
+    client: rpc::Client,
     origins: watch::Receiver<Vec<Endpoint>>,
 ) {
-    let client = rpc::Client::new(credentials);
     let (sender, mut takedowns) = watch::channel(Takedowns::default());
     let polling = async {
         for poll_index in 0.. {

@@ -41,12 +41,24 @@ pub struct TakedownChange {
 }
 
 /// Takes the version that the edge has, and returns the later changes in order, or `None` if the
-/// origin does not have them all. Origins of release 0.2.0 lack this route.
+/// origin does not have them all or they exceed [`Self::MAX_BLOB_COUNT`]. Origins of release 0.2.0 lack
+/// this route.
 pub struct PollTakedownChanges;
+
+impl PollTakedownChanges {
+    /// Bounds the uplink and the memory that an edge can use within the route's limits.
+    pub const MAX_BLOB_COUNT: usize = 256;
+}
 
 impl Rpc for PollTakedownChanges {
     const ROUTE: Route = Route {
         path: "/edge/takedown-changes",
+        // Each replaced process of an edge polls too.
+        limits: Limits {
+            rate: Rate::new(16, 100),
+            max_concurrency: 64,
+            ..Limits::CONTROL
+        },
         ..PollTakedowns::ROUTE
     };
     type Request = u64;

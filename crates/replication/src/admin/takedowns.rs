@@ -30,12 +30,11 @@ impl ChangeLog {
             return Some(Vec::new());
         }
         let start = self.0.iter().rposition(|(base, _)| *base == version)?;
-        Some(
-            self.0
-                .range(start..)
-                .map(|(_, change)| change.clone())
-                .collect(),
-        )
+        let changes = self.0.range(start..).map(|(_, change)| change);
+        let blob_counts =
+            (changes.clone()).map(|change| change.added_blobs.len() + change.lifted_blobs.len());
+        (blob_counts.sum::<usize>() <= PollTakedownChanges::MAX_BLOB_COUNT)
+            .then(|| changes.cloned().collect())
     }
 }
 

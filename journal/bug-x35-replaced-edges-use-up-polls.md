@@ -1,0 +1,12 @@
+# X35: Replaced edge processes used up the edge's polls
+
+- **Found by:** a developer (a model), from a lead.
+- **Symptom:** With 20 replaced processes, three taken-down files each stayed on the edge's disk for over 60 s. With 45, the origin also
+  refused 1,548 polls for revocations.
+- **Cause:** An origin's limits apply to a credential, and allowed one takedown poll a second. The processes poll at one fixed period, so the
+  same ones were refused each time. Each also kept three connections, so at the limit of 64 they evicted each other's long polls, and repeated them.
+- **Fix:** `/edge/takedown-changes` allows 16 polls a second, and shares the connection of the other polls. Its reply has at most 256 blobs, so that
+  an edge cannot use that rate for long lists. With 45 processes, each deletion took under 5 s and none of these polls was refused.
+- **Rejected:** Ending a replaced process's polls. It still has content in memory, and peers that may be revoked.
+- **Cost:** A change of over 256 blobs makes each edge fetch the whole list once. Beyond about 55 processes of one edge, the limits apply again.
+- **Test:** tests/regressions/cases/x35.txt, which fails without the fix.
