@@ -124,6 +124,9 @@ impl DescriptorExchange {
                     break;
                 }
             }
+            if endpoint == self.endpoint {
+                sender.drop_delivered_descriptors();
+            }
             sleep(UPDATE_INTERVAL).await;
         }
     }

@@ -171,6 +171,20 @@ impl DescriptorSender {
         }
         !(state.outboxes[self.outbox_index].is_empty() && self.missing_ids.is_empty())
     }
+
+    /// Drops the descriptors that this process does not use, if the receiver has them all. A replaced
+    /// process hears of no ends, so it would keep its copies and offer them to every restarted origin.
+    pub fn drop_delivered_descriptors(&self) {
+        let mut state = self.table.0.state.lock();
+        if self.receiver_id.is_some()
+            && self.missing_ids.is_empty()
+            && state.outboxes[self.outbox_index].is_empty()
+        {
+            for id in Vec::from_iter(state.entries.keys().copied()) {
+                state.remove_unused(id);
+            }
+        }
+    }
 }
 
 impl Drop for DescriptorSender {

@@ -124,7 +124,7 @@ impl TableState {
     }
 
     /// Returns false if the descriptor is unknown or in use here.
-    fn remove_unused(&mut self, id: DescriptorId) -> bool {
+    pub fn remove_unused(&mut self, id: DescriptorId) -> bool {
         let is_unused = self
             .entries
             .get(&id)

@@ -1,0 +1,10 @@
+# X36: A rolling restart brought back a finished download's descriptor
+
+- **Found by:** a developer (a model), from a descriptor that was once left after an upgrade.
+- **Symptom:** 25 s after a download's end, a restart gave its MAC key and blob pin to all three origins again, for up to 10 minutes.
+- **Cause:** A replaced process has no port, so it hears of no end. It kept its copies, and offered them to each new process of another origin.
+  The others remember an end for only 10 to 20 s.
+- **Fix:** Once its successor has them, a replaced process drops the descriptors that it does not use.
+- **What remains:** A replaced process of 0.3.0 still offers its copies, and an edge of 0.3.0 announces an end to only one origin.
+- **Cost:** If a sole origin's successor crashes, the replaced process no longer restores the downloads that had moved to it.
+- **Test:** tests/regressions/cases/x36.txt, which fails without the fix.
