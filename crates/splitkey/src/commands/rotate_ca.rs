@@ -91,20 +91,23 @@ impl Site<'_> {
 
     fn reissue_credentials(&self) -> anyhow::Result<&'static str> {
         let next = (self.load_next_authority()).context("run `splitkey rotate-ca trust` first")?;
-        for (path, identity) in &self.credentials {
-            let mut identity = identity.clone();
+        // A damaged record must fail the step before it changes a file.
+        let mut credentials = self.credentials.clone();
+        for (_, identity) in &mut credentials {
             let previous =
                 PreviousEnrollment::load(self.config_file, identity.role, &identity.name)?;
             if let Some(record) = previous.find_record() {
                 identity.grant = record.grant.clone();
             }
+        }
+        for (path, mut identity) in credentials {
             // Digest clients expect the key that an edge's open links began with.
             if identity.role != Role::Edge {
                 let (private_key, public_key) = Authority::generate_node_key()?;
                 write_file_durably(&path.with_extension("key"), private_key, SECRET_MODE)?;
                 identity.public_key = public_key;
             }
-            write_file_durably(path, next.reissue_certificate(&identity)?, PUBLIC_MODE)?;
+            write_file_durably(&path, next.reissue_certificate(&identity)?, PUBLIC_MODE)?;
         }
         for path in self.list_files(CA_PRIVATE_KEY_FILE) {
             write_file_durably(&path, next.private_key_pem(), SECRET_MODE)?;

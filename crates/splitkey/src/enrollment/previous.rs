@@ -31,8 +31,13 @@ impl PreviousEnrollment {
             .join(RECORD_DIRECTORY)
             .join(format!("{name}.{}.crt", role.as_str()));
         let mut certificates = if record_path.exists() {
-            let identity = PeerIdentity::from_pem(&read_pem(&record_path)?)
-                .with_context(|| format!("invalid certificate {}", record_path.display()))?;
+            let identity = (read_pem(&record_path).and_then(|text| PeerIdentity::from_pem(&text)))
+                .with_context(|| {
+                    format!(
+                        "invalid certificate {}; delete it, and enroll {name} again with all of its options",
+                        record_path.display()
+                    )
+                })?;
             vec![(record_path.clone(), identity)]
         } else {
             list_credentials(config_file)
