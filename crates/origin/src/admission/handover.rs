@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Admission, Budgets, Resource,
-    budget::{Charge, Usage},
-    uplink::{Uplink, UplinkUsage},
+    budget::{Charge, SHARE_FACTOR, Usage},
+    uplink::{SuccessorUplink, Uplink, UplinkUsage},
 };
 
 /// What is sent in this time must fit in the part of the uplink's burst that fill leaves.
@@ -39,7 +39,7 @@ struct UsageReport {
     held_amounts: [f64; 2],
 }
 
-/// Returns the uplink tokens that the receiver lacks.
+/// Returns `None` if the receiver has no uplink cap.
 struct ReportUsage;
 
 impl Rpc for ReportUsage {
@@ -50,7 +50,7 @@ impl Rpc for ReportUsage {
     };
     const SERVER: Role = Role::Origin;
     type Request = UsageReport;
-    type Reply = UplinkUsage;
+    type Reply = Option<SuccessorUplink>;
 }
 
 /// The replaced processes, which count together as one edge.
@@ -63,17 +63,18 @@ pub(super) struct Predecessors {
 }
 
 impl Budgets {
-    fn apply_report(&mut self, report: UsageReport, now: Instant) -> UplinkUsage {
+    fn apply_report(&mut self, report: UsageReport, now: Instant) -> Option<SuccessorUplink> {
         let predecessors = &mut self.predecessors;
         (predecessors.reports).insert(report.process_id, (now, report.held_amounts));
-        let charge = Charge::Spend(report.passthrough_length);
         let budget = self.resources[Resource::Passthrough as usize].advance_to(now);
-        budget.charge_edge(&mut predecessors.passthrough_usage, charge);
+        // One prefix may have caused all of it, so what exceeds a prefix's share must displace nothing.
+        let usage = &mut predecessors.passthrough_usage;
+        let available = budget.get_available(budget.get_usage(usage), SHARE_FACTOR);
+        let charged_length = report.passthrough_length.min(available.max(0.0));
+        budget.charge_edge(usage, Charge::Spend(charged_length));
+        budget.deficit += report.passthrough_length - charged_length;
         self.update_held_amounts(now);
-        let uplink = self.uplink.as_mut();
-        uplink.map_or_else(Default::default, |uplink| {
-            uplink.charge_predecessor(report.uplink, now)
-        })
+        (self.uplink.as_mut()).map(|uplink| uplink.charge_predecessor(report.uplink, now))
     }
 
     fn update_held_amounts(&mut self, now: Instant) {
@@ -146,10 +147,10 @@ impl Admission {
             next_idle_time = Instant::now() + IDLE_REPORT_INTERVAL;
             // It fails while the successor starts or restarts, and if its release lacks the route.
             let call = client.invoke(ReportUsage, &endpoint, &report);
-            if let Ok(Ok(deficit)) = timeout(REPORT_TIMEOUT, call).await {
+            if let Ok(Ok(reply)) = timeout(REPORT_TIMEOUT, call).await {
                 passthrough_length = 0.0;
-                if let Some(uplink) = &mut budgets.lock().uplink {
-                    uplink.apply_deficit(deficit, Instant::now());
+                if let Some((uplink, reply)) = budgets.lock().uplink.as_mut().zip(reply) {
+                    uplink.apply_deficit(reply, Instant::now());
                 }
             } else {
                 sleep(IDLE_REPORT_INTERVAL).await;

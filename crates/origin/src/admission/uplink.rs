@@ -111,6 +111,15 @@ pub(super) struct UplinkUsage {
     body_length: f64,
 }
 
+/// A successor's answer to the usage of a replaced process.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SuccessorUplink {
+    /// In bytes per second.
+    token_rate: f64,
+    /// The tokens that it lacks.
+    deficit: UplinkUsage,
+}
+
 /// Divides the cap between relay traffic (handshakes, headers, tags), which has priority, and fill.
 pub(super) struct Uplink {
     bucket: TokenBucket,
@@ -243,26 +252,35 @@ impl Uplink {
         std::mem::take(&mut self.usage)
     }
 
-    /// Charges what a replaced process has sent, and returns the tokens that were missing for it.
-    pub fn charge_predecessor(&mut self, usage: UplinkUsage, now: Instant) -> UplinkUsage {
+    /// Charges what a replaced process has sent.
+    pub fn charge_predecessor(&mut self, usage: UplinkUsage, now: Instant) -> SuccessorUplink {
         let charge_bucket = |bucket: &mut TokenBucket, length: f64| {
             bucket.advance_to(now);
             // The limit bounds the pause after a report that was delayed.
             bucket.tokens = (bucket.tokens - length).max(-bucket.rate);
             (-bucket.tokens).max(0.0)
         };
-        UplinkUsage {
-            length: charge_bucket(&mut self.bucket, usage.length),
-            body_length: charge_bucket(&mut self.body_bucket, usage.body_length),
+        SuccessorUplink {
+            token_rate: self.bucket.rate,
+            deficit: UplinkUsage {
+                length: charge_bucket(&mut self.bucket, usage.length),
+                body_length: charge_bucket(&mut self.body_bucket, usage.body_length),
+            },
         }
     }
 
-    /// Pauses this replaced process for as long as its successor lacks tokens.
-    pub fn apply_deficit(&mut self, deficit: UplinkUsage, now: Instant) {
+    /// Pauses this replaced process for as long as its successor lacks tokens. It also adopts a lower
+    /// cap, since it would otherwise repay each deficit sooner than the successor.
+    pub fn apply_deficit(&mut self, successor: SuccessorUplink, now: Instant) {
+        let (factor, deficit) = (successor.token_rate / self.bucket.rate, successor.deficit);
         for (bucket, length) in [
             (&mut self.bucket, deficit.length),
             (&mut self.body_bucket, deficit.body_length),
         ] {
+            if factor < 1.0 {
+                bucket.rate *= factor;
+                bucket.burst *= factor;
+            }
             if length > 0.0 {
                 bucket.advance_to(now);
                 bucket.tokens = bucket.tokens.min(-length);

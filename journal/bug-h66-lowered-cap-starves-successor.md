@@ -1,0 +1,9 @@
+# H66: A restart that lowered the uplink cap shut out all new clients
+
+- **Found by:** the budgets tester (a model).
+- **Symptom:** After a change from 2,500 to 100 Mbit/s, no handshake finished while one passthrough download of the replaced process lasted.
+- **Cause:** Under B4's fix, the replaced process repaid its successor's deficit at its own, higher rate. The successor never had a token.
+- **Fix:** The successor's reply has its rate, and the replaced process adopts it if it is lower.
+- **What remains:** A process that started without a cap reports no bytes, and finishes its responses without one.
+- **Cost:** None.
+- **Test:** tests/regressions/cases/h66.txt, which fails without the fix.
