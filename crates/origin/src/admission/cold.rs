@@ -24,6 +24,8 @@ const MAX_CHARGE_DURATION: Duration = Duration::from_secs(10);
 const MAX_FILL_DELAY: Duration = Duration::from_secs(1);
 /// Light clients are refused only at 8 s, shortly before package managers time out.
 const MIN_DELAY_FRACTION: f64 = 1.0 / 8.0;
+/// Below this delay fraction, heavier prefixes have caused most of the recent fill.
+const LIGHT_CLIENT_FRACTION: f64 = 1.0 / 2.0;
 const DECAY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The prefixes that caused the recent fill. A segment's owner requests it for the other edges, so they
@@ -84,7 +86,11 @@ impl ClientShare {
         self.update_ledger(|ledger| {
             let cost = body.get_cost(ledger.budgets[ColdContent].capacity) as f64;
             let fraction = (ledger.budgets.cold_clients.clients).get_delay_fraction(self.prefix);
-            let has_room = delay.mul_f64(fraction.max(MIN_DELAY_FRACTION)) < MAX_FILL_DELAY
+            // The budget alone bounds the fill of bodies that are charged in full.
+            let is_exempt =
+                body.needs_fill && cost >= body.length as f64 && fraction < LIGHT_CLIENT_FRACTION;
+            let has_room = (is_exempt
+                || delay.mul_f64(fraction.max(MIN_DELAY_FRACTION)) < MAX_FILL_DELAY)
                 && (!body.needs_fill || ledger.get_available(ColdContent) >= cost);
             has_room.then_some(()).ok_or(Refusal::Uplink)
         })
@@ -162,5 +168,9 @@ mod tests {
         assert!(futures::poll!(&mut refill).is_pending());
         assert_eq!(count_admitted("192.0.2.1", false, 1, later), 0);
         assert_eq!(count_admitted("198.51.100.1", false, 1, later), 1);
+        // No delay that a flood has caused refuses a light prefix a short body, until it floods too.
+        let after_stall = now + 20 * MAX_FILL_DELAY;
+        assert_eq!(count_admitted("203.0.113.1", true, 1, after_stall), 1);
+        assert!(count_admitted("203.0.113.1", true, 100, after_stall) < 6);
     }
 }
