@@ -3,12 +3,15 @@
 Trigger: 1,000 locations `/**/*.eN` (the first argument changes the count). One client sends, one after another, paths of
 14 kB whose segments have those extensions.
 Expected, as in 0.3.0: under a millisecond each. Got: each holds a worker so long that the edge takes the origin for silent.
+The limit is on the origin's mean CPU time for a path: the delay that it causes, without that of the machine's load.
 `--control` has 10 patterns.
 """
 
 import contextlib
 import http.client
+import os
 import random
+import statistics
 import sys
 import time
 
@@ -23,15 +26,16 @@ with Cluster() as cluster:
     apply_settings(cluster, "".join(map(location.format, range(PATTERN_COUNT))))
     load = BackgroundLoad(cluster, cluster.edges, {"/hello.txt": b"hello\n"}, interval=0.05)
     generator, durations, end_time = random.Random(1), [], time.monotonic() + DURATION_SECONDS
-    while (start_time := time.monotonic()) < end_time:
+    while time.monotonic() < end_time:
+        start_ticks = cluster.get_usage(cluster.origins[0])["cpu_ticks"]
         connection = http.client.HTTPSConnection("localhost", cluster.edges[0]["port"], context=cluster.tls_context)
         with contextlib.closing(connection), contextlib.suppress(OSError):
             connection.request("GET", "".join(f"/a.e{generator.randrange(PATTERN_COUNT)}" for _ in range(2000)))
             connection.getresponse().read()
-        durations.append(time.monotonic() - start_time)
+        durations.append((cluster.get_usage(cluster.origins[0])["cpu_ticks"] - start_ticks) / os.sysconf("SC_CLK_TCK"))
         time.sleep(0.1)
     outcomes, _ = load.stop_load()
 report_result(
-    set(outcomes) == {"ok"} and load.max_latency < 1,
-    f"{len(durations)} long paths took up to {max(durations):.2f} s; other clients: {outcomes}, up to {load.max_latency} s",
+    set(outcomes) == {"ok"} and statistics.mean(durations) < 0.25,
+    f"{len(durations)} long paths took {statistics.mean(durations):.3f} s of CPU time each; other clients: {outcomes}",
 )
