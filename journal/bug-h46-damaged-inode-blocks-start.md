@@ -8,5 +8,7 @@
   other origins then repair what is missing. A sole origin still refuses to start, because only `fsck` can bring its data back. Each write
   restores the staging directory. Doing that by path at first let an origin write below a bare mount point, as the formats tester (a
   model) saw, so it uses the store's descriptor.
+- **Not a bug:** after a lazy unmount of `blobs` or of the data directory, a sole origin confirmed no file, pack or segmented blob, even with an old store below
+  the mount point. It counts a copy only through its descriptor.
 - **Cost:** one `stat` for each staged file. Two durability tests used a missing staging directory as their fault, and now put a file there.
 - **Test:** `cases/h46.txt`.

@@ -16,8 +16,8 @@ did not check for the handover.
 
 **Rejected.** Renaming the directory would make the old process's paths fail, but also every downgrade.
 
-**What remains, only in the upgrade from 0.3.0.** The lock ends with the successor, so if that crashes while the old audit is still
-listing, the audit deletes again until its process exits. The one `unlink` that has already passed its check is not stopped either.
+**What remains, only in the upgrade from 0.3.0.** [L35](bug-l35-successor-crash-resumes-audit.md) makes the lock survive the successor's crash.
+The one `unlink` that has already passed its check is not stopped.
 It matters only if it is delayed until the successor has started and a publish has counted that same blob.
 
 **Cost.** A replaced process repairs nothing, so a corrupt blob cuts its response. A successor deletes nothing until it is ready.

@@ -85,11 +85,12 @@ impl OriginNode {
             .context("key `link_address`")?;
         let listener = NodeListener::new(listener, credentials.clone());
 
-        for name in ["blobs", "catalog"] {
+        // Another origin can replace a blob, but only a majority of others the catalog.
+        for (name, min_origin_count) in [("blobs", 2), ("catalog", 3)] {
             let directory = config.data_directory.join(name);
             create_private_directory(&directory).context("key `data_directory`")?;
-            // A sole origin could not replace what is missing, and a predecessor still reads there.
-            if config.origins.len() > 1 && !config.consensus.has_predecessor {
+            // A predecessor still reads there.
+            if config.origins.len() >= min_origin_count && !config.consensus.has_predecessor {
                 match splitkey_store::move_damaged_entries(&directory) {
                     Ok(None) => {}
                     Ok(Some(path)) => {
@@ -101,8 +102,11 @@ impl OriginNode {
                 }
             }
         }
-        let store =
-            BlobStore::open(config.data_directory.join("blobs")).context("key `data_directory`")?;
+        let blob_directory = config.data_directory.join("blobs");
+        if let Err(error) = splitkey_store::restore_repaired_blobs(&blob_directory) {
+            tracing::error!("cannot move repaired files back to {blob_directory:?}: {error}");
+        }
+        let store = BlobStore::open(blob_directory).context("key `data_directory`")?;
         let tagging = Tagging::start(&config.tagging, store.clone(), config.workers.get())?;
         let descriptor_exchange = DescriptorExchange {
             table: tagging.get_descriptors().clone(),
@@ -291,6 +295,10 @@ impl OriginNode {
 
     pub fn check_successor_certificates(&self, config: &OriginConfig) -> anyhow::Result<()> {
         (self.certificates.check_replacement(&config.tls)).context("key `tls.certificates`")
+    }
+
+    pub fn duplicate_removal_lock(&self) -> std::io::Result<std::fs::File> {
+        self.store.duplicate_removal_lock()
     }
 
     pub fn reopen_access_log(&self) -> anyhow::Result<()> {

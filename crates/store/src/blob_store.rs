@@ -5,6 +5,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -383,6 +384,22 @@ impl BlobStore {
     /// Lets the successor remove blobs. It must have opened the store and taken over the pins.
     pub fn release_removal_lock(&self) -> io::Result<()> {
         self.0.ownership.release_removal_lock()
+    }
+
+    /// While the result is open, the removal lock survives the end of this process.
+    pub fn duplicate_removal_lock(&self) -> io::Result<File> {
+        self.0.ownership.duplicate_removal_lock()
+    }
+
+    /// Tells whether the store's directory has been deleted, moved or unmounted since it was opened.
+    pub fn is_detached(&self) -> bool {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        match fs::metadata(&self.0.directory).map(get_identity) {
+            Ok(found) => {
+                (self.0.directory_file.metadata()).is_ok_and(|own| get_identity(own) != found)
+            }
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
     }
 
     /// Fails after [`Self::hand_over`].

@@ -25,7 +25,7 @@ pub use batch::BatchWriter;
 pub use blob::{BlobHash, BlobRef};
 pub use blob_file::{BlobWriter, StagedBlob};
 pub use blob_store::{BlobStore, ProofCache, ReadError};
-pub use damaged_directory::move_damaged_entries;
+pub use damaged_directory::{move_damaged_entries, restore_repaired_blobs};
 pub use format_version::check_format_version;
 pub use lease::SavedLease;
 pub use ownership::create_private_directory;

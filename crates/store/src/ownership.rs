@@ -8,6 +8,9 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use rustix::io::Errno;
+
+use crate::damaged_directory::has_damaged_inode;
 
 /// Creates `directory` if necessary, and gives only its owner access. Whoever can read a directory
 /// can lock it, and so block the node that uses it.
@@ -37,7 +40,11 @@ impl Ownership {
         let acquire_locks = || {
             let directory_file = File::open(directory)?;
             directory_file.try_lock()?;
-            let first_shard = directory.join("00");
+            // A directory with a damaged inode stays in a store that is a mount point.
+            let first_shard = (0..=u8::MAX)
+                .map(|prefix| directory.join(format!("{prefix:02x}")))
+                .find(|path| !has_damaged_inode(path))
+                .ok_or(Errno::BADMSG)?;
             fs::create_dir_all(&first_shard)?;
             let removal_lock = File::open(first_shard)?;
             removal_lock.lock_shared()?;
@@ -66,6 +73,10 @@ impl Ownership {
     pub fn hand_over(&self) -> io::Result<()> {
         *self.is_handed_over.write() = true;
         self.directory.unlock()
+    }
+
+    pub fn duplicate_removal_lock(&self) -> io::Result<File> {
+        self.removal_lock.lock().try_clone()
     }
 
     pub fn release_removal_lock(&self) -> io::Result<()> {

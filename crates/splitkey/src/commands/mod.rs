@@ -101,6 +101,9 @@ pub enum Command {
     Completions(completions::Arguments),
     /// Write the manual pages
     ManPages(man_pages::Arguments),
+    /// Started by an origin that replaces one of an earlier release
+    #[command(hide = true)]
+    HoldLock,
 }
 
 impl Command {
@@ -137,6 +140,7 @@ impl Command {
             Self::Proxy(arguments) => proxy::run(arguments).await,
             Self::Completions(arguments) => completions::run(arguments),
             Self::ManPages(arguments) => man_pages::run(arguments),
+            Self::HoldLock => daemon::lock_holder::run_holder(),
         }
     }
 }

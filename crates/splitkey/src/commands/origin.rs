@@ -164,6 +164,10 @@ impl Daemon for OriginNode {
         Self::start(&config, credentials, listeners)
     }
 
+    fn duplicate_removal_lock(&self) -> Option<std::io::Result<std::fs::File>> {
+        Some(self.duplicate_removal_lock())
+    }
+
     fn create_monitoring_router(&self) -> axum::Router {
         self.status_page.clone()
     }

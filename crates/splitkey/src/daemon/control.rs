@@ -46,7 +46,7 @@ pub enum Request {
     Restart,
     /// From a successor, with the name in its credential. It gets a [`Reply`] with the control
     /// socket, the listeners and the connections to earlier processes, and sends one once it serves or
-    /// has failed.
+    /// has failed. The reply's text is `Inheritance::stopped_count`, or empty up to release 0.3.0.
     TakeOver {
         name: String,
     },

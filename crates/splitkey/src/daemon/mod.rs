@@ -2,6 +2,7 @@
 
 mod control;
 mod handover;
+pub mod lock_holder;
 mod monitoring;
 pub mod preflight;
 mod process;
@@ -108,6 +109,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         credentials: &Credentials,
         listeners: &Listeners,
     ) -> anyhow::Result<Self>;
+
+    /// Returns the lock that keeps an earlier process from deleting the node's files, if the role has one.
+    fn duplicate_removal_lock(&self) -> Option<std::io::Result<std::fs::File>> {
+        None
+    }
 
     /// Routes to serve on `metrics_address` beside the common ones.
     fn create_monitoring_router(&self) -> axum::Router {

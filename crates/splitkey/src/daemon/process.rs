@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -21,7 +21,7 @@ use super::{
     Daemon, REJOIN_TIMEOUT, STANDBY_TIMEOUT,
     control::{ControlListener, ControlStream, Reply, Request, create_reply},
     handover::{self, HandoverOrder, Inheritance, Predecessor},
-    monitoring, preflight,
+    lock_holder, monitoring, preflight,
 };
 use crate::{config::load_config, renewal};
 
@@ -39,6 +39,8 @@ pub struct Process<D: Daemon> {
     pub listeners: Listeners,
     /// Connections to the earlier processes, until a successor has them.
     predecessors: Mutex<Vec<Arc<ControlStream>>>,
+    /// Those of the earlier processes that have stopped changing the node's disk.
+    stopped_predecessors: Vec<Weak<ControlStream>>,
     file: PathBuf,
     initial_table: toml::Table,
     credentials: Credentials,
@@ -61,6 +63,7 @@ impl<D: Daemon> Process<D> {
                 control,
                 listeners,
                 predecessors,
+                stopped_count,
             } = match predecessor {
                 Some(predecessor) => {
                     let run_checks = async {
@@ -82,12 +85,22 @@ impl<D: Daemon> Process<D> {
                     control: ControlListener::bind(file)?,
                     listeners: Listeners::default(),
                     predecessors: Vec::new(),
+                    stopped_count: 0,
                 },
             };
             let listener = listeners
                 .bind(keys.metrics_address)
                 .context("key `metrics_address`")?;
             let node = Arc::new(D::start(&config, &credentials, &listeners)?);
+            let (stopped, unstopped) = predecessors.split_at(stopped_count.min(predecessors.len()));
+            for predecessor in unstopped {
+                if let Some(lock) = node.duplicate_removal_lock()
+                    && let Err(error) =
+                        lock.and_then(|lock| lock_holder::start_holder(lock, predecessor))
+                {
+                    tracing::warn!("cannot start a process that holds the removal lock: {error}");
+                }
+            }
             let drain_signal = CancellationToken::new();
             monitoring::start_server(
                 listener,
@@ -106,6 +119,7 @@ impl<D: Daemon> Process<D> {
                 config: config.clone(),
                 drain_signal,
                 listeners,
+                stopped_predecessors: stopped.iter().map(Arc::downgrade).collect(),
                 predecessors: Mutex::new(predecessors),
                 file: file.into(),
                 initial_table,
@@ -263,12 +277,17 @@ impl<D: Daemon> Process<D> {
                 return (Err(error), false);
             }
         };
+        // Counted after `sockets` were collected, so an exit in between only lowers it.
+        let stopped = self.stopped_predecessors.iter().filter_map(Weak::upgrade);
+        let stopped_count = 1 + stopped.filter(|stream| !stream.is_closed()).count();
         let releases_first = D::HANDOVER_ORDER == HandoverOrder::BeforeStart;
         if releases_first {
             self.release_to(successor).await;
         }
         let exchange = async move {
-            successor.send(&Reply::Ok(String::new()), &sockets).await?;
+            successor
+                .send(&Reply::Ok(stopped_count.to_string()), &sockets)
+                .await?;
             drop(sockets);
             Ok(successor.receive_reply().await?.0)
         };

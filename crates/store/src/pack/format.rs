@@ -26,7 +26,7 @@ const WRITE_SIZE: usize = 256 << 10;
 
 /// A pack's file name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct PackId {
+pub(crate) struct PackId {
     pub sequence: u32,
     pub entry_count: u32,
 }

@@ -16,8 +16,8 @@ use std::{
     sync::Arc,
 };
 
-use format::{BLOCK_SIZE, ENTRY_SIZE, Entry, PackId, get_table_size};
-pub(crate) use format::{PackWriter, StagedPack};
+use format::{BLOCK_SIZE, ENTRY_SIZE, Entry, get_table_size};
+pub(crate) use format::{PackId, PackWriter, StagedPack};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::{

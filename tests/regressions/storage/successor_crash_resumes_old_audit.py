@@ -1,0 +1,56 @@
+"""PUB-1, PUB-19, REP-2: the audit of a replaced 0.3.0 origin deletes confirmed files once its successor crashes.
+
+Trigger: `restart` replaces 0.3.0 while its audit lists the store (40 ms for each getdents64, by strace, as on a large store), and
+a download keeps the old process alive. The successor confirms a publish and is killed. Its lock on `blobs/00` ends with it.
+Expected: every confirmed file is served once the origin has been started again, 5 s later.
+Got: the old audit has deleted those in the directories that it listed meanwhile.
+
+--twice restarts the successor before the publish. --control leaves out the crash.
+"""
+
+import os
+import re
+import signal
+import ssl
+import subprocess
+import sys
+import time
+
+from harness import BINARY, KIB, MIB, Cluster, SlowDownload, create_content, report_result, require_condition
+from procedures import IS_CONTROL, get_release_binary, install_binary, run_checked
+
+FILE_COUNT, FILE_SIZE = 60, 300 * KIB
+
+with Cluster(origin_settings=("publishing.audit_interval=3s",), binary=get_release_binary("SPLITKEY_0_3")) as cluster:
+    origin, image = cluster.origins[0], create_content("image", 60 * MIB)
+    cluster.publish_files({"image": image})
+    cluster.tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
+    download = SlowDownload(cluster, cluster.edges[0], "/image", image)
+    old_pid, trace_path = cluster.list_pids(origin)[0], cluster.directory / "trace"
+    injection = "inject=getdents64:delay_exit=40000"
+    command = ["strace", "-f", "-qq", "-o", trace_path, "-e", "trace=getdents64", "-e", injection, f"-p{old_pid}"]
+    trace_path.touch()
+    cluster.children.append(subprocess.Popen(command))
+    deadline = time.monotonic() + 30
+    while trace_path.read_text().count("getdents64") < 10:
+        require_condition(time.monotonic() < deadline, "no audit lists the store")
+        time.sleep(0.05)
+
+    install_binary(cluster, BINARY)
+    for _ in range(2 if "--twice" in sys.argv else 1):
+        output = run_checked(cluster, "restart", config=origin["config"]).output
+    new_pid = int(re.search(r"process (\d+)", output)[1])
+    cluster.publish_files({f"/new/{index}": create_content(index, FILE_SIZE) for index in range(FILE_COUNT)})
+    require_condition(old_pid in cluster.list_pids(origin), "the replaced process has exited")
+    if not IS_CONTROL:
+        os.kill(new_pid, signal.SIGKILL)
+    time.sleep(5)
+    if not IS_CONTROL:
+        cluster.start_node(origin)
+    cluster.wait_until_ready(origin)
+    stored_count = len(list((cluster.directory / origin["data_directory"]).glob(f"blobs/??/*-{FILE_SIZE}")))
+    result = cluster.run_command("export", cluster.directory / "export", "--prefix", "/new", "--timeout", "3s")
+report_result(
+    stored_count == FILE_COUNT and result.returncode == 0,
+    f"{stored_count} of {FILE_COUNT} confirmed files are on disk; `export` exited with {result.returncode}",
+)
