@@ -10,7 +10,7 @@
 
 **Two more symptoms.** A rollback to a generation with such a file failed, and a restarted origin stayed unready while another was
 down. An origin could not tell the deleted blob from a lost one. Catalog format 5 records a lifted blob until a majority has stored it
-again, and neither check waits for it. A takedown that was lifted before format 5 must be made and lifted again for that.
+again, and neither check waits for it. For earlier lifts, see [H70](bug-h70-lift-before-upgrade.md).
 
 **Cost.** One more lookup for each popular blob after a takedown.
 

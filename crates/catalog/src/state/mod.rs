@@ -186,7 +186,11 @@ impl CatalogState {
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
+        let had_fifth_format = self.has_fifth_format();
         self.format_version = self.format_version.max(command.get_format_version());
+        if self.has_fifth_format() && !had_fifth_format {
+            self.record_earlier_lifts();
+        }
         match command {
             Command::Begin { id, time } => return self.begin_publication(id, time, None, None),
             Command::BeginScoped {

@@ -6,14 +6,41 @@ use std::{
     sync::Arc,
 };
 
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobHash, BlobRef};
 
 use crate::state::{CatalogState, Outcome};
 
 impl CatalogState {
-    /// Omits the takedowns that were lifted before catalog format 5.
+    /// Omits the takedowns that were lifted by a generation which expired before catalog format 5.
     pub fn get_lifted_blobs(&self) -> &BTreeSet<BlobRef> {
         &self.extensions_v5.lifted_blobs
+    }
+
+    /// Before format 5, only the description of its generation records a lift.
+    pub(in crate::state) fn record_earlier_lifts(&mut self) {
+        let hashes: BTreeSet<_> = (self.generations.iter().map(|(_, generation)| generation))
+            .filter(|generation| {
+                (generation.provenance.as_ref()).is_some_and(|own| own.prefix.is_none())
+            })
+            .filter_map(|generation| {
+                generation
+                    .summary
+                    .description
+                    .strip_prefix("lift the takedown of ")
+            })
+            .flat_map(|hashes| {
+                hashes
+                    .split(' ')
+                    .filter_map(|hash| hash.to_ascii_lowercase().parse::<BlobHash>().ok())
+            })
+            .collect();
+        if !hashes.is_empty() {
+            let mut blobs = BTreeSet::new();
+            self.visit_retained_blobs(&CatalogState::default(), |blob| {
+                blobs.extend(hashes.contains(&blob.hash).then_some(blob));
+            });
+            self.extensions_v5.lifted_blobs = Arc::new(blobs);
+        }
     }
 
     /// `changes` tells for each blob whether the commit in progress leaves it taken down.
