@@ -13,4 +13,6 @@ which leaves some for name resolution. Network threads touch files only once a r
 
 **Cost.** One more task per read by the pool. The first 32 segments that are read from a hung disk each wait 3 s.
 
+**A slow scan at start** counts as a hung disk. With a scan of 25 s, all 123 downloads were correct, and cached files were filled again.
+
 **Tests.** `cases/h12.txt`; the unit test in `cache/disk_reads.rs`.

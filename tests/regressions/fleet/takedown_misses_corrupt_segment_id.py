@@ -2,16 +2,17 @@
 
 Trigger: an edge caches a file and stops. One bit of the segment ID in its slot flips, the edge starts, and the file is taken down.
 Expected: the edge deletes the content within about 5 s. Got: it stays, because a slot has no checksum.
---control flips no bit.
+With --upgrade, release 0.3.0 writes the pack. --control flips no bit.
 """
 
 import asyncio
 import struct
+import sys
 from pathlib import Path
 
 from fleet_helpers import IS_CONTROL, is_on_disk, wait_until
-from harness import Cluster, create_content, fetch_paths, report_result, require_condition
-from procedures import run_checked
+from harness import BINARY, Cluster, create_content, fetch_paths, report_result, require_condition
+from procedures import get_release_binary, run_checked
 from storage_helpers import flip_bit
 
 TIMEOUT = 20
@@ -30,7 +31,7 @@ def list_used_slots(edge):
     ]
 
 
-with Cluster() as cluster:
+with Cluster(binary=get_release_binary("SPLITKEY_0_3") if "--upgrade" in sys.argv else BINARY) as cluster:
     (edge,), files = cluster.edges, {"/leaked.key": content}
     cluster.publish_files(files)
     outcomes = asyncio.run(fetch_paths(cluster, edge, files, files))
@@ -40,6 +41,7 @@ with Cluster() as cluster:
     cluster.kill_node(edge)
     for path, offset in [] if IS_CONTROL else list_used_slots(edge):
         flip_bit(path, offset)
+    cluster.program = BINARY
     cluster.start_node(edge)
     cluster.wait_until_ready(edge)
     run_checked(cluster, "takedown", "/leaked.key")

@@ -76,6 +76,13 @@ impl Source for CountingSource {
     }
 }
 
+/// Only the slots' checksums, which follow the table and a marker, may remain.
+fn assert_pack_is_erased(path: impl AsRef<std::path::Path>) {
+    let mut pack = fs::read(path).unwrap();
+    pack[16 * 1024..][..16 + 2 * 1024].fill(0);
+    assert!(pack.iter().all(|&byte| byte == 0));
+}
+
 async fn wait_until_idle(cache: &Cache) {
     wait_until(|| cache.get_statistics().fetch_count == 0).await;
 }
@@ -450,7 +457,7 @@ async fn takedown_erases_what_a_predecessor_packed_after_its_successor_started()
     let blobs = contents.iter().map(|data| BlobRef::from_content(data));
     successor.enforce_takedowns(Some(blobs.collect())).await;
     for path in fixture.list_files() {
-        assert!(fs::read(path).unwrap().iter().all(|&byte| byte == 0));
+        assert_pack_is_erased(path);
     }
 }
 
@@ -694,6 +701,23 @@ async fn takedown_erases_content_whose_slot_is_lost_or_damaged() {
 }
 
 #[tokio::test]
+async fn unreadable_pack_causes_no_scan_of_the_others() {
+    let fixture = Fixture::new();
+    let contents = fixture.insert_contents(1, 100_000);
+    (fixture.count_fills(&fixture.open_cache(1024, 64), &contents)).await;
+    let path = &fixture.list_files()[0];
+    fs::create_dir(path.with_file_name("00000001.pack")).unwrap();
+    let cache = fixture.open_cache(1024, 64);
+    cache.enforce_takedowns(None).await;
+    // A scan would delete a pack with an empty table.
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[0; 16], 0).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    cache.enforce_takedowns(None).await;
+    assert!(path.exists());
+}
+
+#[tokio::test]
 async fn failed_erasure_is_repeated() {
     let fixture = Fixture::new();
     let contents = fixture.insert_contents(1, 100_000);
@@ -707,7 +731,7 @@ async fn failed_erasure_is_repeated() {
     fs::remove_dir(path).unwrap();
     fs::rename(&moved_path, path).unwrap();
     cache.enforce_takedowns(None).await;
-    assert!(fs::read(path).unwrap().iter().all(|&byte| byte == 0));
+    assert_pack_is_erased(path);
 }
 
 #[tokio::test]

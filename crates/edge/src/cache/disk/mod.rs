@@ -9,6 +9,7 @@ mod storage;
 mod write;
 
 use std::{
+    collections::BTreeSet,
     io::{self, ErrorKind},
     path::PathBuf,
     sync::{
@@ -26,7 +27,7 @@ pub(super) use self::write::Write;
 use self::{
     index::Index,
     record::{StoredSegment, Trailer},
-    storage::{Location, Storage},
+    storage::{Location, PackId, Storage},
     write::WriteQueue,
 };
 use super::{CHUNK_SIZE, CacheConfig, metrics::METRICS};
@@ -39,8 +40,10 @@ const TRAILER_COUNT: usize = 1024;
 const FILE_TIME_MARGIN: Duration = Duration::from_secs(2);
 
 struct PackScan {
-    /// The start of the last scan that read every pack.
+    /// The start of the last scan that could list the packs.
     completed_at: SystemTime,
+    /// The packs that the next scan must read, however old they are.
+    failed_pack_ids: BTreeSet<PackId>,
     has_failed: bool,
 }
 
@@ -228,6 +231,7 @@ impl DiskTier {
     fn index_existing_records(&self) {
         let mut scan = PackScan {
             completed_at: SystemTime::UNIX_EPOCH,
+            failed_pack_ids: BTreeSet::new(),
             has_failed: false,
         };
         self.index_packs(&mut scan);
@@ -245,26 +249,29 @@ impl DiskTier {
         let is_new =
             |location: &Location| self.find_location(location.segment_id) != Some(*location);
         let (mut has_new_records, mut last_error) = (false, None);
-        let mut record_error = |error| {
-            last_error = Some(error);
-        };
-        let pack_ids = self.storage.list_foreign_packs(min_time);
-        for pack_id in pack_ids.map_err(&mut record_error).unwrap_or_default() {
+        let mut pack_ids = std::mem::take(&mut scan.failed_pack_ids);
+        match self.storage.list_foreign_packs(min_time) {
+            Ok(listed_ids) => {
+                pack_ids.extend(listed_ids);
+                scan.completed_at = start_time;
+            }
+            Err(error) => last_error = Some(error),
+        }
+        for pack_id in pack_ids {
+            let result = (self.storage).list_records(pack_id, !self.is_read_only(), is_new);
             // A pack that cannot be modified is still served.
-            let result = (self
-                .storage
-                .list_records(pack_id, !self.is_read_only(), is_new))
-            .map_err(&mut record_error)
-            .or_else(|()| self.storage.list_records(pack_id, false, is_new));
+            let result = result.or_else(|error| {
+                last_error = Some(error);
+                scan.failed_pack_ids.insert(pack_id);
+                self.storage.list_records(pack_id, false, is_new)
+            });
             for location in result.unwrap_or_default() {
                 self.insert_record(location, false);
                 has_new_records = true;
             }
         }
-        match &last_error {
-            None => scan.completed_at = start_time,
-            Some(_) if scan.has_failed => {}
-            Some(error) => tracing::warn!(%error, "cannot index all packs of the cache"),
+        if let Some(error) = last_error.as_ref().filter(|_| !scan.has_failed) {
+            tracing::warn!(%error, "cannot index all packs of the cache");
         }
         scan.has_failed = last_error.is_some();
         has_new_records

@@ -6,13 +6,14 @@
 //! are read and erased but not written.
 //!
 //! A takedown finds content only through its slot, so content without one is erased when a pack is
-//! indexed, and an erasure that fails is repeated.
+//! indexed, and an erasure that fails is repeated. A slot counts only if it matches its checksum in the
+//! block after the table. Releases up to 0.3.0 neither write nor read that block.
 
 use std::{
     collections::hash_map::Entry,
     fs::{self, File},
     io::{self, ErrorKind, IoSliceMut},
-    ops::Range,
+    ops::{BitXor, Range},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -39,6 +40,9 @@ const SLOT_SIZE: usize = 16;
 const TABLE_SIZE: u32 = SLOT_COUNT as u32 * SLOT_SIZE as u32;
 /// Records are padded to a multiple of this, so that erasing one frees all its blocks.
 const BLOCK_SIZE: usize = 4096;
+/// Starts the block of checksums, which has two bytes for each slot.
+const CHECKSUM_MARKER: [u8; 16] = *b"\0slot checksums\0";
+const FIRST_RECORD_OFFSET: u32 = TABLE_SIZE + BLOCK_SIZE as u32;
 const OPEN_FILE_COUNT: usize = 192;
 /// Left to the previous process in a restart in place. One of release 0.2 overwrites existing packs.
 const RESERVED_PACK_ID_COUNT: u32 = 8192;
@@ -82,6 +86,16 @@ impl Location {
     fn encode_slot(&self) -> [u8; SLOT_SIZE] {
         let extent = u64::from(self.offset) | u64::from(self.length) << 32;
         (u128::from(self.segment_id) | u128::from(extent) << 64).to_le_bytes()
+    }
+
+    /// Covers only the segment ID. A takedown also erases a record whose offset or length is damaged.
+    fn compute_checksum(&self) -> [u8; 2] {
+        let words = [0, 16, 32, 48].map(|shift| (self.segment_id >> shift) as u16);
+        (words.into_iter().fold(0u16, BitXor::bitxor)).to_le_bytes()
+    }
+
+    fn get_checksum_offset(&self) -> u64 {
+        u64::from(TABLE_SIZE) + CHECKSUM_MARKER.len() as u64 + 2 * u64::from(self.slot_index)
     }
 
     /// Returns `None` for an empty or damaged slot.
@@ -214,7 +228,8 @@ impl Storage {
         }
         // The slots come first, so that another process never finds this content without them.
         let table: Vec<_> = locations.iter().flat_map(Location::encode_slot).collect();
-        let result = (file.write_all_at(&table, start.get_slot_offset())).and_then(|()| {
+        let result = write_checksums(&file, start, &locations).and_then(|()| {
+            file.write_all_at(&table, start.get_slot_offset())?;
             // The content is in the memory tier, so it bypasses the page cache where that is possible.
             let _ = fcntl_setfl(&file, OFlags::DIRECT);
             file.write_all_at(&buffer[buffer_start..], start.offset.into())
@@ -316,11 +331,11 @@ impl Storage {
         self.probe_file_system(&file);
         // Content that is appended after this call has its slot in a later version of the table.
         let file_size = file.metadata()?.len();
-        let mut locations = read_table(&file, pack_id).unwrap_or_default();
+        let (mut locations, table_size) = read_table(&file, pack_id).unwrap_or_default();
         if may_erase && locations.is_empty() {
             fs::remove_file(path)?;
         } else if may_erase {
-            erase_gaps(&file, file_size, &locations)?;
+            erase_gaps(&file, table_size, file_size, &locations)?;
         }
         if (locations.iter()).any(|location| !location.length.is_multiple_of(BLOCK_SIZE as u32)) {
             self.packs.lock().unpadded_ids.insert(pack_id);
@@ -370,7 +385,7 @@ impl Storage {
         packs.by_id.insert(pack_id, pack);
         let tail = Location {
             pack_id,
-            offset: TABLE_SIZE,
+            offset: FIRST_RECORD_OFFSET,
             ..Location::of_file(0, 0)
         };
         Ok((file, tail))
@@ -410,20 +425,50 @@ impl Storage {
     }
 }
 
-/// Returns `None` if the table is unreadable or has a damaged slot.
-fn read_table(file: &File, pack_id: PackId) -> Option<Vec<Location>> {
+/// Must precede the slots of `locations`, which begin at `start`.
+fn write_checksums(file: &File, start: Location, locations: &[Location]) -> io::Result<()> {
+    if start.slot_index == 0 {
+        file.write_all_at(&CHECKSUM_MARKER, TABLE_SIZE.into())?;
+    }
+    let checksums = Vec::from_iter(locations.iter().flat_map(Location::compute_checksum));
+    file.write_all_at(&checksums, start.get_checksum_offset())
+}
+
+/// Returns the records and the table's size with any checksums, or `None` if the table is unreadable
+/// or has a slot that cannot be decoded.
+fn read_table(file: &File, pack_id: PackId) -> Option<(Vec<Location>, u32)> {
     let mut table = [[0; SLOT_SIZE]; SLOT_COUNT as usize];
     file.read_exact_at(table.as_flattened_mut(), 0).ok()?;
     let slots = (0..).zip(table).filter(|(_, slot)| *slot != [0; SLOT_SIZE]);
-    (slots.map(|(index, slot)| Location::decode_slot(pack_id, index, slot))).collect()
+    let mut locations: Vec<_> = (slots
+        .map(|(index, slot)| Location::decode_slot(pack_id, index, slot)))
+    .collect::<Option<_>>()?;
+    let mut block = [0; BLOCK_SIZE];
+    let has_block = locations
+        .iter()
+        .all(|location| location.offset >= FIRST_RECORD_OFFSET)
+        && file.read_exact_at(&mut block, TABLE_SIZE.into()).is_ok();
+    let Some(checksums) = block.strip_prefix(&CHECKSUM_MARKER).filter(|_| has_block) else {
+        return Some((locations, TABLE_SIZE));
+    };
+    let checksums = checksums.as_chunks().0;
+    locations.retain(|location| {
+        checksums[usize::from(location.slot_index)] == location.compute_checksum()
+    });
+    Some((locations, FIRST_RECORD_OFFSET))
 }
 
 /// Erases the data below `file_size` that none of `locations` covers. A power loss leaves such data,
 /// because content bypasses the page cache and slots do not.
-fn erase_gaps(file: &File, file_size: u64, locations: &[Location]) -> io::Result<()> {
+fn erase_gaps(
+    file: &File,
+    table_size: u32,
+    file_size: u64,
+    locations: &[Location],
+) -> io::Result<()> {
     let mut ranges = Vec::from_iter(locations.iter().map(Location::get_range));
     ranges.sort_unstable_by_key(|range| range.start);
-    let mut gap_start = u64::from(TABLE_SIZE);
+    let mut gap_start = u64::from(table_size);
     for range in ranges
         .into_iter()
         .chain(std::iter::once(file_size..file_size))
