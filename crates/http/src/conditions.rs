@@ -22,6 +22,8 @@ pub(super) struct Validators<'a> {
     pub is_date_unique: bool,
     /// The client may hold only a prefix, received during the second of `last_modified`.
     pub may_match_partial_copy: bool,
+    /// The client would discard a response with `last_modified`, although its copy may be an earlier version.
+    pub omits_date: bool,
 }
 
 /// What a request's conditions say about the version to which its ranges refer.

@@ -109,6 +109,7 @@ impl Selection<'_> {
                 || self.state.get_site_settings().is_empty(),
             // wget needs a 200 for a complete copy too: it follows no link after a 304.
             may_match_partial_copy: true,
+            omits_date: false,
         };
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.

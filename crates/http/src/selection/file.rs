@@ -10,7 +10,7 @@ use splitkey_store::BlobRef;
 use super::Selection;
 use crate::{
     Response,
-    conditions::{RangeVersion, Validators, to_http_date},
+    conditions::{RangeVersion, Validators, has_copy_before, to_http_date},
     file::{create_blob_response, create_range_response, get_content_type},
     resume_guard::{Hazard, find_hazard, is_aria2},
     url_history::{Source, UrlHistory},
@@ -18,6 +18,8 @@ use crate::{
 
 /// Seconds by which a publish's date may be ahead of a client's clock, as after a burst of publishes.
 const CLOCK_MARGIN: u64 = MAX_DATE_LEAD + 60;
+/// Seconds by which a commit can follow the date of its publish.
+const COMMIT_MARGIN: u64 = 120;
 
 /// A file as one URL serves it.
 pub(super) struct Representation<'a> {
@@ -149,6 +151,12 @@ impl Selection<'_> {
             is_date_unique: representation.is_date_unique,
             may_match_partial_copy: file.last_modified + CLOCK_MARGIN >= file.changed_at
                 && self.get_resume_offset() != Some(file.blob.size),
+            // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
+            omits_date: request.has_user_agent("curl/")
+                && has_copy_before(request, file.changed_at + COMMIT_MARGIN)
+                && !has_copy_before(request, file.last_modified + 1)
+                && (representation.history_path)
+                    .is_none_or(|path| self.state.has_held_other_content(path)),
         };
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
         let mut response = self.respond_conditionally(&validators, |range_version| {

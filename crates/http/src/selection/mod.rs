@@ -123,7 +123,9 @@ impl Selection<'_> {
         };
         if !response.status.is_client_error() {
             response.add_field("ETag", &[b"\"", validators.etag, b"\""]);
-            response.add_formatted_field("Last-Modified", validators.last_modified);
+            if !validators.omits_date {
+                response.add_formatted_field("Last-Modified", validators.last_modified);
+            }
         }
         response
     }
