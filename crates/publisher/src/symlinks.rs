@@ -9,7 +9,9 @@ use std::{
 };
 
 use anyhow::Context;
-use splitkey_catalog::state::CatalogPath;
+use splitkey_catalog::state::{CatalogPath, Change, Content};
+
+use super::skipped::report_paths;
 
 /// A directory of this machine and the prefix at which the site has it.
 #[derive(Clone)]
@@ -136,6 +138,36 @@ impl SymlinkMapper {
         }
         let absolute_target = path.parent().unwrap_or(path).join(target);
         self.map_target(&absolute_target, parent)
+    }
+
+    /// Warns of the symlinks in `changes` that leave `prefix` on the site but lead into the root on disk.
+    pub fn report_aliased_targets(&self, prefix: &CatalogPath, changes: &[Change]) {
+        let paths = changes.iter().filter_map(|change| {
+            let (path, Content::Symlink(target)) =
+                (change.get_path()?, &change.get_entry()?.content)
+            else {
+                return None;
+            };
+            let [relative_path, target] = [prefix.strip_from(path.as_bytes())?, target]
+                .map(|path| Path::new(OsStr::from_bytes(path)));
+            let parents = target
+                .components()
+                .take_while(|name| *name == Component::ParentDir);
+            (parents.count() >= relative_path.components().count()
+                && self
+                    .root
+                    .join(relative_path)
+                    .canonicalize()
+                    .ok()?
+                    .starts_with(&self.root))
+            .then_some(path)
+        });
+        report_paths(paths, |path| {
+            format!(
+                "{path} leads back into {prefix} through a path outside it, and gives 404 unless the \
+                 site has that path too; --symlink-to ALIAS={prefix} resolves it instead"
+            )
+        });
     }
 
     fn find_directory(&self, canonical_path: &Path) -> Option<&PublishedDirectory> {

@@ -150,6 +150,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         let mut plan = planner
             .plan_publish(&directories, &scanner, deletion, &limit)
             .await?;
+        (scanner.symlink_mapper).report_aliased_targets(prefix, &plan.changes);
         // --max-delete confirms that a mount is gone.
         if arguments.max_delete.is_none() {
             mount_points.retain_overlapping(&plan.kept_paths);
