@@ -3,11 +3,13 @@
 Triggers: (1) a file with mtime 0, as in OSTree repositories; (2) a new file in a directory whose path was a symlink at any
 earlier time; (3) a file there that is removed and published again; (4) a symlink that is removed and published again.
 Expected: Last-Modified is the mtime in 1 and 2, and stays in 3 and 4. Got: the time of the publish in each case.
+--files leaves out trigger 4.
 --control uses mtime 1, a directory that never was a symlink, and removes no symlink.
 """
 
 import email.utils
 import os
+import sys
 
 from harness import Cluster, report_result, write_files
 from site_helpers import IS_CONTROL, get_response, run_checked
@@ -45,7 +47,9 @@ with Cluster() as cluster:
     dates["new file below a former symlink"] = (MODIFICATION_TIME, get_date("stable/new"))
 
     earlier_dates = get_date("stable/new"), get_date("alias/image")
-    run_checked(cluster, "remove", "/archive/stable/new", *([] if IS_CONTROL else ["/archive/alias"]))
+    run_checked(
+        cluster, "remove", "/archive/stable/new", *([] if IS_CONTROL or "--files" in sys.argv else ["/archive/alias"])
+    )
     publish_archive()
     dates["file published again"] = (earlier_dates[0], get_date("stable/new"))
     dates["symlink published again"] = (earlier_dates[1], get_date("alias/image"))

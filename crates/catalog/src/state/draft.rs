@@ -31,13 +31,15 @@ pub(super) struct Draft {
     time: Option<u64>,
     /// Where a symlink was removed, or one that is not transparent was put.
     symlink_paths: Arc<SortedMap<CatalogPath, ()>>,
+    /// The dates that new files would have if no symlink had ever been at or above their paths.
+    conditional_dates: Arc<SortedMap<CatalogPath, u64>>,
     replaceable_prefixes: PrefixSet,
     /// Changes of immutable, replaceable and held prefixes.
     prefix_change_count: usize,
     takedowns: BTreeMap<BlobRef, bool>,
     has_expiry_delays: bool,
-    /// Whether a path's first content can have the date 0, as it can from catalog format 5.
-    pub allows_zero_date: bool,
+    /// Files can then have the date 0, and their modification times below a former symlink.
+    pub is_opened_in_fifth_format: bool,
     pub history_usage: HistoryUsage,
 }
 
@@ -49,11 +51,12 @@ impl Draft {
             date,
             time,
             symlink_paths: Arc::default(),
+            conditional_dates: Arc::default(),
             replaceable_prefixes: PrefixSet::default(),
             prefix_change_count: 0,
             takedowns: BTreeMap::new(),
             has_expiry_delays: false,
-            allows_zero_date: false,
+            is_opened_in_fifth_format: false,
             history_usage: HistoryUsage::default(),
         }
     }
@@ -297,8 +300,12 @@ impl Draft {
         match &entry.content {
             Content::File(_) => {
                 node.sha256 = attributes.sha256.unwrap_or_default();
-                node.date = (self.choose_file_date(path, entry, attributes, old.as_ref()))
-                    .unwrap_or_default();
+                match self.choose_file_date(path, entry, attributes, old.as_ref()) {
+                    Some(date) if old.is_none() && self.site.has_symlink_history(path) => {
+                        Arc::make_mut(&mut self.conditional_dates).insert(path.clone(), date);
+                    }
+                    date => node.date = date.unwrap_or_default(),
+                }
             }
             Content::Symlink(target) => {
                 let mut names = split_path(target).skip_while(|name| *name == b"..");
@@ -339,9 +346,8 @@ impl Draft {
         let time = self.time?;
         let previous_date = match old {
             Some(old) => get_final_date(old, self.date)?,
-            None if self.site.has_symlink_history(path) => return None,
             None => match self.site.get_former_content(path) {
-                None if self.allows_zero_date
+                None if self.is_opened_in_fifth_format
                     && (attributes.modified, self.site.min_date) == (Some(0), 0) =>
                 {
                     return Some(UNIX_EPOCH_DATE);
@@ -476,6 +482,9 @@ impl Draft {
             max_step_count: limits.max_symlink_step_count,
             counts_bytes: format >= FormatVersion::FOURTH,
         });
+        if self.is_opened_in_fifth_format {
+            merged.set_dates_below_former_symlinks(current, &self.conditional_dates);
+        }
         merged.update_symlink_dates(current, &symlink_paths.collect(), limits);
         merged
     }

@@ -138,6 +138,17 @@ impl Site {
         ignored_blob: Option<&BlobRef>,
         counts_bytes: bool,
     ) -> (bool, usize, usize) {
+        self.search_history(request_path, ignored_blob, counts_bytes, 0)
+    }
+
+    /// Like [`Self::has_held_content`], for the resolutions with at least `min_symlink_count` symlinks.
+    pub fn search_history(
+        &self,
+        request_path: &[u8],
+        ignored_blob: Option<&BlobRef>,
+        counts_bytes: bool,
+        min_symlink_count: usize,
+    ) -> (bool, usize, usize) {
         if self.min_date > 0 {
             return (true, 0, 0);
         }
@@ -188,6 +199,9 @@ impl Site {
                         walks.push((directory.clone(), target, next_index, symlink_count + 1));
                     }
                 }
+            }
+            if symlink_count < min_symlink_count {
+                continue;
             }
             let holds_content = match self.tree.0.get_node(&path).map(|node| &node.kind) {
                 Some(Kind::File(blob, _)) => Some(blob) != ignored_blob,

@@ -252,7 +252,7 @@ impl CatalogState {
     fn create_draft(&self, publication: &Publication) -> Draft {
         let time = (publication.details.as_ref()).map(|details| details.opened_at);
         let mut draft = Draft::new(&self.site, publication.date, time);
-        draft.allows_zero_date =
+        draft.is_opened_in_fifth_format =
             (publication.details.as_ref()).is_some_and(|details| details.is_opened_in_fifth_format);
         draft
     }

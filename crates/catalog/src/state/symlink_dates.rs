@@ -156,6 +156,27 @@ impl Site {
         }
     }
 
+    /// Gives new files below former symlinks their `dates`, if no symlink in the history of `old` can have
+    /// given their paths any content. That depends on other archives, so only a commit can decide it.
+    pub fn set_dates_below_former_symlinks(
+        &mut self,
+        old: &Self,
+        dates: &SortedMap<CatalogPath, u64>,
+    ) {
+        let mut total_step_count = 0;
+        for (path, date) in dates.iter() {
+            let (has_held_content, step_count, unfinished_count) =
+                old.search_history(path.as_bytes(), None, true, 1);
+            if !has_held_content {
+                self.set_file_date(path.as_bytes(), *date);
+            }
+            total_step_count += 1 + step_count + unfinished_count;
+            if total_step_count > MAX_STEP_COUNT {
+                break;
+            }
+        }
+    }
+
     fn set_file_date(&mut self, path: &[u8], date: u64) {
         if let Some(mut node) = self.tree.0.get_node(path).cloned() {
             node.date = date;
