@@ -62,6 +62,23 @@ struct Target {
     _probe_task: AbortOnDropHandle<()>,
 }
 
+/// A period in which no origin replied and no probe passed.
+#[derive(Clone, Copy)]
+struct Outage {
+    /// Of the last probe that passed before it.
+    start_time: Instant,
+    end_time: Instant,
+}
+
+impl Outage {
+    /// Whether it explains the failures of an address, which then include timeouts.
+    fn explains_failures(&self, health: &Health) -> bool {
+        self.end_time.elapsed() < REPORT_DELAY
+            && !health.is_healthy()
+            && (health.last_success_time).is_some_and(|time| time + REPORT_DELAY > self.start_time)
+    }
+}
+
 impl Monitor {
     pub async fn run(state: Arc<SteeringState>, client: rpc::Client) {
         let monitor = Self {
@@ -183,6 +200,17 @@ impl Monitor {
             })
     }
 
+    /// Call it while no origin replies.
+    fn detect_outage(&self) -> Option<Outage> {
+        let targets = self.targets.lock();
+        let times = (targets.values()).filter_map(|target| target.health.lock().last_success_time);
+        let start_time = times.max()?;
+        (start_time.elapsed() > 2 * PROBE_INTERVAL).then(|| Outage {
+            start_time,
+            end_time: Instant::now(),
+        })
+    }
+
     fn update_targets(&self, edges: Vec<EdgeStatus>, origin_addresses: &HashSet<IpAddr>) {
         let is_resolved = (self.origin_addresses).has_results(&self.list_origin_endpoints());
         let mut targets = self.targets.lock();
@@ -237,6 +265,7 @@ impl Monitor {
         // A report outlasts its origin's silence, which must not expose another origin.
         let mut reported_addresses = HashMap::new();
         let mut silence_time = Instant::now();
+        let mut outage = None;
         let is_revoked = |name: &str| client.credentials().is_revoked(Role::Edge, name);
         loop {
             if self.update_members() {
@@ -245,6 +274,7 @@ impl Monitor {
             }
             if self.replies.lock().is_empty() {
                 silence_time = Instant::now();
+                outage = self.detect_outage().or(outage);
             }
             for (name, reply) in &*self.replies.lock() {
                 if let Some(report) = &reply.report {
@@ -265,7 +295,9 @@ impl Monitor {
                 .iter()
                 .map(|((_, address), target)| {
                     let verdict = self.exchange.verdicts.lock().get_verdict(&target.edge.name);
-                    let health = target.health.lock();
+                    let mut health = target.health.lock().clone();
+                    health.is_refusing |=
+                        outage.is_some_and(|outage| outage.explains_failures(&health));
                     let is_refused =
                         self.is_refused_by_origins(&target.edge.name, &health, silence_time);
                     Candidate::new(&target.edge, *address, &health, verdict, is_refused)

@@ -45,7 +45,7 @@ pub use log_writer::LogWriter;
 pub use outgoing::OutgoingSocket;
 pub use rate::{Rate, RateLimiter};
 pub use relay_stream::RelayStream;
-pub use resolver::resolve_endpoints;
+pub use resolver::{resolve_all_endpoints, resolve_endpoints};
 pub use size::deserialize_size;
 pub use supervision::{retain_blocking_threads, spawn_supervised};
 pub use tcp_option::{get_unacknowledged_length, set_tcp_option};

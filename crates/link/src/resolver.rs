@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{net::TcpStream, sync::watch, time::timeout};
 
@@ -115,18 +115,22 @@ pub(crate) async fn wait_for_addresses(address: &str) -> Vec<SocketAddr> {
 /// Resolves the names of `endpoints`, so that the timeouts of later requests do not include that.
 /// Those requests report any failure.
 pub async fn resolve_endpoints(endpoints: &[Endpoint]) {
-    /// A slow name server delays every name that is not in /etc/hosts, so one that is later than the
-    /// majority has a fault of its own.
+    /// Runs once half of the names have resolved, so that one silent name delays no command.
     const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
     let lookups = (endpoints.iter()).map(|endpoint| resolve_address(&endpoint.address));
     let mut lookups = FuturesUnordered::from_iter(lookups);
     let mut resolved_count = 0;
-    while resolved_count <= endpoints.len() / 2
+    while resolved_count < endpoints.len().div_ceil(2)
         && let Some(result) = lookups.next().await
     {
         resolved_count += usize::from(result.is_ok());
     }
     drop(timeout(STRAGGLER_TIMEOUT, lookups.count()).await);
+}
+
+/// Like [`resolve_endpoints`], for a caller that reports on each of `endpoints`.
+pub async fn resolve_all_endpoints(endpoints: &[Endpoint]) {
+    join_all((endpoints.iter()).map(|endpoint| resolve_address(&endpoint.address))).await;
 }
 
 /// Returns the first connection that succeeds. Each attempt starts once an earlier one has failed,

@@ -17,7 +17,7 @@ use crate::{
 };
 
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(2);
-/// One role per revocation key. An origin is last, because it is refused while it is a member.
+/// One role per revocation key.
 const FORCED_ROLES: [Role; 4] = [Role::Admin, Role::Edge, Role::Steering, Role::Origin];
 
 #[derive(clap::Args)]
@@ -57,8 +57,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         ),
         _ => bail!("credentials of several roles have the name {name}; pass --role"),
     }
-    for key in roles.iter().map(|role| role.format_revocation_key(name)) {
-        admin.submit_change::<RevokeCredential>(&key).await?;
+    // With a silent read group, each request fails after it has taken effect in the other groups.
+    let revoke_role = async |role: &Role| {
+        let key = role.format_revocation_key(name);
+        let error = admin.submit_change::<RevokeCredential>(&key).await.err()?;
+        Some(match roles.len() {
+            1 => error,
+            _ => error.context(format!("role {role}")),
+        })
+    };
+    let errors = join_all(roles.iter().map(revoke_role)).await;
+    let mut errors = errors.into_iter().flatten();
+    if let Some(last_error) = errors.next_back() {
+        errors.for_each(|error| splitkey_publisher::print_diagnostic!("error: {error:#}"));
+        return Err(last_error);
     }
     // After its read barrier, an origin has applied the revocation.
     let probes = (admin.origins.iter()).map(|origin| admin.rpc.invoke(ProbeQuorum, origin, &()));

@@ -25,6 +25,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let admin = Admin::load(&arguments.admin.config).await?;
+    splitkey_link::resolve_all_endpoints(&admin.origins).await;
     let status = collect_status(&admin.rpc, &admin.origins).await;
     let text = match arguments.json {
         true => serde_json::to_string_pretty(&status)? + "\n",

@@ -77,7 +77,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config: AnyConfig = load_config(file)?;
     let credentials =
         load_credentials(&config.credentials).with_context(|| file.display().to_string())?;
-    splitkey_link::resolve_endpoints(&config.origins).await;
+    splitkey_link::resolve_all_endpoints(&config.origins).await;
     let identity = credentials.identity();
     let mut findings = Findings::default();
     let mut certificates = Vec::new();

@@ -1,0 +1,10 @@
+# W48: After a cut, a second run of curl or lftp exits with 0 and keeps the incomplete file (open)
+
+- **Found by:** the consumers tester (a model). Release 0.3.0 and nginx give the same result. The first run fails, as it must.
+- **Cause:** `curl -z FILE` sends the partial file's time, gets 200 with the whole file, and discards it because `Last-Modified` is earlier.
+  `curl --etag-save` stores the tag before the body. `lftp mirror --use-pget-n` leaves a file of full size, and requests no content again.
+- **Failed attempt:** A test server left out `Last-Modified` from a 200 to `If-Modified-Since`. `curl -z` then completed the file, but it downloaded it
+  again on each of three runs, with and without `-R`, since it never learns the date. That breaks every job that uses `curl -z` to fetch only changes.
+- **Why no fix exists:** Each client sends the same requests with a complete copy as with an incomplete one, so a server can only disable
+  their conditional downloads altogether.
+- **Test:** tests/regressions/cases/w48.txt, expected to fail.

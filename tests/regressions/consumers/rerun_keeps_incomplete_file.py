@@ -1,0 +1,41 @@
+"""P4: a download counts as complete only when the client verifies the final record.
+
+Trigger: the edge fails during a download, and the same command is run again. The first argument selects the client.
+Expected: the whole file, or a failure. Got: exit 0 with the first run's incomplete file, also with release 0.3.0.
+
+--control leaves out the cut. --nginx runs the same steps against nginx.
+"""
+
+import sys
+import time
+
+from clients import CuttingProxy, run_nginx, run_program
+from harness import MIB, Cluster, create_content, report_result, require_condition, write_files
+
+COMMANDS = {
+    "curl-date": "curl --noproxy '*' -fsS --cacert {ca} -R -z a.iso -o a.iso {url}a.iso",
+    "curl-etag": "curl --noproxy '*' -fsS --cacert {ca} --etag-save etag --etag-compare etag -o a.iso {url}a.iso",
+    "lftp": "lftp -c 'set ssl:ca-file {ca}; set net:max-retries 2; set net:reconnect-interval-base 0.2; "
+    "open {url}; mirror --continue --use-pget-n=3 . .'",
+}
+CONTENT = create_content("image", 4 * MIB)
+
+with Cluster() as cluster, run_nginx(cluster, f"root {cluster.directory}/source; autoindex on;") as (nginx_port, _):
+    write_files(cluster.directory / "source", {"images/a.iso": CONTENT})
+    cluster.publish_files({"images/a.iso": CONTENT})
+    time.sleep(3)
+    proxy = CuttingProxy(nginx_port if "--nginx" in sys.argv else cluster.edges[0]["port"])
+    output_directory = cluster.directory / "output"
+    output_directory.mkdir()
+    command = COMMANDS[sys.argv[1]].format(ca=cluster.ca_certificate, url=f"https://localhost:{proxy.port}/images/")
+    if "--control" not in sys.argv:
+        proxy.set_fault(remaining_bytes=MIB, stays_closed=True)
+    first_result = run_program("sh", "-c", command, cwd=output_directory)
+    require_condition(bool(first_result.returncode) == proxy.has_cut, first_result.stdout)
+    proxy.set_fault()
+    result = run_program("sh", "-c", command, cwd=output_directory)
+    output = (output_directory / "a.iso").read_bytes()
+report_result(
+    bool(result.returncode) or output == CONTENT,
+    f"the second run exited {result.returncode} with {len(output)} of {len(CONTENT)} bytes, {output.count(0)} of them zero",
+)
