@@ -142,7 +142,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
          The backup cannot know of changes after {}: repeat later publishes, removals, takedowns, \
          revocations and changes of settings.\n\
          Now start {name}, and every other origin without a catalog directory.\n\
-         If `origins remove` had removed them all, restart the edges and DNS servers too.",
+         If none of them was a member when the site was lost, restart the edges and DNS servers too.",
         blobs.len() - damaged.len(),
         format_unix_time(time)
     );

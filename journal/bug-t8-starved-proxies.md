@@ -1,4 +1,4 @@
-# T7: two regression cases ended without a verdict on a loaded machine
+# T8: two regression cases ended without a verdict on a loaded machine
 
 - **Found by:** a run of all cases at a load average of 107.
 - **Symptom:** in one case each of L4 and W15, origins that reached each other through the script's proxies never recovered.
