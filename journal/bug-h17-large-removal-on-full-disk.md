@@ -15,8 +15,9 @@ that two healthy followers can commit.
 
 ## What remains
 
-On full disks, a removal whose paths are longer in total than the reservation is refused, and must be split. Thousands
-of small commands can still use up the last MiB.
+On full disks, a removal whose paths are longer in total than the reservation is refused, and must be split. Settings now
+leave the last MiB, as publishes do; 278 of 15 kB had used it up. Removals and other small commands still can: 125 with paths of 3.5 kB did.
+No reservation ends that, because each needs durable bytes, and retention keeps a removal from freeing any.
 
 ## Cost
 
@@ -26,4 +27,4 @@ voter of release 0.3.0 counts as having space.
 ## Test
 
 `storage/large_removal_on_full_disk_blocks_all_writes.py`, which now also requires the large removal to commit, and its
-`--long-paths` for the refusal.
+`--long-paths` for the refusal. `storage/small_commands_exhaust_log_space.py` has the settings, and the removals as an expected failure.

@@ -46,6 +46,7 @@ async fn set_settings(
     text: String,
 ) -> Result<(), Rejection> {
     let settings = Settings::parse(&text).map_err(reject_as_invalid)?;
+    (catalog.check_reserved_log_space(false).await).map_err(reject_as_unavailable)?;
     let command = match catalog.require_format(FormatVersion::THIRD).await {
         Ok(()) => create_update(&catalog, &replicator, &text).await?,
         Err(error) => ExtensionCommand::SetSiteSettings {

@@ -35,7 +35,7 @@ impl Catalog {
                 };
                 let stored = node.storage.state.get_applied().progress.membership.clone();
                 (node.reserve_space_on_voters(stored.membership(), length).await).map_err(|names| {
-                format!("the disks of {names} are full, with not enough disk space for a publish; \
+                format!("the disks of {names} are full, with not enough disk space for this change; \
                      free space, or run `splitkey remove`")
             })
             });
