@@ -16,7 +16,7 @@ A restarted learner was ready without any check.
 | Any other change of voters | Nobody: all origins stay members and keep their copies |
 
 A member is exempt once the operator has named it, with `recover --without` or the new `origins remove --accept-data-loss`. The
-latter is a request to each running origin, which remembers it until that member answers or restarts, so the log is unchanged.
+latter is a request to each running origin, which applies it to [that removal only](bug-l40-consent-outlives-removal.md), so the log is unchanged.
 
 **Cost.** Availability gave way: while one member is silent and no other has some file, a restarted or added origin votes and serves but is not ready.
 A leader of an earlier release still makes the old check.

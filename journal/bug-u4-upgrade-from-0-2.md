@@ -14,9 +14,11 @@ entry as it does, or the replicas diverge. So no change to the newer release can
 newer origins would only narrow it, and would block `revoke` and `origins remove` during an upgrade. No fix was built.
 It ends when the last origin is upgraded.
 
-The second part, `/ready` staying at 503 after a recovery with over 100,000 lost files, needs a route that release 0.2.0
-lacks. It was not run.
+## The second part (fixed)
+
+With over 100,000 lost files, an upgraded origin never became ready. It compares such lists part by part, through a route that release 0.2.0
+lacks. It now asks such an origin about each part's blobs with `FindMissing`, which costs 64 passes over the catalog for each of them.
 
 ## Test
 
-The expected failure in `tests/regressions/cases/u4.txt`.
+`tests/regressions/cases/u4.txt`, with the first part as an expected failure.

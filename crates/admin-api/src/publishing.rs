@@ -144,8 +144,10 @@ define_requests! {
     "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
     /// Returns the blobs that this origin lacks.
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
-    /// Returns the retained blobs that this origin lacks and could not get from any other.
+    /// Returns the blobs that repair cannot bring to this origin, or to a majority of the voters.
     "lost": GetLostBlobs {} -> Vec<BlobRef>;
+    /// Returns once these retained blobs are durable on a majority. Releases up to 0.3.0 lack it.
+    "store-on-majority": StoreOnMajority { blobs: Vec<BlobRef> } -> ();
     /// Waits until every responsive origin has stored the blobs of an open publication, or has failed to.
     "replicate": Replicate { id: PublicationId, timeout: Duration } -> ();
     /// Has the edges fetch the blobs of an open publication.

@@ -50,6 +50,8 @@ pub struct Plan {
     pub changes: Vec<Change>,
     /// Where to read the blobs that `changes` add, each once.
     pub(super) sources: Vec<(BlobRef, SourceFile)>,
+    /// Those of `sources` that no change adds, but that the origins have lost.
+    pub(super) restored_blobs: Vec<BlobRef>,
     /// The paths that get an expiry time, which is computed only after the upload.
     pub(super) expiring: Vec<(CatalogPath, Content)>,
     pub(super) expiry_delay: Duration,
@@ -239,6 +241,7 @@ impl Planner<'_> {
                     && !lost.is_empty()
                     && lost.remove(&blob)
                 {
+                    plan.restored_blobs.push(blob);
                     plan.sources.push((blob, directory.get_file(child)));
                 }
             }

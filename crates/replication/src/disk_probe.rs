@@ -3,7 +3,10 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -20,6 +23,8 @@ pub(super) struct DiskProbe {
     store: BlobStore,
     /// The start of the probe in progress.
     started_at: Arc<Mutex<Option<Instant>>>,
+    /// The last probe's [`BlobStore::is_detached`].
+    is_detached: Arc<AtomicBool>,
 }
 
 impl DiskProbe {
@@ -27,11 +32,23 @@ impl DiskProbe {
         Self {
             store,
             started_at: Arc::default(),
+            is_detached: Arc::default(),
         }
     }
 
+    /// Fails while a probe has timed out or found the store detached.
+    pub fn check_store(&self) -> io::Result<()> {
+        if self.is_detached.load(Relaxed) {
+            return Err(io::Error::other(format!(
+                "{:?} has been deleted, moved or unmounted; restore it and restart this origin",
+                self.store.get_directory()
+            )));
+        }
+        self.check_progress()
+    }
+
     /// Fails while a probe has timed out.
-    pub fn check_progress(&self) -> io::Result<()> {
+    fn check_progress(&self) -> io::Result<()> {
         match *self.started_at.lock() {
             Some(start) if start.elapsed() >= PROBE_TIMEOUT => Err(io::Error::new(
                 io::ErrorKind::TimedOut,
@@ -68,7 +85,9 @@ impl DiskProbe {
         let mut own_start = self.started_at.lock();
         if own_start.is_none() {
             let (store, started_at) = (self.store.clone(), self.started_at.clone());
+            let is_detached = self.is_detached.clone();
             tokio::task::spawn_blocking(move || {
+                is_detached.store(store.is_detached(), Relaxed);
                 // An error is an answer too, and the request's own write will report it.
                 let _ = store.probe_disk();
                 started_at.lock().take();

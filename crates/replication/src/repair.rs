@@ -12,15 +12,16 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use prometheus::{IntGauge, register_int_gauge};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
+use splitkey_admin_api::publishing::{BATCH_LENGTH, FindMissing};
 use splitkey_catalog::{BlobCheckRequest, CatalogState, Command};
-use splitkey_link::rpc;
+use splitkey_link::{Endpoint, rpc};
 use splitkey_store::{BlobRef, ReadError};
 use tokio::time::{sleep, timeout};
 
 use super::{
     Replicator,
     inventory::{PART_COUNT, get_part},
-    peer_api::{ExamineStore, ReportMissing, ReportMissingPart},
+    peer_api::{ExamineStore, ListUnrepaired, ReportMissing, ReportMissingPart},
     replicator::ReplicatorState,
 };
 
@@ -247,6 +248,14 @@ pub(super) async fn recheck_damage_periodically(replicator: Replicator) {
     }
 }
 
+fn list_part(state: &CatalogState, part: u8) -> FxHashSet<BlobRef> {
+    let mut blobs = FxHashSet::default();
+    state.visit_retained_blobs(&CatalogState::default(), |blob| {
+        blobs.extend((get_part(blob) == part).then_some(blob));
+    });
+    blobs
+}
+
 /// The store reports each damaged blob to `repair_missing_blobs`.
 pub(super) async fn scrub_periodically(replicator: Replicator) {
     let config = &replicator.0.config;
@@ -256,17 +265,11 @@ pub(super) async fn scrub_periodically(replicator: Replicator) {
         // In a fixed order, frequent restarts would keep the last parts from ever being read.
         parts.shuffle(&mut rand::rng());
         for &part in &parts {
-            let list_part = replicator.run_blocking(move |inner| {
-                let (state, mut blobs) = (
-                    inner.catalog.subscribe().borrow().clone(),
-                    FxHashSet::default(),
-                );
-                state.visit_retained_blobs(&CatalogState::default(), |blob| {
-                    blobs.extend((get_part(blob) == part).then_some(blob));
-                });
-                blobs
-            });
-            for blob in list_part.await {
+            let state = replicator.0.catalog.subscribe().borrow().clone();
+            for blob in replicator
+                .run_blocking(move |_| list_part(&state, part))
+                .await
+            {
                 // An absent file may be collected garbage. Audits find those that are not.
                 let verify = replicator.run_blocking(move |inner| {
                     if inner.store.has_copy(blob) {
@@ -346,10 +349,7 @@ fn request_reports(
             if needs_examination {
                 let request = client.invoke(ExamineStore, &member, &());
                 match timeout(REPORT_TIMEOUT, request).await.ok()? {
-                    Err(rpc::Error::Status {
-                        status: http::StatusCode::NOT_FOUND,
-                        ..
-                    }) => {}
+                    Err(error) if is_unknown_route(&error) => {}
                     result => result.ok()?,
                 }
             }
@@ -373,9 +373,102 @@ async fn can_any_member_serve(replicator: &Replicator, blobs: &[BlobRef], genera
     !(replicator.get_cluster_view()).is_quorum(|name| reporter_names.contains(name))
 }
 
+fn is_unknown_route(error: &rpc::Error) -> bool {
+    matches!(
+        error,
+        rpc::Error::Status {
+            status: http::StatusCode::NOT_FOUND,
+            ..
+        }
+    )
+}
+
+/// Returns the retained blobs that no member is known to have. It does not wait for a round of repair,
+/// which can take hours.
+pub(super) async fn find_lost_blobs(
+    replicator: &Replicator,
+    generation: u64,
+) -> anyhow::Result<Vec<BlobRef>> {
+    let mut lost = report_missing(replicator, generation).await;
+    let mut replies = request_reports(replicator, generation, false).filter_map(std::future::ready);
+    let mut reporter_names = BTreeSet::new();
+    while lost.as_ref().is_none_or(|lost| !lost.is_empty()) {
+        let Some((name, report)) = replies.next().await else {
+            ensure!(
+                (replicator.get_cluster_view()).is_quorum(|name| reporter_names.contains(name)),
+                "no majority of the voters has reported its missing files within {REPORT_TIMEOUT:?}"
+            );
+            break;
+        };
+        reporter_names.insert(name);
+        lost = lost
+            .into_iter()
+            .chain(report)
+            .reduce(|left, right| &left & &right);
+    }
+    Ok(match lost {
+        Some(lost) => Vec::from_iter(lost),
+        None => list_missing(replicator).await?,
+    })
+}
+
+pub(super) fn list_unrepaired(replicator: &Replicator) -> FxHashSet<BlobRef> {
+    FxHashSet::from_iter(
+        replicator
+            .0
+            .lost_blobs
+            .lock()
+            .iter()
+            .take(MAX_REPORTED_BLOBS)
+            .copied(),
+    )
+}
+
+/// Returns the blobs that so many voters have failed to fetch that no majority is known to have them.
+/// A failed upload of a lost blob leaves it in that state.
+pub(super) async fn find_unreplicated_blobs(replicator: &Replicator) -> Vec<BlobRef> {
+    let (view, peers) = (replicator.get_cluster_view(), replicator.list_peers());
+    let voters = peers.into_iter().filter(|peer| {
+        view.voter_sets
+            .iter()
+            .any(|names| names.contains(&peer.name))
+    });
+    let mut replies = FuturesUnordered::from_iter(voters.map(|voter| async move {
+        let request = replicator
+            .0
+            .control_client
+            .invoke(ListUnrepaired, &voter, &());
+        let blobs = match replicator.run_unless_silent(&voter, request).await.ok()? {
+            Err(error) if is_unknown_route(&error) => FxHashSet::default(),
+            reply => reply.ok()?,
+        };
+        Some((voter.name, blobs))
+    }));
+    let mut reports = HashMap::from([(replicator.0.name.clone(), list_unrepaired(replicator))]);
+    loop {
+        let has_majority = |blob: &BlobRef| {
+            view.is_quorum(|name| reports.get(name).is_some_and(|blobs| !blobs.contains(blob)))
+        };
+        let blobs = Vec::from_iter(
+            reports
+                .values()
+                .flatten()
+                .copied()
+                .filter(|blob| !has_majority(blob)),
+        );
+        if blobs.is_empty() && view.is_quorum(|name| reports.contains_key(name)) {
+            return blobs;
+        }
+        match replies.next().await {
+            Some(reply) => reports.extend(reply),
+            None => return blobs,
+        }
+    }
+}
+
 /// Fails unless every retained blob is on a majority of `request.voters`. A blob is disregarded as
 /// lost if no reachable origin holds it, and each of `request.required_members` has answered or was
-/// declared lost.
+/// declared lost for this removal.
 pub(super) async fn check_voters(
     replicator: Replicator,
     request: BlobCheckRequest,
@@ -385,7 +478,12 @@ pub(super) async fn check_voters(
     let mut replies = request_reports(&replicator, generation, request.is_removal);
     let (voters, mut silent_members) = (request.voters, request.required_members);
     let lost_incarnations = &replicator.0.lost_incarnations;
-    silent_members.retain(|name, node_id| lost_incarnations.lock().get(name) != Some(node_id));
+    let is_own_request =
+        |id| request.is_removal && request.request_id.is_none_or(|own| id == Some(own));
+    silent_members.retain(|name, node_id| {
+        (lost_incarnations.lock().get(name))
+            .is_none_or(|(lost, id)| lost != node_id || !is_own_request(*id))
+    });
     let mut reports = HashMap::new();
     while let Some(reply) = replies.next().await {
         if let Some((name, report)) = reply {
@@ -443,8 +541,11 @@ async fn check_voters_by_part(
     for part in 0..PART_COUNT {
         let (client, request) = (&replicator.0.control_client, &(generation, part));
         let requests = peers.iter().map(|peer| async move {
-            let reply = client.invoke(ReportMissingPart, peer, request).await;
-            (peer.name.clone(), reply.ok().flatten())
+            let report = match client.invoke(ReportMissingPart, peer, request).await {
+                Err(error) if is_unknown_route(&error) => query_part(replicator, peer, part).await,
+                reply => reply.ok().flatten(),
+            };
+            (peer.name.clone(), report)
         });
         let (peer_reports, own_report) = tokio::join!(
             futures::future::join_all(requests),
@@ -457,6 +558,20 @@ async fn check_voters_by_part(
         }
     }
     true
+}
+
+/// Replaces [`ReportMissingPart`] for a `peer` of release 0.2.0.
+async fn query_part(replicator: &Replicator, peer: &Endpoint, part: u8) -> Report {
+    let state = replicator.0.catalog.subscribe().borrow().clone();
+    let blobs = replicator.run_blocking(move |_| Vec::from_iter(list_part(&state, part)));
+    let mut missing = FxHashSet::default();
+    for batch in blobs.await.chunks(BATCH_LENGTH) {
+        let request = FindMissing {
+            blobs: batch.into(),
+        };
+        missing.extend(replicator.find_missing_at_peer(peer, &request).await?);
+    }
+    Some(missing)
 }
 
 fn has_majority_of_copies(

@@ -41,7 +41,8 @@ use super::{
     inventory::Inventory,
     lifted_blobs,
     peer_api::{
-        ExamineStore, GetClocks, GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs,
+        ExamineStore, GetClocks, GetTime, ListUnrepaired, PACK_ROUTE, ReportMissing,
+        ReportMissingPart, StoreBlobs,
     },
     progress::{self, RepairProgress},
     repair,
@@ -79,8 +80,9 @@ pub(super) struct ReplicatorState {
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
-    /// The node ID of each member whose disk an operator has declared lost, until it answers again.
-    pub lost_incarnations: Mutex<FxHashMap<String, u64>>,
+    /// The node ID of each member whose disk an operator has declared lost, and the ID of that request,
+    /// until the member answers again.
+    pub lost_incarnations: Mutex<FxHashMap<String, (u64, Option<rpc::RequestId>)>>,
     pub progress: RepairProgress,
     /// The latest generation of which this origin was found to have all blobs that others have.
     pub complete_generation: watch::Sender<u64>,
@@ -176,9 +178,9 @@ impl Replicator {
         replicator
     }
 
-    /// Fails while this origin's disk completes no write.
+    /// Fails while this origin's disk completes no write, or its blob store is detached.
     pub fn check_disk(&self) -> io::Result<()> {
-        self.0.disk_probe.check_progress()
+        self.0.disk_probe.check_store()
     }
 
     /// Ends the background tasks, and then calls [`BlobStore::hand_over`].
@@ -357,7 +359,7 @@ impl Replicator {
 
     /// Gives up on `operation` once `origin` is paused or cut off. The connection's keep-alive would
     /// take seconds longer, because it must not fail under bulk transfers.
-    async fn run_unless_silent<T>(
+    pub(super) async fn run_unless_silent<T>(
         &self,
         origin: &Endpoint,
         operation: impl Future<Output = T>,
@@ -375,7 +377,7 @@ impl Replicator {
         }
     }
 
-    async fn find_missing_at_peer(
+    pub(super) async fn find_missing_at_peer(
         &self,
         peer: &Endpoint,
         request: &FindMissing,
@@ -584,6 +586,7 @@ impl Replicator {
     pub(super) fn create_peer_routes(&self) -> Routes {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
         let (examiner, loss_recorder, clock_reader) = (self.clone(), self.clone(), self.clone());
+        let lister = self.clone();
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_pack(blobs, Some(&SENT_BYTES), None)
         };
@@ -601,19 +604,22 @@ impl Replicator {
             .add_rpc(ReportMissingPart, async move |_, (generation, part)| {
                 Ok(repair::report_missing_part(&part_reporter, generation, part).await)
             })
+            .add_rpc(ListUnrepaired, async move |_, ()| {
+                Ok(repair::list_unrepaired(&lister))
+            })
             .add_rpc(ExamineStore, async move |_, ()| {
                 Ok(repair::examine_store(&examiner)
                     .await
                     .map_err(RequestError::Storage)?)
             })
-            .add_rpc(DeclareLost, async move |_, name| {
+            .add_rpc_with_id(DeclareLost, async move |_, id, name| {
                 let mut members = loss_recorder.get_cluster_view().members.into_iter();
                 if let Some(member) = members.find(|member| member.endpoint.name == name) {
                     loss_recorder
                         .0
                         .lost_incarnations
                         .lock()
-                        .insert(name, member.node_id);
+                        .insert(name, (member.node_id, id));
                 }
                 Ok(())
             })

@@ -9,7 +9,7 @@ use anyhow::Context;
 use futures::future::BoxFuture;
 use splitkey_link::{
     Role,
-    rpc::{Limits, Route, Rpc},
+    rpc::{Limits, RequestId, Route, Rpc},
 };
 use tokio::time::timeout;
 
@@ -29,6 +29,8 @@ pub struct BlobCheckRequest {
     pub required_members: BTreeMap<String, NodeId>,
     /// Whether a member's copies are about to be given up.
     pub is_removal: bool,
+    /// That of the removal, unless an origin runs release 0.2.0.
+    pub request_id: Option<RequestId>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,12 +39,12 @@ pub enum BlobCheckPurpose<'a> {
     Readiness,
     /// Every origin stays a member and keeps its copies, so a silent one does not delay it.
     VoterChange,
-    /// Of the origin with this name.
-    Removal(&'a str),
+    /// Of the origin with this name, by this request.
+    Removal(&'a str, Option<RequestId>),
 }
 
-/// Tells an origin that the disk of the named member is lost, so that its blob checks do not wait
-/// for that member. Releases up to 0.3.0 lack it, and never wait.
+/// Tells an origin that the disk of the named member is lost, so that the removal with the same
+/// request ID does not wait for that member. Releases up to 0.3.0 lack it, and never wait.
 pub struct DeclareLost;
 
 impl Rpc for DeclareLost {
@@ -66,7 +68,7 @@ impl Node {
         let is_required = |name: &str| match purpose {
             BlobCheckPurpose::Readiness => true,
             BlobCheckPurpose::VoterChange => false,
-            BlobCheckPurpose::Removal(removed) => name == removed,
+            BlobCheckPurpose::Removal(removed, _) => name == removed,
         };
         let request = BlobCheckRequest {
             voters: Vec::from_iter(
@@ -79,7 +81,11 @@ impl Node {
                 .filter(|(name, (node_id, _))| is_required(name) && !is_placeholder_id(*node_id))
                 .map(|(name, (node_id, _))| (name.to_owned(), node_id))
                 .collect(),
-            is_removal: matches!(purpose, BlobCheckPurpose::Removal(_)),
+            is_removal: matches!(purpose, BlobCheckPurpose::Removal(..)),
+            request_id: match purpose {
+                BlobCheckPurpose::Removal(_, id) => id,
+                _ => None,
+            },
         };
         let check_blobs = self.blob_check.get().context("the origin is starting")?;
         let result = timeout(BLOB_CHECK_TIMEOUT, check_blobs(request)).await?;

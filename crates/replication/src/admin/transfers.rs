@@ -11,6 +11,7 @@ use splitkey_link::{
 use splitkey_store::{BlobRef, stream::get_encoded_size};
 
 use super::{Context, Replicator, Reply, RequestError};
+use crate::repair;
 
 pub(super) async fn find_missing(context: Context, request: FindMissing) -> Reply<FindMissing> {
     Ok(context.replicator.find_missing(request.blobs).await)
@@ -25,7 +26,29 @@ pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<G
         })
         .await;
     blobs.extend(context.replicator.0.lost_blobs.lock().iter());
+    let state = context.read_state().await?;
+    let (lost, unreplicated) = tokio::join!(
+        repair::find_lost_blobs(&context.replicator, state.generation()),
+        repair::find_unreplicated_blobs(&context.replicator)
+    );
+    blobs.extend(lost.map_err(RequestError::from_transient)?);
+    blobs.extend(unreplicated.iter().chain(state.get_lifted_blobs()));
+    blobs.sort_unstable();
+    blobs.dedup();
     Ok(blobs)
+}
+
+pub(super) async fn store_on_majority(
+    context: Context,
+    request: StoreOnMajority,
+) -> Reply<StoreOnMajority> {
+    let (state, mut blobs) = (context.read_state().await?, request.blobs);
+    blobs.retain(|blob| !state.get_takedowns().contains(blob));
+    let view = context.replicator.get_cluster_view();
+    context
+        .replicator
+        .store_on_majority(&view, blobs.into())
+        .await
 }
 
 pub(super) async fn check_space(

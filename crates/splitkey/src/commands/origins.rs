@@ -3,7 +3,7 @@ use std::{io::Write, time::Duration};
 use anyhow::ensure;
 use splitkey_catalog::{
     DeclareLost,
-    admin::{self, ClusterStatus, GroupNames, OriginRole},
+    admin::{self, ClusterStatus, GroupNames, MemberChange, OriginRole},
 };
 use splitkey_link::{Endpoint, rpc, validate_name};
 
@@ -14,6 +14,7 @@ use crate::{
 
 /// How long `add` waits for an origin that was started just before it.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -116,10 +117,12 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                     .any(|origin| origin.name == name && origin.role != OriginRole::Nonmember),
                 "{name} is not a member; see `splitkey origins list`"
             );
+            let id = admin::create_request_id(&rpc, &origins, QUORUM_TIMEOUT).await?;
             if accept_data_loss {
-                declare_lost(&rpc, status, &name).await;
+                declare_lost(&rpc, status, id, &name).await;
             }
-            admin::remove_origin(&rpc, &origins, &name).await?;
+            let change = MemberChange::RemoveOrigin(name.clone());
+            admin::submit_member_change(&rpc, &origins, id, &change).await?;
             print_outcome!(
                 "Removed {name}. Stop it, and delete it from `origins` in each configuration file."
             );
@@ -137,7 +140,12 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
 
 /// Tells every running origin, because any of them may lead during the removal. If the leader has
 /// missed it, the removal fails and gives the cause.
-async fn declare_lost(client: &rpc::Client, status: ClusterStatus, name: &String) {
+async fn declare_lost(
+    client: &rpc::Client,
+    status: ClusterStatus,
+    id: Option<rpc::RequestId>,
+    name: &String,
+) {
     let running = status
         .origins
         .into_iter()
@@ -149,7 +157,7 @@ async fn declare_lost(client: &rpc::Client, status: ClusterStatus, name: &String
         };
         tokio::time::timeout(
             DECLARATION_TIMEOUT,
-            client.invoke(DeclareLost, &endpoint, name),
+            client.invoke_with_id::<DeclareLost>(&endpoint, id, name),
         )
         .await
     });

@@ -228,8 +228,10 @@ impl Node {
         let is_removal =
             leaving_name.is_some_and(|name| !get_newest_members(&next).contains_key(name));
         if is_removal || current.get_joint_config().first() != Some(voters) {
-            let purpose =
-                leaving_name.map_or(BlobCheckPurpose::VoterChange, BlobCheckPurpose::Removal);
+            let purpose = match &leaving_origin {
+                Some((name, id)) => BlobCheckPurpose::Removal(name, *id),
+                None => BlobCheckPurpose::VoterChange,
+            };
             self.check_blobs(current, voters, purpose).await?;
         }
         // The blob check can outlast the request.

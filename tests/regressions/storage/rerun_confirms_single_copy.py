@@ -1,0 +1,79 @@
+"""PUB-1, REP-3: exit code 0 means that the files are on a majority of the voters, so one lost disk loses none.
+
+Trigger: a publish must upload a file again (here after `takedown --lift`) while the blob disks of two of three origins
+are full. It fails, as it should, and is run again. The first origin's disk is then replaced.
+Bug: the second run exits with 0 although only the first origin has the file, which is lost with that disk.
+`--lost` deletes every copy instead of the takedown. `--control` frees the disks before the second run.
+"""
+
+import contextlib
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import blake3
+
+from harness import MIB, Cluster, create_content, report_result, require_condition, write_files
+from procedures import start_origins
+from storage_helpers import enter_namespaces, fetch_responses, get_blob_path, wait_until
+
+enter_namespaces("-m")
+content = create_content("file", 4 * MIB)
+with Cluster(3, 1) as cluster, contextlib.ExitStack() as mounts:
+    first, *others = cluster.origins
+    fillers = [Path(origin["data_directory"]) / "blobs/filler" for origin in others]
+    for origin, filler in zip(others, fillers, strict=True):
+        cluster.kill_node(origin)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", filler.parent], check=True)
+        mounts.callback(subprocess.run, ["umount", "-l", filler.parent])
+        cluster.start_node(origin)
+        cluster.wait_until_ready(origin)
+    head, first_table, *_ = Path(cluster.admin_config).read_text().split("[[origins]]")
+    Path(cluster.admin_config).write_text(f"{head}[[origins]]{first_table}")  # As for a publisher near that origin.
+    source = cluster.directory / "source"
+    write_files(source, {"file": content})
+
+    def list_holders():
+        return [origin["name"] for origin in cluster.origins if get_blob_path(origin, content).exists()]
+
+    def require_success(*arguments):
+        result = cluster.run_command(*arguments)
+        require_condition(result.returncode == 0, result.output)
+
+    def free_disks():
+        for filler in fillers:
+            filler.unlink(missing_ok=True)
+
+    require_success("publish", source)
+    if "--lost" in sys.argv:
+        require_condition(wait_until(lambda: len(list_holders()) == 3, 30) is not None, "an origin lacks the blob")
+        for origin in cluster.origins:
+            cluster.kill_node(origin)
+        for origin in cluster.origins:
+            get_blob_path(origin, content).unlink()
+        start_origins(cluster)
+    else:
+        require_success("takedown", "/file")
+        require_condition(wait_until(lambda: not list_holders(), 30) is not None, "the blob was not deleted")
+        require_success("takedown", "--lift", blake3.blake3(content).hexdigest())
+    for filler in fillers:
+        filler.write_bytes(bytes(30 * MIB))
+    result = cluster.run_command("publish", source, "--timeout", "3s")
+    require_condition(result.returncode == 1, f"the first run did not fail: {result.output}")
+    if "--control" in sys.argv:
+        free_disks()
+    time.sleep(12)
+    result = cluster.run_command("publish", source, "--timeout", "3s")
+    holders = list_holders()
+    if result.returncode:
+        report_result("--control" not in sys.argv, f"the second run failed: {result.output}")
+    cluster.kill_node(first)
+    shutil.rmtree(first["data_directory"])
+    Path(first["data_directory"]).mkdir()
+    free_disks()
+    cluster.start_node(first)
+    cluster.wait_until_ready(first)
+    [(status, body)] = fetch_responses(cluster, ["/file"])
+    report_result(body == content, f"exit code 0 with copies on {holders}; without the first disk, /file is {status}")
