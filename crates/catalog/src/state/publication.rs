@@ -7,8 +7,8 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, CatalogState, Change, CommitRequest, FormatVersion, Generation, GenerationSummary,
-    MAX_CLOCK_TIME, Outcome, Provenance, PublicationId, Quota, Rejection, draft::Draft,
-    extensions::Confirmation,
+    MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection,
+    draft::Draft, extensions::Confirmation,
 };
 
 /// Beyond this many open publications, the one renewed longest ago is aborted.
@@ -448,8 +448,13 @@ impl CatalogState {
             let author = provenance.as_ref().map_or("", |own| &own.author);
             self.add_history_usage(author, draft.history_usage);
         }
-        let format = self.format_version;
+        let (format, previous_date) = (self.format_version, self.get_latest_date());
         self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, &limits, format));
+        if self.has_fifth_format() {
+            // `time` errs late, and `max_date` early.
+            let earliest_time = time.min(limits.max_date.saturating_sub(MAX_DATE_LEAD));
+            self.record_date_lead(previous_date, earliest_time);
+        }
         let change_count = (publication.batches.iter()).map(|batch| batch.len() as u64);
         self.append_generation(id, provenance, time, description, change_count.sum());
         self.record_private_paths(&publication.batches);

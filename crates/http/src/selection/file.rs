@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use http::StatusCode;
-use splitkey_catalog::state::{MAX_DATE_LEAD, ResolvedFile};
+use splitkey_catalog::state::ResolvedFile;
 use splitkey_store::BlobRef;
 
 use super::Selection;
@@ -16,8 +16,8 @@ use crate::{
     url_history::{Source, UrlHistory},
 };
 
-/// Seconds by which a publish's date may be ahead of a client's clock, as after a burst of publishes.
-const CLOCK_MARGIN: u64 = MAX_DATE_LEAD + 60;
+/// Seconds by which a client's clock may be behind the origins'.
+const CLOCK_MARGIN: u64 = 60;
 /// Seconds by which a commit can follow the date of its publish.
 const COMMIT_MARGIN: u64 = 120;
 
@@ -149,7 +149,8 @@ impl Selection<'_> {
             ),
             last_modified: to_http_date(file.last_modified),
             is_date_unique: representation.is_date_unique,
-            may_match_partial_copy: file.last_modified + CLOCK_MARGIN >= file.changed_at
+            may_match_partial_copy: file.last_modified + CLOCK_MARGIN
+                >= self.state.get_earliest_commit_time(file.changed_at)
                 && self.get_resume_offset() != Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
             omits_date: request.has_user_agent("curl/")

@@ -9,6 +9,7 @@
 
 mod authorization;
 mod confirmations;
+mod date_leads;
 mod history_usage;
 mod lifted_blobs;
 mod lineage;
@@ -79,6 +80,7 @@ pub(super) struct ExtensionsV5 {
     /// The numbers that the first commit after each loss of history has skipped.
     skipped_generations: Arc<Vec<Range<u64>>>,
     removed_rules: Arc<site_settings::RemovedRules>,
+    accurate_dates: date_leads::AccurateDates,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.

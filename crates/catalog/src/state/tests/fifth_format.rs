@@ -270,3 +270,14 @@ fn reverted_disk_is_no_descendant_after_confirmations_or_expiry() {
         }
     }
 }
+
+#[test]
+fn only_the_dates_of_a_burst_may_be_far_ahead_of_their_commits() {
+    let mut state = create_fifth_format_state();
+    for index in 0..20 {
+        state.publish_below("", &format!("x={index}"));
+    }
+    let state = state.reload_snapshot();
+    let leads = [NOW, NOW + 10, NOW + 11].map(|date| date - state.get_earliest_commit_time(date));
+    assert_eq!(leads, [10, 10, MAX_DATE_LEAD]);
+}
