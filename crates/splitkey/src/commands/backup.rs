@@ -72,6 +72,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             previous.generation(),
             state.generation()
         );
+        // These change without a new generation.
+        ensure!(
+            (state.get_settings_date() >= previous.get_settings_date()
+                || state.get_site_settings() == previous.get_site_settings())
+                && (state.get_revoked_edges()).is_superset(previous.get_revoked_edges()),
+            "{directory:?} holds settings or revocations that this site has lost; restore that, or \
+             name another directory"
+        );
         Ok(SavedCatalog { time, state })
     };
     let mut catalog = fetch_catalog().await?;
