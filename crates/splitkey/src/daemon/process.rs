@@ -346,7 +346,10 @@ impl<D: Daemon> Process<D> {
     /// The successor or a peer may fail while the node prepares.
     async fn prepare_hand_over(&self, successor: &ControlStream) -> anyhow::Result<()> {
         self.node.prepare_hand_over().await;
-        D::check_peers(&self.load_current_config(), &self.credentials).await?;
+        let config = self.load_current_config();
+        // The restart may replace a credential that the peers no longer accept.
+        let credentials = load_credentials(D::get_common_keys(&config).credentials, D::ROLE);
+        D::check_peers(&config, credentials.as_ref().unwrap_or(&self.credentials)).await?;
         ensure!(
             !successor.is_closed(),
             "the new process exited before the handover"
