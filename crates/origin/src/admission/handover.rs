@@ -149,7 +149,7 @@ impl Admission {
             let call = client.invoke(ReportUsage, &endpoint, &report);
             if let Ok(Ok(reply)) = timeout(REPORT_TIMEOUT, call).await {
                 passthrough_length = 0.0;
-                if let Some((uplink, reply)) = budgets.lock().uplink.as_mut().zip(reply) {
+                if let Some(uplink) = &mut budgets.lock().uplink {
                     uplink.apply_deficit(reply, Instant::now());
                 }
             } else {

@@ -122,8 +122,13 @@ pub(super) struct SuccessorUplink {
 
 /// Divides the cap between relay traffic (handshakes, headers, tags), which has priority, and fill.
 pub(super) struct Uplink {
+    /// The rate of `bucket` under this process's own cap.
+    configured_rate: f64,
     bucket: TokenBucket,
     body_bucket: TokenBucket,
+    /// Gives this process's bodies half of the rate while replaced processes keep `body_bucket` empty.
+    /// `None` in a replaced process.
+    guaranteed_body_bucket: Option<TokenBucket>,
     guaranteed_fill_bucket: TokenBucket,
     /// Counts the same bytes as `bucket`, but fill when it is written. It binds only after a stall.
     socket_bucket: TokenBucket,
@@ -136,6 +141,7 @@ pub(super) struct Uplink {
 impl Uplink {
     pub fn new(bytes_per_second: f64) -> Self {
         Self {
+            configured_rate: bytes_per_second * RATE_FRACTION,
             bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
             socket_bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
             usage: UplinkUsage::default(),
@@ -144,6 +150,10 @@ impl Uplink {
                 bytes_per_second * BODY_FRACTION,
                 bytes_per_second * BODY_BURST_FRACTION,
             ),
+            guaranteed_body_bucket: Some(TokenBucket::new(
+                bytes_per_second * BODY_FRACTION / 2.0,
+                bytes_per_second * BODY_BURST_FRACTION,
+            )),
             guaranteed_fill_bucket: TokenBucket::new(
                 bytes_per_second * GUARANTEED_FILL_FRACTION,
                 bytes_per_second * 2.0 * FILL_CHUNK_FRACTION,
@@ -230,12 +240,21 @@ impl Uplink {
     }
 
     pub fn may_send_body(&mut self, now: Instant) -> bool {
-        self.body_bucket.advance_to(now);
-        self.body_bucket.tokens > 0.0
+        let mut has_tokens = false;
+        for bucket in std::iter::once(&mut self.body_bucket).chain(&mut self.guaranteed_body_bucket)
+        {
+            bucket.advance_to(now);
+            has_tokens |= bucket.tokens > 0.0;
+        }
+        has_tokens
     }
 
     pub fn charge_body(&mut self, length: usize) {
         self.body_bucket.tokens -= length as f64;
+        if let Some(bucket) = &mut self.guaranteed_body_bucket {
+            // What was sent beyond the guarantee is no debt.
+            bucket.tokens = bucket.tokens.max(0.0) - length as f64;
+        }
         self.usage.body_length += length as f64;
     }
 
@@ -269,18 +288,21 @@ impl Uplink {
         }
     }
 
-    /// Pauses this replaced process for as long as its successor lacks tokens. It also adopts a lower
-    /// cap, since it would otherwise repay each deficit sooner than the successor.
-    pub fn apply_deficit(&mut self, successor: SuccessorUplink, now: Instant) {
-        let (factor, deficit) = (successor.token_rate / self.bucket.rate, successor.deficit);
+    /// Pauses this replaced process for as long as its successor lacks tokens. It also uses the lower of
+    /// their caps, since it would otherwise repay each deficit sooner than the successor.
+    pub fn apply_deficit(&mut self, successor: Option<SuccessorUplink>, now: Instant) {
+        let (rate, deficit) = match successor {
+            Some(successor) => (successor.token_rate, successor.deficit),
+            None => (f64::INFINITY, UplinkUsage::default()),
+        };
+        let factor = rate.min(self.configured_rate) / self.bucket.rate;
+        self.guaranteed_body_bucket = None;
         for (bucket, length) in [
             (&mut self.bucket, deficit.length),
             (&mut self.body_bucket, deficit.body_length),
         ] {
-            if factor < 1.0 {
-                bucket.rate *= factor;
-                bucket.burst *= factor;
-            }
+            bucket.rate *= factor;
+            bucket.burst *= factor;
             if length > 0.0 {
                 bucket.advance_to(now);
                 bucket.tokens = bucket.tokens.min(-length);

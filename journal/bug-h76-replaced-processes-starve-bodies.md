@@ -1,0 +1,8 @@
+# H76: Replaced processes starved their successor's passthrough bodies
+
+- **Found by:** the budgets tester (a model).
+- **Symptom:** After four restarts, each during a fast passthrough download, a new one got 200 and then 75 kB in 15 s.
+- **Cause:** Under B4's fix, replaced processes send first and are charged afterwards. Together they kept the successor's bucket for bodies below zero.
+- **Fix:** The current process's bodies are guaranteed half of that rate. They add to the deficit, which pauses the replaced processes for longer.
+- **Cost:** None.
+- **Test:** tests/regressions/cases/h76.txt, which fails without the fix.
