@@ -85,6 +85,12 @@ pub struct Request<'a> {
 }
 
 impl<'a> Request<'a> {
+    /// Whether the client sends a request again if a reused connection closes without a response.
+    /// Python's libraries do not, nor does wget with `--tries=1`.
+    pub fn repeats_after_close(&self) -> bool {
+        !(self.is_from_wget || self.framing == Framing::Chunked || self.has_user_agent("python-"))
+    }
+
     /// Parses the first request of `input`. Returns `None` if it is incomplete.
     pub fn parse(input: &'a [u8]) -> Option<Result<Self, RequestError>> {
         let input = &input[..input.len().min(MAX_HEAD_LENGTH)];

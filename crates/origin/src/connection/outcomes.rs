@@ -141,9 +141,7 @@ impl Established {
         response: &Response,
         context: &mut Context,
     ) -> Option<OpenResponse> {
-        // With `--tries=1`, wget gives up on a file if a reused connection closes.
-        self.repeats_requests =
-            !(request.user_agent).is_some_and(|agent| agent.starts_with(b"Wget/"));
+        self.repeats_requests = request.repeats_after_close();
         let (environment, peer) = (&mut *context.environment, &mut *context.peer);
         let (tracker, mode) = (&mut self.outcomes, self.transport.get_mode());
         let handshake_duration = tracker.handshake_duration.take();
