@@ -9,9 +9,15 @@ certificates.
 
 **Fix:** A worker without requests runs a barrier every 2 s. `/ready` checks an edge's connections and an origin's certificates.
 
-**Rejected or left:** Still open, and not attempted: an origin at `admission.max_connections`, and its edges, stay ready; `status`
-reports that outage. Its budgets are shared out per edge and client, so it has no single state of being full.
+**A second fix.** An origin at `admission.max_connections` or `connection_memory`, and its edges, stayed ready. Its budgets are shared out, so it is
+*full* for an edge when even a prefix without connections would be refused there. It is unready while that holds for every linked edge. It tells
+each edge within 0.5 s, and an edge is unready while all its origins are full. An edge also offers connections to full origins last.
 
-**Cost:** One read barrier per idle worker every 2 s.
+**Rejected:** `Status` with `accepting` 0 would move running downloads away, and make the edge's `restart` fail. The notice is a `Pong`, which earlier
+releases ignore. Only `/ready` has the new condition: `restart` and `splitkey dns` do not use it, so an overload blocks no restart and concentrates no
+clients. There is no hysteresis, which would keep free connections unused; near the limit, `/ready` alternates.
 
-**Test:** tests/regressions/cases/b8.txt.
+**Cost:** One read barrier per idle worker every 2 s, and one lock per link every 0.5 s.
+
+**Test:** tests/regressions/cases/b8.txt. The first script for a full origin used one prefix, which leaves room for others, so 200 was right.
+`full_origin_is_ready.py` replaces it, and fails without the fix.

@@ -23,8 +23,18 @@ has a second left to run. Drains of any node use the same rule.
 Redirecting wget to the same URL needs no barrier, but by reading, `wget -r` then skips a listing's links and exits with 0.
 
 **Cost:** A restart takes 0.5 to 15 s longer, and an idle connection without a request delays a drain by up to 15 s. An edge that reaches
-no other origin is not ready meanwhile. A sole origin does not wait, since it would keep getting connections. A request that needs more than
+no other origin is not ready meanwhile. A request that needs more than
 the 15 s can still cross the close.
+
+**A third fix.** A sole origin cannot wait, since it keeps getting connections: 26 of 120 slow clients failed. Its replaced process now keeps
+the connections that still expect such a request. For each barrier it sends the ID of its last log entry to the successor, which runs a barrier and
+confirms that no command has been applied since. It reports new pins every 100 ms. Edges keep using the old link until the new one has its
+`Status`; that gap had reset 3 of the 26.
+
+Holding new connections at the edge during a wait was rejected: one idle connection would stall every client until its timeout.
+
+After any catalog command since the handover, such as a publish or the format change of an upgrade, the request gets 503. To serve it,
+the replaced process would have to follow the log, perhaps in a format that it does not know. A replaced process of 0.3.0 closes as before.
 
 **Test:** tests/regressions/cases/h1.txt, whose scripts failed before their fix. In `rolling_restart_loses_no_download.py`, 2 of 334 runs of
 stock clients failed before the second, and none of 1,493 after it.

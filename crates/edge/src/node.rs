@@ -170,6 +170,14 @@ impl EdgeNode {
         Ok(())
     }
 
+    pub fn check_capacity(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.relay.has_origin_capacity(),
+            "this edge has used its share of every origin's `admission.max_connections` or `admission.connection_memory`"
+        );
+        Ok(())
+    }
+
     /// Leaves the cache's directory and the edge's place in the fleet to a successor.
     pub fn hand_over(&self) {
         self.control.stop_heartbeats();

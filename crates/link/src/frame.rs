@@ -34,6 +34,10 @@ pub const MAX_ORIGIN_PAYLOAD: usize = 1 << 20;
 pub const INPUT_WINDOW: u64 = 32 << 10;
 /// An origin sends a `Pong` with this value, unasked, when another process has taken over its port.
 pub const SUCCESSOR_PONG: u64 = u64::MAX;
+/// Sent in the same way when the origin has no room for any further client of this edge.
+pub const FULL_PONG: u64 = u64::MAX - 1;
+/// Undoes [`FULL_PONG`].
+pub const NOT_FULL_PONG: u64 = u64::MAX - 2;
 /// The longest outage for which both sides keep a link that has connections.
 pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
 /// TCP's longest backoff, for which a link can stay silent after an outage.

@@ -17,3 +17,4 @@ mod operations;
 pub mod relay;
 pub mod restart_intent;
 mod saved_pins;
+mod successor;

@@ -29,6 +29,7 @@ use crate::{
     relay::{self, Relay},
     restart_intent,
     saved_pins::SavedPins,
+    successor::{self, Successor},
 };
 
 /// A running origin. It serves until the process exits.
@@ -225,6 +226,11 @@ impl OriginNode {
             ))
             .merge(reporter.start()?)
             .merge(admission.accept_predecessors(name.clone()))
+            .merge(successor::create_routes(
+                name.clone(),
+                catalog.clone(),
+                saved_pins.clone(),
+            ))
             .merge(operations::create_routes(
                 catalog.clone(),
                 replicator.clone(),
@@ -286,6 +292,14 @@ impl OriginNode {
         Ok(self.catalog.check_ready().await?)
     }
 
+    pub fn check_capacity(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.admission.is_full(),
+            "every edge has used its share of `admission.max_connections` or `admission.connection_memory`"
+        );
+        Ok(())
+    }
+
     /// Replaces the site's certificates. On an error the current ones stay in use.
     pub fn reload_certificates(&self, config: &OriginConfig) -> anyhow::Result<()> {
         self.certificates
@@ -318,11 +332,15 @@ impl OriginNode {
     }
 
     /// Sends new connections to the other origins, and answers the requests that are on their way.
-    /// A sole origin would keep getting new ones.
+    /// A sole origin would keep getting new ones, so it answers them through its successor.
     pub async fn prepare_hand_over(&self) {
-        if self.catalog.subscribe_cluster().borrow().members.len() > 1 {
+        if !self.is_sole_origin() {
             self.relay.wait_for_requests().await;
         }
+    }
+
+    fn is_sole_origin(&self) -> bool {
+        self.catalog.subscribe_cluster().borrow().members.len() <= 1
     }
 
     /// Undoes [`Self::prepare_hand_over`].
@@ -335,7 +353,11 @@ impl OriginNode {
     pub async fn hand_over(&self) {
         // A download that moves to another origin may still be filled from this one.
         self.saved_pins.add_current_pins();
-        self.relay.announce_successor();
+        let successor = self.is_sole_origin().then(|| Successor {
+            client: rpc::Client::new(self.descriptor_exchange.credentials.clone()),
+            endpoint: self.descriptor_exchange.endpoint.clone(),
+        });
+        self.relay.announce_successor(successor.as_ref());
         tokio::time::sleep(relay::DRAIN_NOTICE_PERIOD).await;
         self.leave_quorum().await;
         self.catalog.stop().await;
@@ -349,6 +371,12 @@ impl OriginNode {
             .inspect_err(|error| tracing::warn!("cannot save the pins: {error}"));
         self.has_transferred_pins
             .store(save_result.is_ok(), Relaxed);
+        if let Some(successor) = successor {
+            let reported_blobs = self.saved_pins.list_blobs();
+            splitkey_link::spawn_supervised(
+                successor.report_pins(self.store.clone(), reported_blobs),
+            );
+        }
         self.sent_blobs.close_file().await;
         if let Err(error) = self.replicator.hand_over().await {
             tracing::error!("cannot hand over the blob store: {error}");

@@ -5,7 +5,7 @@
 //! only while a replaced process runs, which it shows by a shared lock on the file.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
@@ -51,9 +51,13 @@ impl SavedPins {
         })
     }
 
-    /// Returns once it has released all restored pins.
+    /// Never returns.
     pub async fn expire_pins(self: Arc<Self>, states: watch::Receiver<Arc<CatalogState>>) {
-        while !self.pins.lock().is_empty() {
+        loop {
+            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+            if self.pins.lock().is_empty() {
+                continue;
+            }
             let path = self.path.clone();
             let is_locked = move || File::open(path).is_ok_and(|file| file.try_lock().is_err());
             let has_predecessor = tokio::task::spawn_blocking(is_locked).await.unwrap_or(true);
@@ -61,8 +65,17 @@ impl SavedPins {
             self.pins.lock().retain(|blob, (_, expiry)| {
                 now < *expiry && (has_predecessor || !state.get_takedowns().contains(blob))
             });
-            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
         }
+    }
+
+    pub fn add_pins(&self, blobs: Vec<BlobRef>) {
+        let expiry = SystemTime::now() + self.drain_timeout;
+        let pins = (blobs.into_iter()).map(|blob| (blob, (self.store.pin(blob), expiry)));
+        self.pins.lock().extend(pins);
+    }
+
+    pub fn list_blobs(&self) -> HashSet<BlobRef> {
+        self.pins.lock().keys().copied().collect()
     }
 
     /// Adds the blobs that anything else has pinned, so a restored pin does not extend itself.

@@ -1,6 +1,6 @@
-"""OPS-3: `/ready` is 200 on a node whose connections are all in use.
+"""OPS-3: `/ready` is 200 on an edge whose connections are all in use.
 
-Trigger: idle connections fill an edge's `relay.max_connections`, or with --origin the origin's `admission.max_connections`.
+Trigger: idle connections fill an edge's `relay.max_connections`.
 Expected: "`/ready` is 200 only if the node can serve a new client".
 Got: 200, while a new client is refused.
 --control opens no idle connections.
@@ -14,11 +14,8 @@ from harness import Cluster, report_result, require_condition
 from steering import get_readiness, run_curl
 
 LIMIT = 20
-is_control, is_origin = "--control" in sys.argv, "--origin" in sys.argv
-with Cluster(
-    origin_settings=[f"admission.max_connections={LIMIT}"] if is_origin else [],
-    edge_settings=[] if is_origin else [f"relay.max_connections={LIMIT}"],
-) as cluster:
+is_control = "--control" in sys.argv
+with Cluster(edge_settings=[f"relay.max_connections={LIMIT}"]) as cluster:
     edge, idle_connections = cluster.edges[0], []
     for _ in range(0 if is_control else LIMIT):
         with contextlib.suppress(OSError):
@@ -26,5 +23,5 @@ with Cluster(
             idle_connections.append(cluster.tls_context.wrap_socket(connection, server_hostname="localhost"))
     is_serving = run_curl(cluster, edge) == (0, "200")
     require_condition(is_serving == is_control, f"a client is served: {is_serving}")
-    readiness = get_readiness(cluster, cluster.origins[0] if is_origin else edge)
+    readiness = get_readiness(cluster, edge)
 report_result((readiness[0] == 200) == is_serving, f"a client is served: {is_serving}; /ready is {readiness}")

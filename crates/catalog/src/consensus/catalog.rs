@@ -21,7 +21,7 @@ use super::{
     errors::{ProposeError, Unavailable},
     node::Node,
     storage::Applied,
-    types::Proposal,
+    types::{LogId, Proposal},
     view::ClusterView,
 };
 use crate::state::{CatalogState, Command, FormatVersion, Outcome};
@@ -34,6 +34,17 @@ impl Deref for FreshState {
 
     fn deref(&self) -> &CatalogState {
         &self.0.catalog
+    }
+}
+
+/// Names a state by the last entry of its log.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct StateVersion(Option<LogId>);
+
+impl FreshState {
+    /// Whether this is the state that `version` names. It can err only toward `false`.
+    pub fn is_unchanged_since(&self, version: &StateVersion) -> bool {
+        self.0.is_unchanged_since(version.0)
     }
 }
 
@@ -123,6 +134,17 @@ impl Catalog {
         &self,
     ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<> {
         self.convert_barrier(self.node.barrier.start())
+    }
+
+    /// The read barrier of a replica that has stopped: returns its last state if `confirm` does. That must
+    /// be the result of [`FreshState::is_unchanged_since`] after a barrier that `confirm` starts elsewhere.
+    pub async fn confirm_last_state<Confirmation: Future<Output = bool>>(
+        &self,
+        confirm: impl FnOnce(StateVersion) -> Confirmation,
+    ) -> Option<FreshState> {
+        let applied = self.node.storage.state.get_applied();
+        let is_current = confirm(StateVersion(applied.progress.log_id)).await;
+        is_current.then_some(FreshState(applied))
     }
 
     pub(super) fn convert_barrier<Barrier: Future<Output = BarrierResult> + Send + Unpin>(

@@ -52,7 +52,7 @@ mod model;
 
 pub use self::{
     blob_check::{BlobCheckRequest, DeclareLost},
-    catalog::{Catalog, FreshState},
+    catalog::{Catalog, FreshState, StateVersion},
     config::ConsensusConfig,
     errors::{ProposeError, Unavailable},
     handle::{BarrierHandle, BarrierSchedule},

@@ -55,7 +55,7 @@ pub async fn restore_catalog(
     };
     progress.history.insert(log_id);
     let catalog = Arc::new(state);
-    let snapshot = Arc::new(Applied { progress, catalog }).into_snapshot();
+    let snapshot = Arc::new(Applied::from_snapshot(progress, catalog)).into_snapshot();
 
     let storage = Storage::open(directory, SharedPosition::default())?;
     storage.load();

@@ -9,8 +9,9 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, EdgeFrame, LINK_ID, LOAD_PING_FLAG, LiteralDecoder, MAX_RETRANSMISSION_DELAY,
-    PACKING_PING_FLAG, PADDING_PING_FLAG, SUCCESSOR_PONG, VERSION_PING_FLAG,
+    ConnectionId, EdgeFrame, FULL_PONG, LINK_ID, LOAD_PING_FLAG, LiteralDecoder,
+    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, PACKING_PING_FLAG, PADDING_PING_FLAG, SUCCESSOR_PONG,
+    VERSION_PING_FLAG,
 };
 
 use super::{
@@ -128,6 +129,14 @@ impl Link {
     pub fn get_health(&self) -> LinkHealth {
         match self.is_accepting {
             None => LinkHealth::Unavailable,
+            // The replaced process of a sole origin takes connections until the new link is usable.
+            Some(_)
+                if self.is_retired
+                    && self.has_successor
+                    && self.liveness == Liveness::Responsive =>
+            {
+                LinkHealth::Unresponsive
+            }
             Some(_) if self.is_disposable() => LinkHealth::Unavailable,
             Some(_) if self.liveness > Liveness::Responsive => LinkHealth::Unresponsive,
             Some(false) => LinkHealth::NotAccepting,
@@ -137,6 +146,10 @@ impl Link {
 
     pub fn is_accepting(&self) -> bool {
         self.get_health() == LinkHealth::Accepting
+    }
+
+    pub fn has_status(&self) -> bool {
+        self.is_accepting.is_some()
     }
 
     /// Whether the link is kept only for its connections.
@@ -224,6 +237,9 @@ impl Link {
     /// `least_latency` is that of the worker's nearest origin.
     pub fn handle_pong(&mut self, value: u64, least_latency: Option<Duration>, now: Instant) {
         self.has_successor |= value == SUCCESSOR_PONG;
+        if matches!(value, FULL_PONG | NOT_FULL_PONG) {
+            self.candidate.is_at_connection_limit = value == FULL_PONG;
+        }
         let (expected_value, sent_at) = self.last_ping;
         if value == expected_value {
             self.candidate.record_round_trip(now - sent_at, now);

@@ -120,6 +120,15 @@ impl Relay {
         !self.drain_signal.is_cancelled() && self.workers.iter().any(|worker| worker.is_accepting())
     }
 
+    /// Returns whether such an origin is also below its limit of connections for this edge.
+    pub fn has_origin_capacity(&self) -> bool {
+        (self.workers.iter()).any(|worker| {
+            worker
+                .has_origin_capacity
+                .load(std::sync::atomic::Ordering::Relaxed)
+        })
+    }
+
     /// Returns the load, with the cache's fields set to zero.
     pub fn get_load(&self) -> EdgeLoad {
         EdgeLoad {

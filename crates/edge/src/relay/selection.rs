@@ -46,6 +46,8 @@ pub(super) struct Candidate {
     pub load: OriginLoad,
     /// `None` until the origin has reported it.
     pub demand: Option<OriginDemand>,
+    /// It refuses every new client of this edge.
+    pub is_at_connection_limit: bool,
     offers: OfferCounter,
     /// The connections that its weight has earned, minus those that it took.
     deficit: f64,
@@ -72,8 +74,9 @@ impl Candidate {
 
     /// Returns whether the origin is nearly full, and its latency. An unmeasured link is last.
     fn get_tier_key(&self) -> (bool, Duration) {
-        let is_full = (self.demand)
-            .is_some_and(|demand| demand.get_utilization() >= OriginDemand::SPILL_LIMIT);
+        let is_full = self.is_at_connection_limit
+            || (self.demand)
+                .is_some_and(|demand| demand.get_utilization() >= OriginDemand::SPILL_LIMIT);
         (
             is_full,
             self.get_latency().unwrap_or(Duration::from_hours(1)),

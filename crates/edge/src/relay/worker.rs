@@ -45,6 +45,7 @@ pub(super) struct WorkerHandle {
     /// The [`LinkHealth`] of the best link.
     pub health: AtomicU8,
     pub is_overloaded: AtomicBool,
+    pub has_origin_capacity: AtomicBool,
     pub client_count: AtomicUsize,
     /// The number of this edge's workers that have an accepting link.
     accepting_count: Arc<AtomicUsize>,
@@ -95,6 +96,7 @@ impl WorkerHandle {
             digest_clients,
             health: AtomicU8::new(LinkHealth::Unavailable as u8),
             is_overloaded: AtomicBool::new(false),
+            has_origin_capacity: AtomicBool::new(false),
             client_count: AtomicUsize::new(0),
             accepting_count,
         });
@@ -298,6 +300,7 @@ impl<Source: ContentSource> Worker<Source> {
             (true, false) => drop(handle.accepting_count.fetch_sub(1, Relaxed)),
             _ => {}
         }
+        (handle.has_origin_capacity).store(self.engine.has_origin_capacity(), Relaxed);
         handle.health.store(health as u8, Relaxed);
         for (&link_index, link) in &mut self.links {
             // A retired link's successor has taken over its latency.

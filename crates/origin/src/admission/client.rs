@@ -127,6 +127,22 @@ impl Ledger<'_> {
     }
 }
 
+impl EdgeShare {
+    /// Whether held connections or memory exclude even a prefix that uses nothing.
+    pub(crate) fn is_full(&self) -> bool {
+        let (mut budgets, mut account) = self.lock_budgets();
+        let ledger = Ledger {
+            budgets: &mut budgets,
+            edge: &mut account.usages,
+            client: &mut Usages::default(),
+            prefix: &mut Usages::default(),
+            largest: &mut LargestUsages::default(),
+            edge_index: self.get_edge_index(),
+        };
+        (ledger.check_costs(&[CONNECTION_COSTS[0], HANDSHAKE_MEMORY_COST])).is_err()
+    }
+}
+
 /// One client prefix's access to the budgets, through one edge.
 #[derive(Clone)]
 pub(crate) struct ClientShare {

@@ -98,6 +98,10 @@ impl EdgeShare {
         Some(update(budgets.uplink.as_mut()?, &mut account.uplink))
     }
 
+    pub(super) fn has_link(&self) -> bool {
+        self.0.link_permits.available_permits() < MAX_LINKS_PER_EDGE
+    }
+
     /// Returns a relay link's permit and a number that chooses its worker. An edge's links get
     /// consecutive numbers, and each edge starts at a different one.
     pub(crate) fn admit_link(&self) -> Option<(OwnedSemaphorePermit, usize)> {

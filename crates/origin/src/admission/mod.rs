@@ -239,6 +239,13 @@ impl Admission {
         .clone()
     }
 
+    /// Whether edges have links to this origin, and it has room for a new client of none.
+    pub(crate) fn is_full(&self) -> bool {
+        let edges = self.edges.lock();
+        let mut linked_edges = edges.values().filter(|edge| edge.has_link()).peekable();
+        linked_edges.peek().is_some() && linked_edges.all(EdgeShare::is_full)
+    }
+
     /// Returns `None` if the uplink has no cap.
     pub(crate) fn get_write_limiter(&self) -> Option<Arc<dyn WriteLimiter>> {
         self.origin.max_fill_length?;

@@ -131,8 +131,10 @@ pub(crate) struct Environment {
     pub listing_lengths: quick_cache::unsync::Cache<(Vec<u8>, u64), u64>,
     /// This origin is shutting down.
     pub is_draining: bool,
-    /// When this process leaves the quorum for its successor, and starts no more responses.
+    /// When this process leaves the quorum for its successor.
     pub replacement_time: Option<Instant>,
+    /// After `replacement_time`, the successor runs the barriers of requests that clients would not repeat.
+    pub has_successor_barriers: bool,
     /// The value of the `Date` field.
     pub date: String,
 }

@@ -87,6 +87,8 @@ pub(crate) struct Established {
     input_memory: Reservation,
     /// When the handshake ended, a response started or the client last made progress.
     pub(super) progressed_at: Instant,
+    /// Of the last response that seemed to need fill, with the output length at which it is delivered.
+    pub(super) unsent_range: Option<Box<(splitkey_store::BlobRef, std::ops::Range<u64>, u64)>>,
     /// When the first request was first deferred. It takes a new barrier for each attempt.
     pub(super) deferred_since: Option<Instant>,
     /// The client would repeat a request that crosses a close. None does so with a connection's first.
@@ -107,6 +109,7 @@ impl Established {
             client_address,
             unread: UnreadResponses::new(&client),
             cold_permit: None,
+            unsent_range: None,
             input_memory: client.create_reservation(Resource::Memory),
             client,
             outcomes: OutcomeTracker::new(handshake_duration),
@@ -149,6 +152,13 @@ impl Established {
         let progress = self.transport.apply_credit(drained_length, context)?;
         if progress > 0 {
             self.unread.apply_credit(drained_length);
+            if let Some(unsent) = self
+                .unsent_range
+                .take_if(|unsent| drained_length >= unsent.2)
+            {
+                let (blob, range, _) = *unsent;
+                context.environment.sent_blobs.record_delivery(blob, range);
+            }
             self.release_cold_permit(context.now);
             self.record_progress(context);
             let interval = context.now - std::mem::replace(&mut self.progressed_at, context.now);
@@ -179,6 +189,12 @@ impl Established {
                 Phase::Sending(body) => !body.is_last,
                 _ => true,
             }
+    }
+
+    /// Returns the time from which a replaced process starts no response on this connection.
+    pub(super) fn get_closing_time(&self, context: &Context) -> Option<Instant> {
+        (context.environment.replacement_time)
+            .filter(|_| self.repeats_requests || !context.environment.has_successor_barriers)
     }
 
     fn release_cold_permit(&mut self, now: Instant) {
@@ -287,7 +303,7 @@ impl Established {
 
     pub(super) fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {
         // The close follows the last response directly, so a client sees it before it sends more.
-        if (context.environment.replacement_time).is_some_and(|time| context.now >= time)
+        if (self.get_closing_time(context)).is_some_and(|time| context.now >= time)
             && matches!(self.phase, Phase::Reading { .. } | Phase::Backlogged)
         {
             self.start_closing(Alert::CloseNotify, context);

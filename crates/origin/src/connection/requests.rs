@@ -89,7 +89,7 @@ impl Established {
     ) {
         self.phase = Phase::IDLE;
         // Clients repeat a request that a close leaves unanswered, but not one that gets 503.
-        if state.is_none() && context.environment.replacement_time.is_some() {
+        if state.is_none() && self.get_closing_time(context).is_some() {
             return;
         }
         let covered_length = self.requests.get_length_before(end);
@@ -347,7 +347,9 @@ impl Established {
                 (mode == Mode::Passthrough, Some(*blob), is_unknown)
             }
         };
-        let cold_body = blob.and_then(|blob| classify_body(blob, length, mode, environment, *now));
+        let range = get_enclosing_range(body);
+        let cold_body =
+            blob.and_then(|blob| classify_body(blob, &range, length, mode, environment, *now));
         if let Some(body) = cold_body {
             self.cold_permit = None;
             if let Err(refusal) = self.client.check_cold_body(body, *now) {
@@ -390,9 +392,17 @@ impl Established {
             .then(|| self.client.admit_body(length, *now))
             .transpose()?;
         peer.controller.record_work(self.client.prefix, &work);
+        let is_single_range = matches!(body, Body::Blob(_, parts) if parts.len() == 1);
         if let Some(body) = cold_body {
             let start_offset = self.transport.get_queued_length();
             self.cold_permit = self.client.record_cold_body(body, start_offset, *now);
+            if let Some(blob) = blob
+                && body.needs_fill
+                && mode == Mode::Split
+                && is_single_range
+            {
+                self.unsent_range = Some(Box::new((blob, range, start_offset + length)));
+            }
         }
         if let Some(blob) = blob.filter(|_| !is_sent_by_origin) {
             environment.served_blobs.record_delivery(blob, length, *now);
@@ -458,9 +468,24 @@ impl Established {
     }
 }
 
-/// Returns `None` if a response with `length` bytes of `blob` adds no fill to that of earlier ones.
+/// Returns the shortest range of the blob of `body` that has all of its content.
+fn get_enclosing_range(body: &Body) -> std::ops::Range<u64> {
+    let Body::Blob(_, parts) = body else {
+        return 0..0;
+    };
+    let ranges = parts.iter().filter_map(|part| match *part {
+        Part::Range { offset, length } => Some(offset..offset + length),
+        Part::Text { .. } => None,
+    });
+    (ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)))
+        .unwrap_or_default()
+}
+
+/// Returns `None` if a response with `length` bytes within `range` of `blob` adds no fill to that of
+/// earlier ones.
 fn classify_body(
     blob: BlobRef,
+    range: &std::ops::Range<u64>,
     length: u64,
     mode: Mode,
     environment: &Environment,
@@ -469,7 +494,7 @@ fn classify_body(
     if environment.served_blobs.is_hot(blob, now) {
         return None;
     }
-    let needs_fill = mode != Mode::Passthrough && !environment.sent_blobs.has_sent_all(blob);
+    let needs_fill = mode != Mode::Passthrough && !environment.sent_blobs.has_sent_all(blob, range);
     // Without a pin, the earlier responses were aborted.
     let is_requested = needs_fill
         && environment.served_blobs.is_requested(blob, now)

@@ -10,6 +10,7 @@ mod interval;
 
 use std::{
     collections::{HashMap, hash_map::Entry},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -138,14 +139,30 @@ impl SentBlobs {
         self.contains_segment(Segment { blob, index: 0 })
     }
 
-    /// Judges a blob of more than [`MAX_SAMPLE_COUNT`] segments by that many evenly spaced ones.
-    pub(crate) fn has_sent_all(&self, blob: BlobRef) -> bool {
-        let segment_count = blob.size.div_ceil(SEGMENT_SIZE);
+    /// Judges a `range` of more than [`MAX_SAMPLE_COUNT`] segments by that many evenly spaced ones.
+    pub(crate) fn has_sent_all(&self, blob: BlobRef, range: &Range<u64>) -> bool {
+        let first_index = range.start / SEGMENT_SIZE;
+        let segment_count = range.end.div_ceil(SEGMENT_SIZE) - first_index;
         let sample_count = segment_count.min(MAX_SAMPLE_COUNT);
         (0..sample_count).all(|sample| {
-            let offset = sample * segment_count / sample_count * SEGMENT_SIZE;
+            let offset = (first_index + sample * segment_count / sample_count) * SEGMENT_SIZE;
             self.contains_segment(Segment::from_offset(blob, offset))
         })
+    }
+
+    /// Records the whole segments of a `range` that an edge has delivered. Those that it did not fill are
+    /// from its cache, and their record was lost, as in a restore. They get no holder, and are not reported.
+    pub(crate) fn record_delivery(&self, blob: BlobRef, range: Range<u64>) {
+        let end_index = match range.end == blob.size {
+            true => blob.size.div_ceil(SEGMENT_SIZE),
+            false => range.end / SEGMENT_SIZE,
+        };
+        for index in range.start.div_ceil(SEGMENT_SIZE)..end_index {
+            let key = Key::from_segment(Segment::from_offset(blob, index * SEGMENT_SIZE));
+            if !key.is_pushable() {
+                self.get_shard(key).lock().entry(key).or_default();
+            }
+        }
     }
 
     pub(crate) fn contains_segment(&self, segment: Segment) -> bool {

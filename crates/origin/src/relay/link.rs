@@ -8,8 +8,8 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, MAX_RETRANSMISSION_DELAY, OriginDemand,
-    OriginFrame, OriginLoad,
+    ConnectionId, FULL_PONG, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, MAX_RETRANSMISSION_DELAY,
+    NOT_FULL_PONG, OriginDemand, OriginFrame, OriginLoad,
 };
 use splitkey_tagging::TagHandle;
 
@@ -72,6 +72,7 @@ pub(super) struct Link {
     /// The load that the edge assumes, or `None` if it does not understand `Load` frames.
     pub announced_load: Option<OriginLoad>,
     announced_demand: Option<OriginDemand>,
+    is_announced_full: bool,
     pub received_at: Instant,
     /// When the backlog last was empty or shrank.
     sent_at: Instant,
@@ -97,6 +98,7 @@ impl Link {
             is_edge_draining: false,
             announced_load: None,
             announced_demand: None,
+            is_announced_full: false,
             received_at: now,
             sent_at: now,
             used_at: now,
@@ -130,6 +132,17 @@ impl Link {
             let frame = OriginFrame::Load(load);
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
+    }
+
+    /// Tells the edge whether its share has room for another client. Returns whether that has changed.
+    pub fn announce_capacity(&mut self) -> bool {
+        let is_full = self.peer.share.is_full();
+        let has_changed = std::mem::replace(&mut self.is_announced_full, is_full) != is_full;
+        if has_changed {
+            let frame = OriginFrame::Pong(if is_full { FULL_PONG } else { NOT_FULL_PONG });
+            self.peer.output.push(SentKind::Control, LINK_ID, frame);
+        }
+        has_changed
     }
 
     /// Checks the ID of a new connection.

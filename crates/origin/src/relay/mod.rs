@@ -38,6 +38,7 @@ use crate::{
     access_log::AccessLog,
     admission::{Admission, MAX_LINKS_PER_EDGE},
     evidence::Evidence,
+    successor::Successor,
 };
 
 /// The time in which the edges learn of a drain, and the requests that they have sent get an answer.
@@ -137,9 +138,13 @@ impl Relay {
     }
 
     /// Sends new connections to other origins and to the process that has taken over the port.
-    pub fn announce_successor(&self) {
+    /// With `barrier_source`, requests that clients would not repeat are still answered afterwards.
+    pub fn announce_successor(&self, barrier_source: Option<&Successor>) {
         for worker_index in 0..self.0.mailboxes.len() {
-            self.send_command(worker_index, Command::AnnounceSuccessor);
+            self.send_command(
+                worker_index,
+                Command::AnnounceSuccessor(barrier_source.cloned()),
+            );
         }
     }
 

@@ -30,6 +30,7 @@ use super::{
     poller::Poller,
     scheduler::ReadQuotas,
 };
+use crate::successor::Successor;
 
 /// The most that one link is read, or written, in a turn of the loop.
 const READ_LENGTH: usize = ReadQuotas::LENGTH;
@@ -67,7 +68,7 @@ pub(super) enum Command {
     /// The worker drops the sender when no connection expects a request.
     WaitForRequests(oneshot::Sender<()>),
     CancelRequestWait,
-    AnnounceSuccessor,
+    AnnounceSuccessor(Option<Successor>),
     /// The worker drops the sender when it ends.
     Drain(oneshot::Sender<()>),
 }
@@ -90,6 +91,8 @@ pub(super) struct Worker {
     engine: Engine,
     catalog: Catalog,
     barrier_handle: BarrierHandle,
+    /// Repeats the barriers that fail because `catalog` has stopped.
+    successor: Option<Successor>,
     catalog_state: watch::Receiver<Arc<CatalogState>>,
     /// The only source of revocations after the catalog has been handed over.
     revoked_keys: watch::Receiver<BTreeSet<String>>,
@@ -138,6 +141,7 @@ impl Worker {
             engine,
             catalog_state: catalog.subscribe(),
             barrier_handle: BarrierHandle::new(catalog.clone(), poller.get_waker()),
+            successor: None,
             catalog,
             revoked_keys,
             poller,
@@ -210,12 +214,17 @@ impl Worker {
             } else if !self.engine.has_quorum() && self.barriers.is_empty() {
                 timeout = timeout.min(PROBE_INTERVAL);
             }
+            // A sole origin's edges close their links once they have others.
+            let linger = match self.successor {
+                Some(_) => super::DRAIN_REQUEST_TIMEOUT,
+                None => DRAIN_LINGER,
+            };
             if self.drain_signals.is_empty()
                 || self.engine.get_connection_count() > 0
                 || self.has_unsent_output()
             {
                 self.busy_at = now;
-            } else if self.sockets.is_empty() || now >= self.busy_at + DRAIN_LINGER {
+            } else if self.sockets.is_empty() || now >= self.busy_at + linger {
                 return;
             }
             self.wait_for_events(&mut events, schedule, timeout);
@@ -277,7 +286,10 @@ impl Worker {
                         self.engine.cancel_request_wait();
                     }
                 }
-                Ok(Command::AnnounceSuccessor) => self.engine.announce_successor(now),
+                Ok(Command::AnnounceSuccessor(successor)) => {
+                    self.engine.announce_successor(successor.is_some(), now);
+                    self.successor = successor;
+                }
                 Ok(Command::Drain(signal)) => {
                     self.engine.start_drain();
                     self.drain_signals.push(signal);
@@ -436,7 +448,19 @@ impl Worker {
             let barrier = self
                 .barrier_handle
                 .read_barrier(self.last_batch_size.max(1));
-            barrier.map(|result| result.ok().map(Arc::new))
+            let barrier = barrier.map(|result| result.ok().map(Arc::new));
+            let Some(successor) = self.successor.clone() else {
+                return barrier.left_future();
+            };
+            let (runtime, catalog) = (self.runtime.clone(), self.catalog.clone());
+            let barrier = async move {
+                if let Some(state) = barrier.await {
+                    return Some(state);
+                }
+                let task = runtime.spawn(successor.read_barrier(catalog));
+                task.await.ok()?.map(Arc::new)
+            };
+            barrier.boxed().right_future()
         })
     }
 
@@ -447,10 +471,11 @@ impl Worker {
         now: Instant,
     ) -> BarrierSchedule {
         let batch = self.engine.take_barrier_batch();
-        let needs_probe = match self.engine.has_quorum() {
-            true => self.drain_signals.is_empty() && now >= self.probe_at + IDLE_PROBE_INTERVAL,
-            false => now >= self.probe_at,
-        };
+        let needs_probe = self.successor.is_none()
+            && match self.engine.has_quorum() {
+                true => self.drain_signals.is_empty() && now >= self.probe_at + IDLE_PROBE_INTERVAL,
+                false => now >= self.probe_at,
+            };
         if batch.is_some() || early_barrier.is_some() || (needs_probe && self.barriers.is_empty()) {
             self.probe_at = now + PROBE_INTERVAL;
             self.last_batch_size = batch.as_ref().map_or(0, BarrierBatch::get_connection_count);

@@ -98,6 +98,10 @@ impl Daemon for EdgeNode {
         Self::start(config, credentials, listeners)
     }
 
+    fn check_capacity(&self) -> anyhow::Result<()> {
+        self.check_capacity()
+    }
+
     async fn check_ready(&self) -> anyhow::Result<()> {
         self.check_ready()
     }

@@ -172,6 +172,10 @@ impl Daemon for OriginNode {
         self.status_page.clone()
     }
 
+    fn check_capacity(&self) -> anyhow::Result<()> {
+        self.check_capacity()
+    }
+
     async fn check_ready(&self) -> anyhow::Result<()> {
         self.check_ready().await
     }

@@ -122,6 +122,12 @@ pub trait Daemon: Sized + Send + Sync + 'static {
 
     fn check_ready(&self) -> impl Future<Output = anyhow::Result<()>> + Send;
 
+    /// A further condition of `/ready`. A restart does not wait for it, because it is no sign of a
+    /// faulty successor.
+    fn check_capacity(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Runs on a reload, even if the configuration has become invalid.
     fn reopen_logs(&self) -> anyhow::Result<()> {
         Ok(())

@@ -54,7 +54,7 @@ pub fn start_server<D: Daemon>(
         if drain_signal.is_cancelled() {
             return (StatusCode::SERVICE_UNAVAILABLE, "draining\n".to_owned());
         }
-        match node.check_ready().await {
+        match (node.check_ready().await).and_then(|()| node.check_capacity()) {
             Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
             Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n")),
         }

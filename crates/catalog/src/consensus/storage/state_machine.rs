@@ -53,9 +53,24 @@ pub struct Progress {
 pub struct Applied {
     pub progress: Progress,
     pub catalog: Arc<CatalogState>,
+    /// No entry from this index on has changed `catalog`.
+    pub unchanged_from_index: u64,
 }
 
 impl Applied {
+    /// Whether this log has the entry `log_id`, and the catalog is as it was after that entry.
+    pub fn is_unchanged_since(&self, log_id: Option<LogId>) -> bool {
+        self.progress.history.has_prefix(log_id) && self.unchanged_from_index <= log_id.next_index()
+    }
+
+    pub fn from_snapshot(progress: Progress, catalog: Arc<CatalogState>) -> Self {
+        Self {
+            unchanged_from_index: progress.log_id.next_index(),
+            progress,
+            catalog,
+        }
+    }
+
     fn apply_entry(&mut self, entry: Entry) -> io::Result<Option<Outcome>> {
         let progress = &mut self.progress;
         progress.log_id = Some(entry.log_id);
@@ -68,6 +83,7 @@ impl Applied {
             {
                 let command = decode_message(&proposal.command)?;
                 if !self.catalog.get_read_groups().skips(&command) {
+                    self.unchanged_from_index = entry.log_id.index + 1;
                     let catalog = Arc::make_mut(&mut self.catalog);
                     let had_fifth_format = catalog.has_fifth_format();
                     let outcome = catalog.apply(command);
@@ -107,7 +123,7 @@ impl Applied {
         let progress = decode_message(&frames.read_frame()?)?;
         let catalog = Arc::new(CatalogState::read_snapshot(&mut frames)?);
         io::copy(&mut frames, &mut io::sink())?;
-        Ok(Self { progress, catalog })
+        Ok(Self::from_snapshot(progress, catalog))
     }
 
     pub fn into_snapshot(self: Arc<Self>) -> SnapshotOf<Types, Arc<Self>> {

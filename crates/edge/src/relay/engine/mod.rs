@@ -178,6 +178,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         healths.max().unwrap_or(LinkHealth::Unavailable)
     }
 
+    /// Whether an origin that accepts connections is below its limit for this edge.
+    pub(super) fn has_origin_capacity(&self) -> bool {
+        (self.links.iter())
+            .any(|(_, link)| link.is_accepting() && !link.candidate.is_at_connection_limit)
+    }
+
     /// Returns the latency of a link's origin, if it is measured and can serve clients.
     pub(super) fn get_link_latency(&self, link_index: usize) -> Option<Duration> {
         let link = &self.links[link_index];

@@ -73,8 +73,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.release_descriptors(now);
         }
         self.links.iter().find_map(|(link_index, link)| {
-            let is_unused =
-                link.is_disposable() && !link.has_connections && !link.has_deliverable_output();
+            let is_unused = link.is_disposable()
+                && !link.has_connections
+                && !link.has_deliverable_output()
+                && (link.get_health() == LinkHealth::Unavailable
+                    || self.links.iter().all(|(_, other)| other.has_status()));
             (is_unused || link.liveness == Liveness::Expired).then_some(link_index)
         })
     }

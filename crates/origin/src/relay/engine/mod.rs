@@ -19,7 +19,7 @@ use splitkey_link::{
 use splitkey_tagging::Source;
 
 use super::{
-    DRAIN_NOTICE_PERIOD, Dependencies,
+    DRAIN_NOTICE_PERIOD, DRAIN_REQUEST_TIMEOUT, Dependencies,
     epoch::{BarrierBatch, FinishedBarrier, InputEpoch},
     link::{Link, LinkError},
     lookup::{LookupBatch, LookupResults},
@@ -117,6 +117,7 @@ impl Engine {
                 ),
                 is_draining: false,
                 replacement_time: None,
+                has_successor_barriers: false,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
@@ -368,10 +369,15 @@ impl Engine {
     }
 
     /// Starts a drain, and has the edges open new links, which another process will accept.
-    pub(crate) fn announce_successor(&mut self, now: Instant) {
+    pub(crate) fn announce_successor(&mut self, has_successor_barriers: bool, now: Instant) {
         self.environment.replacement_time = Some(now + DRAIN_NOTICE_PERIOD);
         // A later tick then falls on the end of the notice period.
         (self.last_admission_time, self.tick_at) = (self.environment.replacement_time, now);
+        if has_successor_barriers {
+            self.environment.has_successor_barriers = true;
+            // The edges have no other link until the successor has started.
+            self.last_admission_time = Some(now + DRAIN_REQUEST_TIMEOUT);
+        }
         for (_, link) in &mut self.links {
             let frame = OriginFrame::Pong(SUCCESSOR_PONG);
             link.peer.output.push(SentKind::Control, LINK_ID, frame);
@@ -547,6 +553,11 @@ impl Engine {
         }
         self.environment.response_counts.flush();
         self.environment.log.flush();
+        let changed_links = (self.links.iter_mut())
+            .filter_map(|(index, link)| link.announce_capacity().then_some(index));
+        for index in Vec::from_iter(changed_links) {
+            self.mark_dirty(index);
+        }
         (self.links.iter_mut())
             .filter_map(|(index, link)| {
                 Some((
