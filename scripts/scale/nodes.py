@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import shutil
 import signal
 import socket
@@ -105,10 +106,11 @@ def start_node(
 
 
 def kill_node(node: Node, data_directory: Path, erase_data: bool) -> None:
-    while pid := find_pid(node, data_directory):
-        with contextlib.suppress(ProcessLookupError):
+    if pid := find_pid(node, data_directory):
+        # The command line is empty before the kernel has closed the process's sockets.
+        with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid)) as pidfd:
             os.kill(pid, signal.SIGKILL)
-        time.sleep(0.1)
+            select.select([pidfd], [], [])
     if erase_data:
         shutil.rmtree(data_directory / node.name, ignore_errors=True)
 
