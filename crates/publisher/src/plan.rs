@@ -52,6 +52,8 @@ pub struct Plan {
     pub(super) sources: Vec<(BlobRef, SourceFile)>,
     /// Those of `sources` that no change adds, but that the origins have lost.
     pub(super) restored_blobs: Vec<BlobRef>,
+    /// The blobs that `changes` add, but that `sources` omits because they are taken down.
+    pub(super) taken_down_blobs: Vec<BlobRef>,
     /// The paths that get an expiry time, which is computed only after the upload.
     pub(super) expiring: Vec<(CatalogPath, Content)>,
     pub(super) expiry_delay: Duration,
@@ -204,6 +206,7 @@ impl Planner<'_> {
                 }
                 if let Content::File(blob) = entry.content {
                     if takedowns.contains(&blob) {
+                        plan.taken_down_blobs.push(blob);
                         print_diagnostic!(
                             "warning: {path} is not served: its content is taken down"
                         );

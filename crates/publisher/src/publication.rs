@@ -14,8 +14,8 @@ use splitkey_admin_api::{
     pack,
     publishing::{
         Abandon, Abort, BATCH_LENGTH, BeginScoped, Call, CheckLogSpace, CheckSpace, Commit,
-        FindMissing, GetCapabilities, GetCommitTime, GetFormatVersion, GetGeneration, Prefetch,
-        Replicate, Stage, StoreOnMajority, get_unix_time, split_changes,
+        FindMissing, GetCapabilities, GetCommitTime, GetFormatVersion, GetGeneration, GetTakedowns,
+        Prefetch, Replicate, Stage, StoreOnMajority, get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{
@@ -231,6 +231,20 @@ impl Publication<'_> {
         }
         begin().await?;
         self.opened_ids.push(id);
+        // A lift conflicts only with the publications that are open.
+        if !plan.taken_down_blobs.is_empty() {
+            let takedowns = session.call(GetTakedowns {}).await?;
+            if !plan
+                .taken_down_blobs
+                .iter()
+                .all(|blob| takedowns.contains(blob))
+            {
+                return Err(PublishError::Conflict {
+                    expected: planner.generation,
+                    current: session.call(GetGeneration {}).await?,
+                });
+            }
+        }
         let renewals = async {
             loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
