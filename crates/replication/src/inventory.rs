@@ -3,7 +3,7 @@
 
 use std::{io, path::PathBuf, time::Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use splitkey_catalog::CatalogState;
 use splitkey_store::{BlobRef, BlobStore};
@@ -269,10 +269,14 @@ impl Inventory {
 
     fn delete_unless_protected(&self, blob: BlobRef) -> io::Result<bool> {
         // The lock is held during the removal.
-        match &*self.protected.lock() {
+        let guard = self.protected.lock();
+        let result = match &*guard {
             Some(protected) if !protected.contains(&blob) => self.store.remove(blob),
             _ => Ok(false),
-        }
+        };
+        // A series of removals would otherwise starve `find_missing`.
+        MutexGuard::unlock_fair(guard);
+        result
     }
 
     fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {

@@ -18,7 +18,7 @@ use std::{
 
 use format::{BLOCK_SIZE, ENTRY_SIZE, Entry, get_table_size};
 pub(crate) use format::{PackId, PackWriter, StagedPack};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::{
     fs::{Advice, FallocateFlags, fadvise, fallocate},
@@ -167,23 +167,22 @@ impl Packs {
     pub fn list_blobs(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
         let ids = Vec::from_iter(self.state.lock().live_counts.keys().copied());
         ids.into_iter().flat_map(|id| {
-            let mut state = self.state.lock();
-            match self.read_entries(id) {
+            self.run_locked(|state| match self.read_entries(id) {
                 Ok(Some(mut entries)) => {
                     entries.retain(|entry| self.is_live(id, *entry));
-                    self.remove_lost_entries(&mut state, id, &entries);
+                    self.remove_lost_entries(state, id, &entries);
                     entries.iter().map(|entry| Ok(entry.blob)).collect()
                 }
                 // The failure may be transient, so the file stays for `reload_unreadable_packs`.
                 Ok(None) => {
-                    self.remove_lost_entries(&mut state, id, &[]);
+                    self.remove_lost_entries(state, id, &[]);
                     state.live_counts.remove(&id);
                     state.dirty_packs.remove(&id);
                     state.unreadable_packs.insert(id);
                     Vec::new()
                 }
                 Err(error) => vec![Err(error)],
-            }
+            })
         })
     }
 
@@ -219,11 +218,19 @@ impl Packs {
     /// Each step of the iterator erases what is not live in one pack.
     pub fn erase_removed_blobs(&self) -> impl Iterator<Item = io::Result<()>> {
         let ids = self.state.lock().dirty_packs.clone();
-        ids.into_iter().map(|id| self.erase_pack(id))
+        ids.into_iter()
+            .map(|id| self.run_locked(|state| self.erase_pack(state, id)))
     }
 
-    fn erase_pack(&self, id: PackId) -> io::Result<()> {
+    /// Runs one step of a loop over the packs. An unfair unlock would let that loop starve commits.
+    fn run_locked<T>(&self, step: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
+        let output = step(&mut state);
+        MutexGuard::unlock_fair(state);
+        output
+    }
+
+    fn erase_pack(&self, state: &mut State, id: PackId) -> io::Result<()> {
         if !state.dirty_packs.contains(&id) {
             return Ok(());
         }
@@ -231,7 +238,7 @@ impl Packs {
             Some(1..) => self.clear_dead_entries(id)?,
             _ => Vec::new(),
         };
-        self.remove_lost_entries(&mut state, id, &live_entries);
+        self.remove_lost_entries(state, id, &live_entries);
         if live_entries.is_empty() {
             ignore_not_found(fs::remove_file(self.get_path(id)))?;
             self.open_files.remove(&id);
