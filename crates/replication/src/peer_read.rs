@@ -1,42 +1,52 @@
 //! Reads a segment from the other origins, for a response that cannot wait for the repair of its blob.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use splitkey_link::Endpoint;
 use splitkey_store::{Segment, stream::Decoder};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Replicator;
 
-/// Each further origin is asked after this time.
+/// Both count the time in which the origins that were asked send no segment data, so concurrent reads
+/// on a slow link neither multiply nor fail.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Replicator {
     /// Returns the verified content of `segment`, or `None` if no other origin sends it in time.
     pub async fn read_from_peers(&self, segment: Segment) -> Option<Bytes> {
-        let reads = (0..)
-            .zip(self.list_peers())
-            .map(|(index, peer)| async move {
-                sleep(index * HEDGE_DELAY).await;
-                self.read_from_peer(&peer, segment).await
-            });
-        let mut reads = FuturesUnordered::from_iter(reads);
-        let find_content = async {
-            loop {
-                match reads.next().await? {
-                    Ok(content) => return Some(content),
-                    Err(error) => tracing::debug!("cannot read a segment from a peer: {error:#}"),
-                }
+        let peers = self.list_peers();
+        let (mut unasked_peers, mut pending_peers) = (peers.iter(), Vec::<&Endpoint>::new());
+        let (mut reads, mut progressed_at) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            let receipt_times =
+                (pending_peers.iter()).filter_map(|peer| self.0.exchange.get_receipt_time(peer));
+            progressed_at = receipt_times.fold(progressed_at, Instant::max);
+            if (reads.is_empty() || progressed_at.elapsed() >= HEDGE_DELAY)
+                && let Some(peer) = unasked_peers.next()
+            {
+                reads.push(async move { (peer, self.read_from_peer(peer, segment).await) });
+                pending_peers.push(peer);
+                progressed_at = Instant::now();
             }
-        };
-        timeout(READ_TIMEOUT, find_content).await.ok()?
+            match timeout(HEDGE_DELAY, reads.next()).await {
+                Ok(Some((_, Ok(content)))) => return Some(content),
+                Ok(Some((peer, Err(error)))) => {
+                    tracing::debug!("cannot read a segment from a peer: {error:#}");
+                    pending_peers.retain(|other| *other != peer);
+                }
+                Err(_) if progressed_at.elapsed() < READ_TIMEOUT => {}
+                Ok(None) | Err(_) => return None,
+            }
+        }
     }
 
     async fn read_from_peer(&self, peer: &Endpoint, segment: Segment) -> anyhow::Result<Bytes> {
+        let _guard = self.0.exchange.lock_peer_read(peer).await;
         let mut encoded = self.0.exchange.request_segment(peer, segment).await?;
         let (mut decoder, mut content) = (Decoder::new(segment.blob, segment.range()), Vec::new());
         while let Some(data) = decoder.decode(&mut encoded)? {

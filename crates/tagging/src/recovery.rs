@@ -13,7 +13,7 @@ use super::{
     task::ReadTask,
 };
 
-/// Each fetch holds up to two copies of its segment.
+/// Each fetch holds two copies of its segment, and one more for each hedged request.
 const MAX_FETCH_COUNT: usize = 32;
 
 pub(super) enum DamagedTask {

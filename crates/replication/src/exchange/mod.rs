@@ -11,6 +11,7 @@ use std::{
 
 use axum::{body::Body, extract::State, routing::post};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 pub(super) use schedule::Availability;
@@ -21,7 +22,9 @@ use splitkey_link::{
     Credentials, Endpoint,
     rpc::{self, Postcard, Routes},
 };
-use splitkey_store::{BlobRef, BlobStore, PartialBlob, ReadError, SEGMENT_SIZE, Segment};
+use splitkey_store::{
+    BlobRef, BlobStore, PartialBlob, ReadError, SEGMENT_SIZE, Segment, stream::get_encoded_size,
+};
 use tokio::{
     sync::Notify,
     task::spawn_blocking,
@@ -44,6 +47,10 @@ pub(super) struct Exchange {
     segment_clients: [rpc::Client; CONNECTIONS_PER_PEER],
     /// Requests sent to each peer, which take its connections in turn.
     request_counts: Mutex<FxHashMap<String, usize>>,
+    /// By peer. See [`Self::lock_peer_read`].
+    read_locks: Mutex<FxHashMap<String, Arc<tokio::sync::Mutex<()>>>>,
+    /// When each peer last sent a part of any segment.
+    receipt_times: Mutex<FxHashMap<String, Instant>>,
     incoming: Mutex<FxHashMap<BlobRef, Weak<IncomingBlob>>>,
     /// Held while an entry of `incoming` is created, so that a blob reserves its space once.
     creation_lock: Mutex<()>,
@@ -109,6 +116,8 @@ impl Exchange {
             control_client: rpc::Client::new(credentials.clone()),
             segment_clients: std::array::from_fn(|_| rpc::Client::new(credentials.clone())),
             request_counts: Mutex::default(),
+            read_locks: Mutex::default(),
+            receipt_times: Mutex::default(),
             incoming: Mutex::default(),
             creation_lock: Mutex::default(),
             schedule: Mutex::new(Schedule::new(name)),
@@ -319,9 +328,33 @@ impl Exchange {
         let client = &self.segment_clients[request_count % CONNECTIONS_PER_PEER];
         let transfer = async {
             let body = pack::request_body(client, peer, SEGMENT_ROUTE, &segment).await?;
-            anyhow::Ok(axum::body::to_bytes(body, 2 * SEGMENT_SIZE as usize).await?)
+            let mut chunks = body.into_data_stream();
+            let mut encoded =
+                Vec::with_capacity(get_encoded_size(segment.blob, segment.range()) as usize);
+            while let Some(chunk) = chunks.try_next().await? {
+                self.receipt_times
+                    .lock()
+                    .insert(peer.name.clone(), Instant::now());
+                encoded.extend_from_slice(&chunk);
+                anyhow::ensure!(
+                    encoded.len() <= 2 * SEGMENT_SIZE as usize,
+                    "the segment is too long"
+                );
+            }
+            Ok(encoded.into())
         };
         timeout(pack::STALL_TIMEOUT, transfer).await?
+    }
+
+    /// Admits one read for a response from `peer` at a time. More would take the link from the repairs
+    /// that the edges' fills wait for.
+    pub async fn lock_peer_read(&self, peer: &Endpoint) -> tokio::sync::OwnedMutexGuard<()> {
+        let lock = Arc::clone(self.read_locks.lock().entry(peer.name.clone()).or_default());
+        lock.lock_owned().await
+    }
+
+    pub fn get_receipt_time(&self, peer: &Endpoint) -> Option<Instant> {
+        self.receipt_times.lock().get(&peer.name).copied()
     }
 
     fn write_segment(&self, segment: Segment, encoded: &[u8]) -> io::Result<()> {
