@@ -162,6 +162,30 @@ impl Session {
         manifest: &Manifest,
         range: &Range<u64>,
     ) -> Result<ByteStream, Error> {
+        let start_time = tokio::time::Instant::now();
+        let response = match self.request_blob(manifest, range).await {
+            // The request may have crossed the close of an idle connection, as in the edge's restart.
+            // A new session would get no token for a version that has been replaced.
+            Err(Error::Network(_)) if start_time.elapsed() < self.stall_timeout => {
+                self.request_blob(manifest, range).await
+            }
+            response => response,
+        };
+        // A status from the edge is not authentic, so it never reaches the caller as the site's.
+        match response {
+            Ok(response) if response.status() == StatusCode::OK => Ok(response.into_body()),
+            Ok(_) | Err(Error::Refused { .. }) => {
+                Err(Error::Network("the edge refused to serve the blob".into()))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn request_blob(
+        &mut self,
+        manifest: &Manifest,
+        range: &Range<u64>,
+    ) -> Result<Response<ByteStream>, Error> {
         let edge = self.take_edge(manifest).await?;
         let request = Request::get(format!(
             "/blob/{}/{}/{}/{}",
@@ -172,15 +196,7 @@ impl Session {
         ))
         .header(header::HOST, self.address.to_string())
         .header(header::AUTHORIZATION, format!("Bearer {}", manifest.token));
-        let response = exchange_messages(self.edge.insert(edge), request).await;
-        // A status from the edge is not authentic, so it never reaches the caller as the site's.
-        match response {
-            Ok(response) if response.status() == StatusCode::OK => Ok(response.into_body()),
-            Ok(_) | Err(Error::Refused { .. }) => {
-                Err(Error::Network("the edge refused to serve the blob".into()))
-            }
-            Err(error) => Err(error),
-        }
+        exchange_messages(self.edge.insert(edge), request).await
     }
 }
 
