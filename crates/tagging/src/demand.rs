@@ -22,6 +22,9 @@ const MIN_RESERVE: u64 = 512 << 10;
 /// About the most that a client reads before its socket takes more from the edge, which then reports it.
 const MAX_UNREPORTED_LENGTH: u64 = 512 << 10;
 
+/// An edge reports any progress once a second, so a longer silence shows that there was none.
+const MIN_BLOCKED_SILENCE: Duration = Duration::from_millis(1100);
+
 /// Until this age, credits report what socket buffers took, not the client's rate. Tags cannot be
 /// taken back, so one overestimate would last. Most aborts happen earlier too.
 const BUFFER_FILL_TIME: Duration = Duration::from_millis(500);
@@ -179,7 +182,7 @@ impl DrainMeter {
             return Some(self.mean_rate as u64);
         }
         let silence = now - self.updated_at?;
-        let is_blocked = silence >= RESERVE_DURATION
+        let is_blocked = silence >= MIN_BLOCKED_SILENCE
             && self.drained.min(undrained_length) >= splitkey_record::MAX_PLAINTEXT_LENGTH as u64;
         let buffer_length = self.drained.min(MAX_UNREPORTED_LENGTH);
         is_blocked.then(|| (buffer_length as f64 / silence.as_secs_f64()) as u64)
