@@ -135,6 +135,7 @@ pub(crate) struct Environment {
     pub replacement_time: Option<Instant>,
     /// After `replacement_time`, the successor runs the barriers of requests that clients would not repeat.
     pub has_successor_barriers: bool,
+    pub has_last_barrier_failed: bool,
     /// The value of the `Date` field.
     pub date: String,
 }

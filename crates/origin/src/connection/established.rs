@@ -193,8 +193,12 @@ impl Established {
 
     /// Returns the time from which a replaced process starts no response on this connection.
     pub(super) fn get_closing_time(&self, context: &Context) -> Option<Instant> {
-        (context.environment.replacement_time)
-            .filter(|_| self.repeats_requests || !context.environment.has_successor_barriers)
+        let environment = &context.environment;
+        // A client that finds its idle connection closed opens another, which is better than a certain 503.
+        let prefers_close = self.repeats_requests
+            || environment.has_last_barrier_failed && self.transport.has_responded();
+        (environment.replacement_time)
+            .filter(|_| prefers_close || !environment.has_successor_barriers)
     }
 
     fn release_cold_permit(&mut self, now: Instant) {

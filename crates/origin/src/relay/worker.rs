@@ -52,6 +52,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// The period of the barriers with which a worker without requests detects the loss of the quorum.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The least period of the barriers with which a replaced process learns that its catalog is obsolete.
+const SUCCESSOR_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
 /// After its last connection, a draining worker keeps its links open for this long, so that the
 /// edges receive the final frames and connections that they had already opened are still served.
 const DRAIN_LINGER: Duration = Duration::from_millis(500);
@@ -471,11 +474,12 @@ impl Worker {
         now: Instant,
     ) -> BarrierSchedule {
         let batch = self.engine.take_barrier_batch();
-        let needs_probe = self.successor.is_none()
-            && match self.engine.has_quorum() {
-                true => self.drain_signals.is_empty() && now >= self.probe_at + IDLE_PROBE_INTERVAL,
-                false => now >= self.probe_at,
-            };
+        let needs_probe = match self.engine.has_quorum() {
+            true if self.successor.is_some() => now >= self.probe_at + SUCCESSOR_PROBE_INTERVAL,
+            false if self.successor.is_some() => false,
+            true => self.drain_signals.is_empty() && now >= self.probe_at + IDLE_PROBE_INTERVAL,
+            false => now >= self.probe_at,
+        };
         if batch.is_some() || early_barrier.is_some() || (needs_probe && self.barriers.is_empty()) {
             self.probe_at = now + PROBE_INTERVAL;
             self.last_batch_size = batch.as_ref().map_or(0, BarrierBatch::get_connection_count);

@@ -118,6 +118,7 @@ impl Engine {
                 is_draining: false,
                 replacement_time: None,
                 has_successor_barriers: false,
+                has_last_barrier_failed: false,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
@@ -301,6 +302,7 @@ impl Engine {
     /// passed in the order in which their batches were taken.
     pub fn complete_barrier(&mut self, barrier: FinishedBarrier, now: Instant) {
         let state = barrier.get_state();
+        self.environment.has_last_barrier_failed = state.is_none();
         if let Some(version) = state.map(|state| state.get_takedown_version())
             && std::mem::replace(&mut self.takedown_version, version) != version
         {
