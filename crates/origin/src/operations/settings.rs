@@ -46,6 +46,8 @@ async fn set_settings(
     text: String,
 ) -> Result<(), Rejection> {
     let settings = Settings::parse(&text).map_err(reject_as_invalid)?;
+    // Until the log is replayed, the local state has an earlier format.
+    (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
     (catalog.check_reserved_log_space(false).await).map_err(reject_as_unavailable)?;
     let command = match catalog.require_format(FormatVersion::THIRD).await {
         Ok(()) => create_update(&catalog, &replicator, &text).await?,
