@@ -1,6 +1,9 @@
 //! Detects that this origin lacks content which other origins can serve.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use tokio::time::{sleep, timeout};
 
@@ -8,12 +11,35 @@ use super::Replicator;
 
 /// An origin that receives each generation's blobs within this time keeps its clients.
 const MAX_LAG: Duration = Duration::from_secs(30);
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 impl Replicator {
+    /// Calls `set_catching_up` with whether this origin lags or fails [`Self::check_disk`]. Returns
+    /// when the catalog stops.
+    pub async fn watch_catch_up(self, set_catching_up: impl Fn(bool)) {
+        let is_lagging = AtomicBool::new(true);
+        let report_state =
+            || set_catching_up(is_lagging.load(Relaxed) || self.check_disk().is_err());
+        let watch_disk = async {
+            loop {
+                sleep(DISK_CHECK_INTERVAL).await;
+                report_state();
+            }
+        };
+        let watch_lag = self.watch_lag(|value| {
+            is_lagging.store(value, Relaxed);
+            report_state();
+        });
+        tokio::select! {
+            () = watch_lag => {}
+            () = watch_disk => {}
+        }
+    }
+
     /// Calls `set_catching_up` with true until this origin has the blobs of the current generation,
     /// and again whenever it lags by [`MAX_LAG`]. Returns when the catalog stops.
-    pub async fn watch_catch_up(self, set_catching_up: impl Fn(bool)) {
+    async fn watch_lag(&self, set_catching_up: impl Fn(bool)) {
         set_catching_up(true);
         let mut generation = loop {
             match self.0.catalog.read_barrier().await {
