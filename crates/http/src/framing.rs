@@ -69,11 +69,14 @@ pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: 
         header.name == "Want-Digest" || header.value.ends_with(b"application/metalink+xml")
     });
     // `http.client` adds the first field before those of the program, and urllib surrounds them.
-    // curl can have urllib's order, but always sends `Accept`.
-    let is_curl = has_agent(&["curl/"]) && headers.iter().any(|header| header.name == "Accept");
+    // curl and wget can have urllib's order, but always send `Accept`. wget needs the length only to
+    // check a copy.
+    let has_field = |name: &str| headers.iter().any(|header| header.name == name);
+    let needs_length = has_field("Accept")
+        && (has_agent(&["curl/"]) || (has_agent(&["Wget/"]) && has_field("If-Modified-Since")));
     let is_python = headers.iter().take(2).any(is_identity)
         || (matches!(headers, [first, .., last] if first.name == "Host" && is_close(last))
-            && !is_curl);
+            && !needs_length);
     let is_other_client = !is_python && (is_aria2 || has_agent(&RESEMBLING_AGENTS));
     let may_ignore_truncation = has_library_order(headers, user_agent)
         || (!is_proxied && !is_other_client && resembles_library(headers, user_agent));

@@ -227,7 +227,11 @@ fn has_wget_fields(headers: &[httparse::Header]) -> bool {
     let has_field = |name: &str, value: &[u8]| {
         (headers.iter()).any(|header| header.name == name && header.value == value)
     };
-    let has_compression = has_field("Accept-Encoding", b"gzip") && has_field("Accept", b"*/*");
+    let find_index = |name: &str| headers.iter().position(|header| header.name == name);
+    // OkHttp has the same values in the other order.
+    let has_compression = has_field("Accept-Encoding", b"gzip")
+        && has_field("Accept", b"*/*")
+        && find_index("Accept-Encoding") < find_index("Connection");
     (has_field("Accept-Encoding", b"identity") || has_compression)
         && (has_field("Connection", b"Keep-Alive") || has_field("Connection", b"Close"))
 }

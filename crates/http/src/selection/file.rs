@@ -9,9 +9,10 @@ use splitkey_store::BlobRef;
 
 use super::Selection;
 use crate::{
-    Response,
+    Request, Response,
     conditions::{RangeVersion, Validators, has_copy_before, to_http_date},
     file::{create_blob_response, create_range_response, get_content_type},
+    framing::Framing,
     resume_guard::{Hazard, find_hazard, is_aria2},
     url_history::{Source, UrlHistory},
 };
@@ -52,6 +53,15 @@ pub(super) fn format_etag<'a>(
         None => Cow::Borrowed(buffer),
         Some(encoding) => [&buffer[..], b"-", encoding.as_bytes()].concat().into(),
     }
+}
+
+/// With another `User-Agent`, only curl's `Accept` remains.
+fn may_be_curl(request: &Request) -> bool {
+    let is_other_client = request.is_from_wget
+        || request.is_from_browser
+        || request.is_proxied
+        || request.framing == Framing::Chunked;
+    request.has_user_agent("curl/") || (request.accept == Some(b"*/*") && !is_other_client)
 }
 
 impl Selection<'_> {
@@ -153,7 +163,7 @@ impl Selection<'_> {
                 >= self.state.get_earliest_commit_time(file.changed_at)
                 && self.get_resume_offset() != Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
-            omits_date: request.has_user_agent("curl/")
+            omits_date: may_be_curl(request)
                 && has_copy_before(request, file.changed_at + COMMIT_MARGIN)
                 && !has_copy_before(request, file.last_modified + 1)
                 && (representation.history_path)

@@ -1,0 +1,28 @@
+"""P3: after a confirmed publish, a client gets the new version or a refusal.
+
+Trigger: as in W49, but curl has another User-Agent. Its copy is dated after the new version's modification time.
+Expected: the new version. Got: `curl -z` discards the 200 by its date, and exits 0 with the old version.
+
+--control keeps curl's own User-Agent.
+"""
+
+import os
+import sys
+import time
+
+from clients import run_program
+from harness import Cluster, report_result, write_files
+from procedures import run_checked
+
+with Cluster() as cluster:
+    source, output = cluster.directory / "source", cluster.directory / "SHA256SUMS"
+    options = ["--noproxy", "*", "-fsS", "--cacert", cluster.ca_certificate, "-z", output, "-o", output]
+    if "--control" not in sys.argv:
+        options += ["--user-agent", "mirror-sync/1.0"]
+    for content, age_seconds in (b"old", 86_400), (b"new", 600):
+        write_files(source, {"SHA256SUMS": content})
+        os.utime(source / "SHA256SUMS", (time.time() - age_seconds,) * 2)
+        run_checked(cluster, "publish", source)
+        result = run_program("curl", *options, f"https://localhost:{cluster.edges[0]['port']}/SHA256SUMS")
+    content = output.read_bytes()
+report_result(bool(result.returncode) or content == b"new", f"curl exited {result.returncode} with {content!r}")
