@@ -1,6 +1,6 @@
 //! Tells one history of generations from another: a different site's, or one that was lost.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{cmp::Ordering, ops::ControlFlow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -93,9 +93,16 @@ impl CatalogState {
             &mut |path, _, node| {
                 let (site, path) = (&self.site, CatalogPath::from_tree(path));
                 let own = site.tree.0.get_node(path.as_bytes());
-                let has_record = own.map(|own| own.created) == node.map(|node| node.created)
-                    || site.get_former_content(&path).is_some()
-                    || site.has_symlink_history(&path);
+                let has_record = match own
+                    .zip(node)
+                    .map(|(own, node)| own.created.cmp(&node.created))
+                {
+                    Some(Ordering::Equal) => true,
+                    Some(Ordering::Less) => false,
+                    Some(Ordering::Greater) | None => {
+                        site.get_former_content(&path).is_some() || site.has_symlink_history(&path)
+                    }
+                };
                 match has_record {
                     true => ControlFlow::Continue(()),
                     false => ControlFlow::Break(()),

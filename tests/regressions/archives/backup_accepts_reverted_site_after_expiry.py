@@ -1,0 +1,40 @@
+"""BAK-3: `backup` accepts a reverted site once the backup's number has expired, and erases the only copy of a release.
+
+Trigger: a sole origin's disk returns to a snapshot. The lost publish had replaced a file that had also been replaced before the
+snapshot. Only another archive is published afterwards, until the generation with the backup's number expires.
+Expected: `backup` still refuses, because the site has not replaced the file since, and serves an earlier version than the backup's.
+Got: it takes the replacement before the snapshot for a later one, exits with 0 and deletes version 3.
+
+--control leaves out the replacement before the snapshot.
+"""
+
+import shutil
+import time
+
+from harness import KIB, Cluster, create_content, report_result, require_condition
+from procedures import IS_CONTROL, erase_origins, run_checked, start_origins
+
+FILE_SIZE = 500 * KIB
+SETTINGS = ("retained_generations=1", "minimum_retention=0s", "audit_interval=1s")
+
+with Cluster(origin_settings=[f"publishing.{setting}" for setting in SETTINGS]) as cluster:
+    origin = cluster.origins[0]
+    backup, snapshot = cluster.directory / "backup", cluster.directory / "snapshot"
+    for version in (2,) if IS_CONTROL else (1, 2):
+        cluster.publish_files({"latest.iso": b"version %d" % version}, "--prefix", "/images")
+    cluster.kill_node(origin)
+    shutil.copytree(origin["data_directory"], snapshot, ignore=shutil.ignore_patterns("*.sock"))
+    start_origins(cluster)
+    cluster.publish_files({"latest.iso": create_content(3, FILE_SIZE)}, "--prefix", "/images")
+    run_checked(cluster, "backup", backup)
+
+    erase_origins(cluster)
+    shutil.copytree(snapshot, origin["data_directory"])
+    start_origins(cluster)
+    require_condition(cluster.run_command("backup", backup).returncode == 1, "the first backup is not refused")
+    for index in range(3):
+        cluster.publish_files({"timestamp": b"%d" % index}, "--prefix", "/status")
+    time.sleep(5)
+    result = cluster.run_command("backup", backup)
+    has_content = any(backup.glob(f"blobs/??/*-{FILE_SIZE}"))
+report_result(has_content, f"`backup` exited with {result.returncode}; version 3 is in the backup: {has_content}")
