@@ -359,8 +359,25 @@ fn list_uncompared_paths(
     let mut absent_archives: HashSet<_> = (archives.iter_within(&directories[0].catalog_path))
         .filter(|_| deletion == Deletion::Never)
         .collect();
+    let parents: HashSet<_> = (absent_archives.iter())
+        .flat_map(|archive| archive.iter_ancestors())
+        .collect();
     for directory in directories {
         absent_archives.remove(&directory.catalog_path);
+        if parents.contains(&directory.catalog_path) {
+            // A file or a symlink of the source may have replaced an archive or its parent.
+            absent_archives.retain(|archive| {
+                let rest = directory
+                    .catalog_path
+                    .strip_from(archive.as_bytes())
+                    .unwrap_or_default();
+                let name = rest.split(|byte| *byte == b'/').next().unwrap_or_default();
+                let index = directory
+                    .children
+                    .binary_search_by(|child| child.name[..].cmp(name));
+                !index.is_ok_and(|index| directory.children[index].content != Content::Directory)
+            });
+        }
         for (path, reason) in &directory.skipped_children {
             if reason.is_confidential() {
                 absent_archives.retain(|archive| !path.contains(archive));

@@ -390,9 +390,19 @@ impl Draft {
             }
             tree.copy_subtree(path, &base.tree);
         }
+        let has_other_members = |new: &PrefixSet, old: &PrefixSet| {
+            new.differs_within(old, &root)
+                && new
+                    .as_set()
+                    .symmetric_difference(old.as_set())
+                    .any(|member| {
+                        member.overlaps(prefix)
+                            && !ignored_paths.iter().any(|path| path.contains(member))
+                    })
+        };
         has_other_entry(prefix)
-            || (site.immutable_prefixes).differs_within(&base.immutable_prefixes, &root)
-            || site.holds.differs_within(&base.holds, &root)
+            || has_other_members(&site.immutable_prefixes, &base.immutable_prefixes)
+            || has_other_members(&site.holds, &base.holds)
             || (tree.visit_differences(&base.tree, prefix, &root, |_, _| ControlFlow::Break(())))
                 .is_break()
     }

@@ -214,6 +214,7 @@ fn confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared() {
         ("", "-a", true),
         ("a", "a/x=1@2000000000", true),
         ("a", "!a/b", true),
+        ("a", "!a/b/c/d", false),
         ("a/b", "a/b/x=2", true),
         ("a/b", "a/b=2", true),
         ("a/x", "a/x=2", true),
