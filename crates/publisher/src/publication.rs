@@ -48,7 +48,7 @@ pub struct CommitOptions {
     /// Print the changes without making them
     #[arg(long)]
     pub dry_run: bool,
-    /// Exit with code 3 if a later generation overlaps this command's paths; makes a retry safe
+    /// Exit with code 3 if a later command, even one without changes, overlaps this one's paths; makes a retry safe
     #[arg(long, value_name = "GENERATION")]
     if_generation: Option<u64>,
 }

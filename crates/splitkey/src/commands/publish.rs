@@ -32,7 +32,7 @@ pub struct Arguments {
     /// Like --delete, but keep serving omitted paths for this long (for example 3days)
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     delete_after: Option<Duration>,
-    /// Allow --delete to withdraw up to this many files, and no more [default: refuse to withdraw most of the tree]
+    /// Allow --delete to withdraw up to this many files and symlinks, and no more [default: refuse what looks like a failed mount or transfer]
     #[arg(long, value_name = "COUNT")]
     max_delete: Option<u64>,
     /// Also publish the files and directories that other users may not read

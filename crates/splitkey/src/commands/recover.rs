@@ -9,7 +9,7 @@ pub struct Arguments {
     /// Origins that are lost for good. They must be stopped, not just unreachable
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     without: Vec<String>,
-    /// Proceed although a majority of the voters' disks is lost, and confirmed publishes with it
+    /// Proceed although half or more of the voters' disks are lost or old, and confirmed publishes may be gone; on a running cluster, record such a loss
     #[arg(long)]
     accept_data_loss: bool,
 }

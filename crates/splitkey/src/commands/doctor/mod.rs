@@ -45,7 +45,7 @@ const MIN_DESCRIPTORS: u64 = 4096;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Configuration of an origin, an edge, a DNS server or a publisher
+    /// Configuration of an origin, an edge, a DNS server, an administrator or a publisher
     #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
     config: PathBuf,
     /// Recursive resolver for the CAA check [default: those in /etc/resolv.conf]
