@@ -3,7 +3,7 @@
 Trigger: 15,000 retired URLs redirect to `/` (the first argument changes the count). One client has four connections,
 each with a pipeline of 200 range requests.
 Expected, as in release 0.3.0: other clients are served at once. Got: each range request takes a lookup per redirect.
-The limit is on the origin's mean CPU time for the four pipelines: the delay that they cause, without that of the machine's load.
+The limits are on the origin's CPU time for the four pipelines: the delay that they cause, without that of the machine's load.
 --control has 10 redirects.
 """
 
@@ -32,14 +32,14 @@ async def request_ranges(cluster):
 
 
 async def run_connections(cluster):
-    """Returns the origin's mean CPU time for one round of four pipelines, in seconds."""
+    """Returns the origin's CPU time for each round of four pipelines, in seconds."""
     end_time, tick_counts = time.monotonic() + DURATION_SECONDS, []
     while time.monotonic() < end_time:
         start_ticks = cluster.get_usage(cluster.origins[0])["cpu_ticks"]
         await asyncio.gather(*(request_ranges(cluster) for _ in range(4)))
         tick_counts.append(cluster.get_usage(cluster.origins[0])["cpu_ticks"] - start_ticks)
         await asyncio.sleep(0.2)
-    return statistics.mean(tick_counts) / os.sysconf("SC_CLK_TCK")
+    return [count / os.sysconf("SC_CLK_TCK") for count in tick_counts]
 
 
 with Cluster() as cluster:
@@ -47,9 +47,13 @@ with Cluster() as cluster:
         cluster, "".join(map('[[location]]\npath = "/o/{}"\nredirect = "/"\n'.format, range(REDIRECT_COUNT)))
     )
     load = BackgroundLoad(cluster, cluster.edges, {"/hello.txt": b"hello\n"}, interval=0.05)
-    cpu_seconds = asyncio.run(run_connections(cluster))
+    # Each worker parses new settings at its next request, whatever the path.
+    while load.outcomes.total() < 200:
+        time.sleep(0.1)
+    durations = asyncio.run(run_connections(cluster))
     outcomes, _ = load.stop_load()
 report_result(
-    set(outcomes) == {"ok"} and cpu_seconds < 0.25,
-    f"a round took {cpu_seconds:.3f} s of CPU time; other clients: {outcomes}",
+    set(outcomes) == {"ok"} and statistics.mean(durations) < 0.25 and max(durations) < 1,
+    f"a round took {statistics.mean(durations):.3f} s of CPU time, "
+    f"up to {max(durations):.2f} s; other clients: {outcomes}",
 )

@@ -3,7 +3,7 @@
 Trigger: 1,000 locations `/**/*.eN` (the first argument changes the count). One client sends, one after another, paths of
 14 kB whose segments have those extensions.
 Expected, as in 0.3.0: under a millisecond each. Got: each holds a worker so long that the edge takes the origin for silent.
-The limit is on the origin's mean CPU time for a path: the delay that it causes, without that of the machine's load.
+The limits are on the origin's CPU time for a path: the delay that it causes, without that of the machine's load.
 `--control` has 10 patterns.
 """
 
@@ -25,6 +25,9 @@ with Cluster() as cluster:
     location = '[[location]]\npattern = "/**/*.e{}"\nheaders.Content-Type = "text/plain"\n'
     apply_settings(cluster, "".join(map(location.format, range(PATTERN_COUNT))))
     load = BackgroundLoad(cluster, cluster.edges, {"/hello.txt": b"hello\n"}, interval=0.05)
+    # Each worker parses new settings at its next request, whatever the path.
+    while load.outcomes.total() < 200:
+        time.sleep(0.1)
     generator, durations, end_time = random.Random(1), [], time.monotonic() + DURATION_SECONDS
     while time.monotonic() < end_time:
         start_ticks = cluster.get_usage(cluster.origins[0])["cpu_ticks"]
@@ -36,6 +39,7 @@ with Cluster() as cluster:
         time.sleep(0.1)
     outcomes, _ = load.stop_load()
 report_result(
-    set(outcomes) == {"ok"} and statistics.mean(durations) < 0.25,
-    f"{len(durations)} long paths took {statistics.mean(durations):.3f} s of CPU time each; other clients: {outcomes}",
+    set(outcomes) == {"ok"} and statistics.mean(durations) < 0.25 and max(durations) < 1,
+    f"{len(durations)} long paths took {statistics.mean(durations):.3f} s of CPU time each, "
+    f"up to {max(durations):.2f} s; other clients: {outcomes}",
 )
