@@ -4,7 +4,8 @@
 - **Symptom:** 25 s after a download's end, a restart gave its MAC key and blob pin to all three origins again, for up to 10 minutes.
 - **Cause:** A replaced process has no port, so it hears of no end. It kept its copies, and offered them to each new process of another origin.
   The others remember an end for only 10 to 20 s.
-- **Fix:** Once its successor has them, a replaced process drops the descriptors that it does not use.
+- **Fix:** Twice a second, a replaced process offers its descriptors to its successor again, and drops those that the same process had and now lacks.
+  That happens 10 to 20 s after their end. A first fix dropped all unused ones at once (H87).
 - **What remains:** A replaced process of 0.3.0 still offers its copies, and an edge of 0.3.0 announces an end to only one origin.
-- **Cost:** If a sole origin's successor crashes, the replaced process no longer restores the downloads that had moved to it.
+- **Cost:** About 40 bytes a second over loopback for each descriptor of a replaced process.
 - **Test:** tests/regressions/cases/x36.txt, which fails without the fix.

@@ -23,6 +23,8 @@ use crate::metrics::METRICS;
 /// Changes are batched for this long. A restarted origin is noticed as soon.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The period at which a replaced process asks its successor which downloads have ended.
+const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 struct UpdateDescriptors;
@@ -113,6 +115,7 @@ impl DescriptorExchange {
 
     async fn send_updates(self, endpoint: Endpoint) {
         let (client, mut sender) = (Client::new(self.credentials), self.table.create_sender());
+        let mut checked_at = Instant::now();
         loop {
             while let Some(update) = sender.create_update(Instant::now()) {
                 let call = client.invoke(UpdateDescriptors, &endpoint, &update);
@@ -124,8 +127,9 @@ impl DescriptorExchange {
                     break;
                 }
             }
-            if endpoint == self.endpoint {
-                sender.drop_delivered_descriptors();
+            if endpoint == self.endpoint && checked_at.elapsed() >= SUCCESSOR_CHECK_INTERVAL {
+                checked_at = Instant::now();
+                sender.check_delivered_descriptors();
             }
             sleep(UPDATE_INTERVAL).await;
         }

@@ -4,7 +4,10 @@
 //! that the receiver reports as missing. After a failure, or to a new process, it offers all that it
 //! holds and repeats the recent ends. Times travel as remaining durations, so no clocks are compared.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 
 use serde::{Deserialize, Serialize};
 use splitkey_link::frame::DescriptorId;
@@ -55,6 +58,8 @@ pub struct DescriptorSender {
     missing_ids: Vec<DescriptorId>,
     /// Those of the update in flight.
     sent_ended_ids: Vec<DescriptorId>,
+    /// Those that `receiver_id` is known to have had, so it lacks one only after its end.
+    delivered_ids: HashSet<DescriptorId>,
 }
 
 impl DescriptorTable {
@@ -65,6 +70,7 @@ impl DescriptorTable {
             receiver_id: None,
             missing_ids: Vec::new(),
             sent_ended_ids: Vec::new(),
+            delivered_ids: HashSet::new(),
         }
     }
 
@@ -165,24 +171,31 @@ impl DescriptorSender {
             self.missing_ids.clear();
             return false;
         };
-        self.missing_ids.extend(reply.missing_ids);
         if self.receiver_id.replace(reply.process_id) != Some(reply.process_id) {
+            self.delivered_ids.clear();
             state.queue_all_changes(self.outbox_index);
+        }
+        for id in reply.missing_ids {
+            if self.delivered_ids.contains(&id) {
+                state.remove_unused(id);
+            } else {
+                self.missing_ids.push(id);
+            }
         }
         !(state.outboxes[self.outbox_index].is_empty() && self.missing_ids.is_empty())
     }
 
-    /// Drops the descriptors that this process does not use, if the receiver has them all. A replaced
-    /// process hears of no ends, so it would keep its copies and offer them to every restarted origin.
-    pub fn drop_delivered_descriptors(&self) {
+    /// Offers all descriptors again if the receiver has had them, to drop those that it no longer has. A
+    /// replaced process hears of no ends, so it would keep its copies and offer them to every restarted origin.
+    pub fn check_delivered_descriptors(&mut self) {
         let mut state = self.table.0.state.lock();
         if self.receiver_id.is_some()
             && self.missing_ids.is_empty()
             && state.outboxes[self.outbox_index].is_empty()
         {
-            for id in Vec::from_iter(state.entries.keys().copied()) {
-                state.remove_unused(id);
-            }
+            self.delivered_ids = state.entries.keys().copied().collect();
+            let offers = self.delivered_ids.iter().copied().map(Change::Live);
+            state.outboxes[self.outbox_index].extend(offers);
         }
     }
 }
