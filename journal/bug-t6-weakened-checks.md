@@ -10,3 +10,7 @@
 | The snapshot's round trip | 2 million seeded mutations pass; libFuzzer was not run | Restored |
 | 8 retries in the 10,000-transfer tests | Both pass on 32 cores | Still 40: small machines refuse more of the ramp, and both tests count every response that started |
 | A partition until the replaced process exits | Not run: that process must stay until its successor is ready, to report and replace a failure | A fixed time that outlasts the handover |
+
+A later review (a model) judged two more checks weaker. In `restart-nodes-in-place`, a delay of 1.8 s places the partition, nothing asserts that a
+handover was cut off, and any exit of the successor counts as a refusal. The X31 and X34 cases limit CPU time, which misses blocking; their earlier
+limits on latency still pass.

@@ -162,12 +162,15 @@ impl Session {
         manifest: &Manifest,
         range: &Range<u64>,
     ) -> Result<ByteStream, Error> {
+        let edge = self.take_edge(manifest).await?;
         let start_time = tokio::time::Instant::now();
-        let response = match self.request_blob(manifest, range).await {
+        let response = match self.request_blob(edge, manifest, range).await {
             // The request may have crossed the close of an idle connection, as in the edge's restart.
             // A new session would get no token for a version that has been replaced.
             Err(Error::Network(_)) if start_time.elapsed() < self.stall_timeout => {
-                self.request_blob(manifest, range).await
+                self.edge = None;
+                let edge = self.take_edge(manifest).await?;
+                self.request_blob(edge, manifest, range).await
             }
             response => response,
         };
@@ -183,10 +186,10 @@ impl Session {
 
     async fn request_blob(
         &mut self,
+        edge: Connection,
         manifest: &Manifest,
         range: &Range<u64>,
     ) -> Result<Response<ByteStream>, Error> {
-        let edge = self.take_edge(manifest).await?;
         let request = Request::get(format!(
             "/blob/{}/{}/{}/{}",
             manifest.hash,

@@ -62,7 +62,7 @@ struct Target {
     _probe_task: AbortOnDropHandle<()>,
 }
 
-/// A period in which no origin replied and no probe passed.
+/// A period in which no probe passed.
 #[derive(Clone, Copy)]
 struct Outage {
     /// Of the last probe that passed before it.
@@ -200,7 +200,6 @@ impl Monitor {
             })
     }
 
-    /// Call it while no origin replies.
     fn detect_outage(&self) -> Option<Outage> {
         let targets = self.targets.lock();
         let times = (targets.values()).filter_map(|target| target.health.lock().last_success_time);
@@ -274,8 +273,8 @@ impl Monitor {
             }
             if self.replies.lock().is_empty() {
                 silence_time = Instant::now();
-                outage = self.detect_outage().or(outage);
             }
+            outage = self.detect_outage().or(outage);
             for (name, reply) in &*self.replies.lock() {
                 if let Some(report) = &reply.report {
                     reported_addresses.insert(name.clone(), report.origin_addresses.clone());
@@ -296,11 +295,15 @@ impl Monitor {
                 .map(|((_, address), target)| {
                     let verdict = self.exchange.verdicts.lock().get_verdict(&target.edge.name);
                     let mut health = target.health.lock().clone();
-                    health.is_refusing |=
-                        outage.is_some_and(|outage| outage.explains_failures(&health));
+                    let mut edge = target.edge.clone();
+                    if outage.is_some_and(|outage| outage.explains_failures(&health)) {
+                        health.is_refusing = true;
+                        // An origin that resumes can reply before it has read the heartbeats.
+                        edge.is_live |= silence_time.elapsed() < REPORT_DELAY;
+                    }
                     let is_refused =
                         self.is_refused_by_origins(&target.edge.name, &health, silence_time);
-                    Candidate::new(&target.edge, *address, &health, verdict, is_refused)
+                    Candidate::new(&edge, *address, &health, verdict, is_refused)
                 })
                 .collect();
             self.state.table.store(Arc::new(EdgeTable::new(candidates)));
