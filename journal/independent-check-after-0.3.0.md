@@ -1,0 +1,16 @@
+# Independent check of the fixes after release 0.3.0
+
+Testers (models) that wrote none of the code ran these on commit a37d145, on one machine with a load average of 120 to 210. Timing promises were
+therefore only weakly tested. Each find has its own entry.
+
+| Check | Size | Result |
+|---|---|---|
+| Own history checker, 3 to 6 origins, 7 of 12 runs in regions | 673,248 requests, 8,364 writes, 641 faults | No wrong byte, stale response or lost generation; H86 |
+| `scripts/test-schedules`: `faults` with and without regions, both upgrades from 0.3.0; 4 edges | 2.1 million responses, 13 power losses | No violation |
+| Six seeds of `scripts/test-faults`, two of them on 26a2dc8 | 5.3 million responses | H82 in seed 4, H88 in seed 2 |
+| Rolling upgrades from 0.3.0, three of them during audits | 19 upgrades, 109,000 downloads | No wrong byte or lost file; H79. Five 503s and one close were not traced |
+| Backups of 0.3.0; data of 0.1.0, 0.2.0 and 0.3.0 | 428 to 510 values each | Whole |
+| Configurations, settings, PEM files and CIDR maps as users save them | 237 variants | None misread |
+| `tests/regressions/scale/five_million_paths.py`, by a developer on 16d687f | 5 million paths | No limit reached |
+
+The history checker did not cover P2, P5 to P11, most SEC, ADM, CACHE and CRED promises, or those on backups, operations, DNS and upgrades.
