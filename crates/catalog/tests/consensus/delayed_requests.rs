@@ -117,7 +117,10 @@ impl rpc::Rpc for RecoverIncarnation {
 async fn running_cluster_records_an_accepted_loss_once_for_each_command() {
     let cluster = Cluster::start_bootstrapped(1).await;
     let catalog = cluster.get_catalog(0);
-    let node_id = catalog.subscribe_cluster().borrow().members[0].node_id;
+    // A task publishes the view, so it can lag behind the bootstrap.
+    let mut views = catalog.subscribe_cluster();
+    let first_view = views.wait_for(|view| !view.members.is_empty());
+    let node_id = first_view.await.unwrap().members[0].node_id;
     let options = admin::RecoveryOverride {
         accept_data_loss: true,
         ..Default::default()
