@@ -76,7 +76,9 @@ async fn delayed_removal_or_addition_does_not_undo_a_later_one() {
 #[tokio::test]
 async fn delayed_request_does_not_force_a_later_recovery() {
     let mut cluster = Cluster::start_bootstrapped(3).await;
-    let node_id = cluster.get_catalog(0).subscribe_cluster().borrow().members[0].node_id;
+    let mut views = cluster.get_catalog(0).subscribe_cluster();
+    let first_view = views.wait_for(|view| !view.members.is_empty());
+    let node_id = first_view.await.unwrap().members[0].node_id;
     cluster.stop_origins([1, 2]).await;
     cluster.start_origins([1, 2]).await;
     cluster.wait_until_ready().await;
