@@ -1,7 +1,10 @@
-# X40: `get` once aborted after it had printed its result (open)
+# X40: `get` aborted after it had printed its result
 
-- **Found by:** the fault suite's seed 1, on a development build. It fails `every_kind_of_fault_keeps_the_guarantees`.
-- **Symptom:** `get` printed its message for a 404, and then ended with SIGABRT instead of exit code 7, without a panic message.
-- **Suspected cause:** the content connection's handshake still runs on another thread while `exit` runs aws-lc's destructors, which free its random generator.
-- **Failed attempt:** 17,993 such commands did not reproduce it, so there is no test and no fix yet.
-- **Left to try:** delaying the exit after those destructors to reproduce it, and then ending the process with `_exit`.
+- **Found by:** the fault suite's seed 1, once.
+- **Symptom:** `get` printed its message for a 404, and then ended with SIGABRT instead of exit code 7. Release 0.3.0 does the same.
+- **Cause:** the content connection's handshake still ran on another thread while `exit` ran AWS-LC's destructor. After that, a thread's first
+  request for random bytes takes one lock for writing and then for reading; glibc reports the deadlock, and AWS-LC aborts.
+- **Wrong guess:** the destructor of the jitter entropy source, which this build leaves out. 17,993 commands without injected delays never failed.
+- **Fix:** every command and node flushes its output and ends with `_exit`, which runs no destructor.
+- **Cost:** one more library, signal-hook, for a safe `_exit`.
+- **Test:** `cases/x40.txt`, which fails without the fix.
