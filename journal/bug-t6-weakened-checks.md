@@ -9,8 +9,11 @@
 | The pipeline's bound of a quarter | Seed 13 fails with a reading client, which races the link's random delays | The bound, with the stalled client |
 | The snapshot's round trip | 2 million seeded mutations pass; libFuzzer was not run | Restored |
 | 8 retries in the 10,000-transfer tests | Both pass on 32 cores | Still 40: small machines refuse more of the ramp, and both tests count every response that started |
-| A partition until the replaced process exits | Not run: that process must stay until its successor is ready, to report and replace a failure | A fixed time that outlasts the handover |
+| A partition until the replaced process exits | Not run: that process must stay until its successor is ready, to report and replace a failure | From the handover's start until the successor runs, and at least 4 s |
 
-A later review (a model) judged two more checks weaker. In `restart-nodes-in-place`, a delay of 1.8 s places the partition, nothing asserts that a
-handover was cut off, and any exit of the successor counts as a refusal. The X31 and X34 cases limit CPU time, which misses blocking; their earlier
-limits on latency still pass.
+A later review (a model) judged two more checks weaker, and both are restored:
+
+- In `restart-nodes-in-place`, a delay of 1.8 s placed the partition, nothing asserted that a handover was cut off, and any exit of the successor counted
+  as a refusal. The partition now starts when the predecessor reports `MAINPID`, the successor must start and be unready inside it, and only a step
+  with another fault may end in a refusal, which the log must show.
+- The X31 and X34 cases limited only CPU time, which misses blocking. They have their limit of 1 s on latency again.

@@ -3,7 +3,7 @@
 Trigger: 15,000 retired URLs redirect to `/` (the first argument changes the count). One client has four connections,
 each with a pipeline of 200 range requests.
 Expected, as in release 0.3.0: other clients are served at once. Got: each range request takes a lookup per redirect.
-The limits are on the origin's CPU time for the four pipelines: the delay that they cause, without that of the machine's load.
+The limits are on other clients' latency, and on the origin's CPU time for the four pipelines.
 --control has 10 redirects.
 """
 
@@ -53,7 +53,7 @@ with Cluster() as cluster:
     durations = asyncio.run(run_connections(cluster))
     outcomes, _ = load.stop_load()
 report_result(
-    set(outcomes) == {"ok"} and statistics.mean(durations) < 0.25 and max(durations) < 1,
+    set(outcomes) == {"ok"} and load.max_latency < 1 and statistics.mean(durations) < 0.25 and max(durations) < 1,
     f"a round took {statistics.mean(durations):.3f} s of CPU time, "
-    f"up to {max(durations):.2f} s; other clients: {outcomes}",
+    f"up to {max(durations):.2f} s; other clients: {outcomes}, up to {load.max_latency} s",
 )

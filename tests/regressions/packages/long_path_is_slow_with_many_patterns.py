@@ -3,7 +3,7 @@
 Trigger: 1,000 locations `/**/*.eN` (the first argument changes the count). One client sends, one after another, paths of
 14 kB whose segments have those extensions.
 Expected, as in 0.3.0: under a millisecond each. Got: each holds a worker so long that the edge takes the origin for silent.
-The limits are on the origin's CPU time for a path: the delay that it causes, without that of the machine's load.
+The limits are on other clients' latency, and on the origin's CPU time for a path.
 `--control` has 10 patterns.
 """
 
@@ -39,7 +39,7 @@ with Cluster() as cluster:
         time.sleep(0.1)
     outcomes, _ = load.stop_load()
 report_result(
-    set(outcomes) == {"ok"} and statistics.mean(durations) < 0.25 and max(durations) < 1,
+    set(outcomes) == {"ok"} and load.max_latency < 1 and statistics.mean(durations) < 0.25 and max(durations) < 1,
     f"{len(durations)} long paths took {statistics.mean(durations):.3f} s of CPU time each, "
-    f"up to {max(durations):.2f} s; other clients: {outcomes}",
+    f"up to {max(durations):.2f} s; other clients: {outcomes}, up to {load.max_latency} s",
 )

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::prelude::*;
 use splitkey_checker::history::Event;
 use splitkey_harness::{Node, TIMEOUT, remove_faketime_files, wait_until};
@@ -11,9 +11,7 @@ use super::Injector;
 use super::procedures::REJOIN_DURATION;
 use crate::machines::{DiskFault, create_unreferenced_blobs, disable_audits};
 
-/// Usually after the checks of the quorum, which a partition would block, and before the 2 s notice ends.
-const HANDOVER_PARTITION_DELAY: Duration = Duration::from_millis(1800);
-/// Lasts until after the successor has started. The predecessor exits only once that is ready.
+/// The partition also lasts until the successor has started. The predecessor exits only once that is ready.
 const HANDOVER_PARTITION_DURATION: Duration = Duration::from_secs(4);
 /// Together, these make an audit last for 60 s, unless the delay ends.
 const UNREFERENCED_BLOB_COUNT: usize = 6000;
@@ -37,23 +35,39 @@ impl Injector<'_, '_> {
         for index in self.shuffle_nodes(random) {
             let node = machines.get_node(index);
             let is_cut_off = index < first_edge_index && random.random();
-            let predecessor = machines.start_successor(node)?;
+            let count_starts = || machines.count_log_matches(node, "origin started");
+            let count_refusals = || machines.count_log_matches(node, "restart refused: ");
+            let (start_count, refusal_count) = (count_starts(), count_refusals());
+            let predecessor = match is_cut_off {
+                true => machines.start_handover(node)?,
+                false => machines.start_successor(node)?,
+            };
             if is_cut_off {
-                std::thread::sleep(HANDOVER_PARTITION_DELAY);
                 machines.set_partition(|sender, receiver| {
                     let ends = [sender, receiver];
                     ends.contains(&Some(index))
                         && (ends.iter()).all(|end| end.is_some_and(|end| end < first_edge_index))
                 });
                 std::thread::sleep(HANDOVER_PARTITION_DURATION);
+                wait_until("the successor has started", || count_starts() > start_count)?;
+                ensure!(
+                    !node.is_ready(),
+                    "{} became ready although it is cut off",
+                    node.name
+                );
                 machines.set_partition(|_, _| false);
             }
-            if self.inject_step_fault(&[index], true, random)? || is_cut_off {
+            if self.inject_step_fault(&[index], true, random)? {
                 // The predecessor refuses the handover if it cannot confirm the others' quorum.
                 wait_until("the predecessor or its successor has exited", || {
                     !predecessor.is_running() || !node.get_process().is_running()
                 })?;
                 if predecessor.is_running() {
+                    ensure!(
+                        count_refusals() > refusal_count,
+                        "the successor of {} exited without a refusal",
+                        node.name
+                    );
                     eprintln!("{} refused the handover", node.name);
                     wait_until("all origins are ready", || {
                         machines.cluster.origins[..machines.origin_count]

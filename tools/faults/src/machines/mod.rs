@@ -6,6 +6,7 @@ mod membership;
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -290,6 +291,26 @@ impl Machines {
         node.replace_process(self.create_node_command(node)?.arg("--take-over"))
     }
 
+    /// Like [`Self::start_successor`], but returns once the predecessor has named the successor as
+    /// the main process. It can then no longer refuse, and an origin keeps its vote for 2 s more.
+    pub fn start_handover(&self, node: &Node) -> Result<Arc<Process>> {
+        let path = self.get_file_path(node, "notify");
+        let socket = UnixDatagram::bind(&path)?;
+        socket.set_nonblocking(true)?;
+        let predecessor = self.start_successor(node)?;
+        let mut message = [0; 64];
+        wait_until(&format!("{} has begun its handover", node.name), || {
+            socket.recv(&mut message).is_ok() && message.starts_with(b"MAINPID=")
+        })?;
+        fs::remove_file(path)?;
+        Ok(predecessor)
+    }
+
+    /// Counts the occurrences of `text` in the logs of all but the node's first process.
+    pub fn count_log_matches(&self, node: &Node, text: &str) -> usize {
+        (self.read_log(node)).map_or(0, |log| log.matches(text).count())
+    }
+
     /// Waits for the report with which `splitkey restart` would exit with 0.
     pub fn wait_for_takeover(&self, node: &Node) -> Result<()> {
         let successor = node.get_process();
@@ -347,6 +368,7 @@ impl Machines {
             .args([subcommand, "--config"])
             .arg(&node.config)
             .env("LD_PRELOAD", libraries)
+            .env("NOTIFY_SOCKET", self.get_file_path(node, "notify"))
             .env(
                 "STOPPED_CLOCK_FILE",
                 self.get_file_path(node, "stopped-clock"),
