@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use splitkey_link::Endpoint;
 
-use super::report::{Reports, find_newest_report, list_diverged_origins};
+use super::report::{Reports, find_newest_report, is_superseded, list_diverged_origins};
 use crate::consensus::{
     messages::RecoveryOverride,
     storage::DiskCondition,
@@ -111,7 +111,8 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
     }
 
     let diverged = list_diverged_origins(reports);
-    let was_left_out = |name: &String| newest.has_left_out(name, &reports[name]);
+    let was_left_out =
+        |name: &String| newest.has_left_out(name, &reports[name]) || is_superseded(reports, name);
     let lacks_data = |name: &String| {
         reports
             .get(name)

@@ -121,11 +121,29 @@ impl Report {
     }
 }
 
+/// Returns whether the disk of the origin `name` is from a cluster that a restored one has replaced:
+/// that one has run without it, and it has learned that clients saw a history which it lacks. The
+/// log IDs of two clusters do not tell which is later.
+pub fn is_superseded(reports: &Reports, name: &str) -> bool {
+    let report = &reports[name];
+    let has_run_without_origin = |other: &Report| {
+        !other.membership.voter_ids().all(is_placeholder_id)
+            && (get_newest_members(&other.membership).get(name))
+                .is_none_or(|(node_id, _)| is_placeholder_id(*node_id))
+    };
+    report.condition == DiskCondition::Damaged
+        && reports.values().any(|other| {
+            other.condition == DiskCondition::Intact
+                && !(other.details.history).has_same_bootstrap(&report.details.history)
+                && has_run_without_origin(other)
+        })
+}
+
 /// Returns the report with the most up-to-date log. Among equal logs it prefers a voter's.
 pub fn find_newest_report(reports: &Reports) -> Option<(&String, &Report)> {
     let with_log = reports
         .iter()
-        .filter(|(_, report)| report.last_log_id.is_some());
+        .filter(|(name, report)| report.last_log_id.is_some() && !is_superseded(reports, name));
     with_log
         .rev()
         .max_by_key(|(name, report)| (report.last_log_id, report.is_voter(name)))
@@ -134,7 +152,9 @@ pub fn find_newest_report(reports: &Reports) -> Option<(&String, &Report)> {
 /// Returns the report that stands for the cluster: that of a running quorum or, without one, the
 /// most up-to-date log.
 pub fn find_cluster_report(reports: &Reports) -> Option<&Report> {
-    (reports.values()).max_by_key(|report| (report.can_win_election(reports), report.last_log_id))
+    (reports.iter())
+        .filter_map(|(name, report)| (!is_superseded(reports, name)).then_some(report))
+        .max_by_key(|report| (report.can_win_election(reports), report.last_log_id))
 }
 
 pub fn list_diverged_origins(reports: &Reports) -> Vec<String> {

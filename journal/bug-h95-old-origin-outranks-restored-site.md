@@ -1,0 +1,10 @@
+# H95: an origin from before a restore outranked the restored site
+
+- **Found by:** the runbooks tester (a model).
+- **Symptom:** an origin that was down during a restore returned and showed as diverged. At the next recovery the restored voters were marked as damaged, and the advised `recover --accept-data-loss` adopted the catalog from before the restore.
+- **Cause:** a restored log starts in epoch 1, and a recovery compared the log IDs of two clusters.
+- **Fix:** a recovery leaves out a disk of another cluster that has already seen this one's quorum, if this one has run without it.
+- **Rejected:** starting a restored log in an epoch taken from the clock. A mistaken restore on one origin would then outrank the others' intact, newer disks.
+- **Limit:** if the old disk returns while no quorum runs, nothing shows which history is later. The recovery refuses and names both sides.
+- **Cost:** none.
+- **Test:** `cases/h95.txt`, which fails without the fix.
