@@ -3,8 +3,17 @@
 - **Found by:** the records tester (a model).
 - **Symptom:** a publish uploaded a lost or lifted file again, and failed because two of three disks were full. Its rerun exited with 0, and one replaced disk lost the file.
 - **Cause:** an unchanged path stages nothing, so only the upload waited for a majority. The rerun uploaded nothing, because its origin had the blob.
-- **Fix:** `GetLostBlobs` also names the lifted blobs, and those that too many voters have failed to fetch. The publisher has a majority store those of its source before it commits.
-- **Rejected:** counting the copies of every unchanged file. After the loss of a majority, each publish would wait for the whole catch-up.
-- **What remains:** a voter reports a failed fetch only after its first round of repair, and one of release 0.3.0 never. A publisher of 0.3.0 does not wait.
-- **Cost:** one round trip to a majority for each publish of a directory. It fails while too few voters can store one of its unchanged files.
+- **Fix:** before an origin stores the upload of a retained blob, it records that blob in the catalog as unconfirmed, like a lifted one. `GetLostBlobs` and
+  `FindMissing` name such blobs, so every publisher, also of 0.3.0, uploads them again. The record ends once a majority has the blob, or it is not retained.
+  Repair and `backup` ask with the new `FindAbsent`.
+- **First fix, replaced:** the publisher waited for the blobs that voters had failed to fetch. That missed voters in their first round of repair and
+  publishers of 0.3.0, and caused [H90](bug-h90-deletion-needs-copies.md) and [H91](bug-h91-publish-waits-for-catch-up.md).
+- **Rejected:**
+  - Counting the copies of every unchanged file. After the loss of a majority, each publish would wait for the whole catch-up.
+  - A marker file on the origin that takes the upload. A learner or a second of five voters can pull the blob, and the rerun can use that origin.
+  - Recording the blobs when `GetLostBlobs` names them. One dry run while the only holder is paused would record the whole site.
+- **What remains:** the record needs catalog format 6, so there is none while an origin runs 0.3.0. Such an origin also takes uploads and answers reruns
+  itself, so no change of the others can cover it.
+- **Cost:** catalog format 6. One more read barrier for each publish, each uploaded pack and each batch of 4,096 files of which the origin has any.
+  Two log entries for each pack with lost files. A rerun sends a failed pack of lost files again.
 - **Test:** `cases/l38.txt`.

@@ -166,15 +166,15 @@ pub fn decode_pack(
         .try_for_each(|blob| read_content(blob, &mut input.by_ref().take(blob.size)))
 }
 
-/// Verifies and stores the blobs of a pack, also those before a failure. Blocks. It holds the result of
-/// `reserve_space` while it writes a blob of that size.
+/// Verifies and stores the blobs of a pack from [`decode_body`], also those before a failure. Blocks. It
+/// holds the result of `reserve_space` while it writes a blob of that size.
 pub fn store_pack<Reservation>(
-    body: Body,
+    blobs: Vec<BlobRef>,
+    mut input: impl BufRead,
     store: &BlobStore,
     may_use_pack_file: bool,
     reserve_space: impl Fn(u64) -> io::Result<Reservation>,
 ) -> io::Result<Vec<BlobRef>> {
-    let (blobs, mut input) = decode_body::<Vec<BlobRef>>(body)?;
     let mut batch = BatchWriter::create(store, if may_use_pack_file { &blobs } else { &[] })?;
     let result = blobs.iter().try_for_each(|&blob| {
         let _reservation = reserve_space(blob.size)?;

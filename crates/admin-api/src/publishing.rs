@@ -15,8 +15,8 @@ use splitkey_catalog::state::{
     Provenance, PublicationId, Rejection,
 };
 use splitkey_link::{
-    Role,
-    rpc::{Limits, Route, Rpc},
+    Endpoint, Role,
+    rpc::{self, Limits, Route, Rpc},
 };
 use splitkey_store::{BlobRef, Segment};
 
@@ -142,12 +142,10 @@ define_requests! {
     "list": List { generation: u64, prefix: CatalogPath, scope: Scope, after: CatalogPath }
         -> Vec<(CatalogPath, Option<Entry>)>;
     "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
-    /// Returns the blobs that this origin lacks.
+    /// Returns the blobs to upload: those that this origin lacks, and the unconfirmed ones.
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
-    /// Returns the blobs that repair cannot bring to this origin, or to a majority of the voters.
+    /// Returns the retained blobs that no origin is known to have, and the unconfirmed ones.
     "lost": GetLostBlobs {} -> Vec<BlobRef>;
-    /// Returns once these retained blobs are durable on a majority. Releases up to 0.3.0 lack it.
-    "store-on-majority": StoreOnMajority { blobs: Vec<BlobRef> } -> ();
     /// Waits until every responsive origin has stored the blobs of an open publication, or has failed to.
     "replicate": Replicate { id: PublicationId, timeout: Duration } -> ();
     /// Has the edges fetch the blobs of an open publication.
@@ -179,6 +177,8 @@ define_requests! {
 
     // Origins of release 0.3.0 answer the following requests with status 404 too.
 
+    /// Returns the blobs that this origin lacks. With `should_repair`, it also schedules their repair.
+    "absent": FindAbsent { blobs: Vec<BlobRef>, should_repair: bool } -> Vec<BlobRef>;
     "format": GetFormatVersion {} -> FormatVersion;
     /// Returns the Unix time that a commit would get now, by the clocks of a majority.
     "commit-time": GetCommitTime {} -> u64;
@@ -188,6 +188,23 @@ define_requests! {
     "private-paths": GetPrivatePaths { generation: u64, prefix: CatalogPath } -> BTreeSet<CatalogPath>;
     /// Counts the numbers between two generations that were skipped after a loss of history.
     "skipped-generations": CountSkippedGenerations { first_generation: u64, last_generation: u64 } -> u64;
+}
+
+impl FindAbsent {
+    /// Sends [`FindMissing`] instead to an `origin` of a release up to 0.3.0. Returns `None` on failure.
+    pub async fn send_to(self, client: &rpc::Client, origin: &Endpoint) -> Option<Vec<BlobRef>> {
+        let reply = match client.invoke(Call::<Self>::default(), origin, &self).await {
+            Err(rpc::Error::Status {
+                status: http::StatusCode::NOT_FOUND,
+                ..
+            }) => {
+                let request = FindMissing { blobs: self.blobs };
+                (client.invoke(Call::<FindMissing>::default(), origin, &request)).await
+            }
+            reply => reply,
+        };
+        reply.ok()?.ok()
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

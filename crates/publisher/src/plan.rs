@@ -50,8 +50,6 @@ pub struct Plan {
     pub changes: Vec<Change>,
     /// Where to read the blobs that `changes` add, each once.
     pub(super) sources: Vec<(BlobRef, SourceFile)>,
-    /// Those of `sources` that no change adds, but that the origins have lost.
-    pub(super) restored_blobs: Vec<BlobRef>,
     /// The blobs that `changes` add, but that `sources` omits because they are taken down.
     pub(super) taken_down_blobs: Vec<BlobRef>,
     /// The paths that get an expiry time, which is computed only after the upload.
@@ -244,7 +242,6 @@ impl Planner<'_> {
                     && !lost.is_empty()
                     && lost.remove(&blob)
                 {
-                    plan.restored_blobs.push(blob);
                     plan.sources.push((blob, directory.get_file(child)));
                 }
             }

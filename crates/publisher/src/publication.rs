@@ -13,9 +13,9 @@ use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
     publishing::{
-        Abandon, Abort, BATCH_LENGTH, BeginScoped, Call, CheckLogSpace, CheckSpace, Commit,
-        FindMissing, GetCapabilities, GetCommitTime, GetFormatVersion, GetGeneration, GetTakedowns,
-        Prefetch, Replicate, Stage, StoreOnMajority, get_unix_time, split_changes,
+        Abandon, Abort, BeginScoped, Call, CheckLogSpace, CheckSpace, Commit, FindMissing,
+        GetCapabilities, GetCommitTime, GetFormatVersion, GetGeneration, GetTakedowns, Prefetch,
+        Replicate, Stage, get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{
@@ -260,10 +260,6 @@ impl Publication<'_> {
             if !plan.sources.is_empty() {
                 let upload_start = Instant::now();
                 self.upload_missing(&plan.sources).await?;
-                // The commit counts only the copies of staged blobs.
-                for blobs in plan.restored_blobs.chunks(BATCH_LENGTH).map(Vec::from) {
-                    session.call_if_supported(StoreOnMajority { blobs }).await?;
-                }
                 // An origin refuses the requests for a blob that it is still fetching.
                 session
                     .call(Replicate {

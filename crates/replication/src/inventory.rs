@@ -31,8 +31,6 @@ pub(super) struct Inventory {
     deletion_lock: Mutex<()>,
     /// While an audit runs, the blobs that were reported present since it began.
     protected: Mutex<Option<FxHashSet<BlobRef>>>,
-    /// The blobs that any audit has seen taken down, and so may have deleted.
-    taken_down: Mutex<FxHashSet<BlobRef>>,
 }
 
 /// Stands for a blob in sets of millions, at 16 bytes instead of 40.
@@ -41,7 +39,10 @@ fn abbreviate_blob(blob: BlobRef) -> u128 {
 }
 
 /// Visits every retained blob of `state`, unless `blobs` is empty.
-fn select_retained(mut blobs: FxHashSet<BlobRef>, state: &CatalogState) -> FxHashSet<BlobRef> {
+pub(super) fn select_retained(
+    mut blobs: FxHashSet<BlobRef>,
+    state: &CatalogState,
+) -> FxHashSet<BlobRef> {
     let mut retained = FxHashSet::default();
     if !blobs.is_empty() {
         state.visit_retained_blobs(&CatalogState::default(), |blob| {
@@ -66,7 +67,6 @@ impl Inventory {
             examination_expiry: Mutex::new(Instant::now()),
             deletion_lock: Mutex::default(),
             protected: Mutex::default(),
-            taken_down: Mutex::default(),
         }
     }
 
@@ -80,11 +80,17 @@ impl Inventory {
         blobs
     }
 
-    /// Like [`Self::find_missing`], for the blobs whose takedown has been lifted in `state`.
-    pub fn find_missing_lifted(&self, state: &CatalogState) -> Vec<BlobRef> {
-        let mut blobs = Vec::from_iter(self.taken_down.lock().iter().copied());
-        blobs.retain(|blob| !state.get_takedowns().contains(blob));
-        self.find_missing(blobs)
+    /// Returns those of `blobs` that [`Self::list_missing`] would, and any with a report of damage. It
+    /// examines no other blob.
+    pub fn select_lost(&self, blobs: Vec<BlobRef>, state: &CatalogState) -> Vec<BlobRef> {
+        let checked_state = self.checked_state.lock();
+        let (mut lost, others): (Vec<_>, Vec<_>) = (blobs.into_iter()).partition(|blob| {
+            self.missing.lock().contains(blob) || self.store.has_damage_report(*blob)
+        });
+        let mut others = FxHashSet::from_iter(others);
+        state.visit_retained_blobs(&checked_state, |blob| lost.extend(others.take(&blob)));
+        drop(checked_state);
+        self.find_missing(lost)
     }
 
     pub fn record_repair(&self, attempted: &[BlobRef], unrepaired: &[BlobRef]) {
@@ -243,15 +249,16 @@ impl Inventory {
         self.run_with_protection(|| {
             let state = read_state()?;
             blobs.retain(|blob| state.get_takedowns().contains(blob));
-            self.taken_down.lock().extend(&blobs);
             let mut result = Ok(());
             blobs.retain(|blob| {
                 // A restart leases the blobs of descriptors, but no takeover follows a takedown.
                 self.store.end_unrenewable_lease(*blob);
-                !self.delete_unless_protected(*blob).unwrap_or_else(|error| {
-                    result = Err(error);
-                    false
-                })
+                !self
+                    .delete_unless_protected(*blob, &state)
+                    .unwrap_or_else(|error| {
+                        result = Err(error);
+                        false
+                    })
             });
             self.remove_unless_needed(&unreadable_packs, &state)?;
             self.store.erase_removed_blobs()?;
@@ -267,7 +274,7 @@ impl Inventory {
         result
     }
 
-    fn delete_unless_protected(&self, blob: BlobRef) -> io::Result<bool> {
+    fn delete_unless_protected(&self, blob: BlobRef, state: &CatalogState) -> io::Result<bool> {
         // The lock is held during the removal.
         let guard = self.protected.lock();
         let result = match &*guard {
@@ -276,11 +283,14 @@ impl Inventory {
         };
         // A series of removals would otherwise starve `find_missing`.
         MutexGuard::unlock_fair(guard);
+        // `list_missing` may see no state between the takedown and its lift, or the lift before this.
+        if matches!(result, Ok(true)) && state.get_takedowns().contains(&blob) {
+            self.store.report_damage(blob);
+        }
         result
     }
 
     fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
-        self.taken_down.lock().extend(state.get_takedowns());
         let mut retained = Vec::new();
         state.visit_retained_blobs(&CatalogState::default(), |blob| {
             retained.push(abbreviate_blob(blob))
@@ -296,7 +306,7 @@ impl Inventory {
             self.store.check_ownership()?;
             let blob = blob?;
             if !is_retained(blob) && !is_reserved(blob) {
-                match self.delete_unless_protected(blob) {
+                match self.delete_unless_protected(blob, state) {
                     Ok(is_deleted) => deleted_count += usize::from(is_deleted),
                     Err(error) => last_failure = Some((blob, error)),
                 }
@@ -320,33 +330,60 @@ impl Inventory {
 
 #[cfg(test)]
 mod tests {
-    use splitkey_catalog::state::{CatalogPath, Change, Command, Content, PublicationId};
+    use splitkey_catalog::state::{
+        CatalogPath, Change, Command, Content, Provenance, PublicationId,
+    };
 
     use super::*;
 
     /// Opens a publication that replaces the paths `0`, `1` and so on.
     fn stage_blobs(state: &mut CatalogState, blobs: &[BlobRef]) -> PublicationId {
-        let id = PublicationId {
-            base_generation: state.generation(),
-            nonce: 1,
-        };
         let changes = blobs.iter().enumerate().map(|(index, blob)| {
             let path = CatalogPath::parse(index.to_string().as_str()).unwrap();
             Change::Put(path, Content::File(*blob).into())
         });
-        state.apply(Command::Begin { id, time: 1 }).unwrap();
+        stage_changes(state, Some(CatalogPath::default()), changes.collect())
+    }
+
+    fn stage_changes(
+        state: &mut CatalogState,
+        prefix: Option<CatalogPath>,
+        changes: Vec<Change>,
+    ) -> PublicationId {
+        let id = PublicationId {
+            base_generation: state.generation(),
+            nonce: 1,
+        };
+        let provenance = Provenance {
+            author: String::new(),
+            prefix,
+            is_archive: false,
+        };
+        state
+            .apply(Command::BeginScoped {
+                id,
+                time: 1,
+                provenance,
+                quota: None,
+            })
+            .unwrap();
         let command = Command::Stage {
             id,
             batch_index: 0,
-            changes: changes.collect(),
+            changes: changes.into(),
         };
         state.apply(command).unwrap();
         id
     }
 
     fn publish_blobs(state: &mut CatalogState, blobs: &[BlobRef]) {
+        let id = stage_blobs(state, blobs);
+        commit_publication(state, id);
+    }
+
+    fn commit_publication(state: &mut CatalogState, id: PublicationId) {
         let command = Command::Commit {
-            id: stage_blobs(state, blobs),
+            id,
             batch_count: 1,
             durability_epoch: 0,
             time: 1,
@@ -377,6 +414,29 @@ mod tests {
 
         publish_blobs(&mut state, &[collected]);
         assert_eq!(inventory.list_missing(&state).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn blob_is_missing_if_no_listing_saw_its_takedown() {
+        let directory = tempfile::tempdir().unwrap();
+        let inventory = Inventory::new(BlobStore::open(directory.path()).unwrap());
+        let (blob, mut state) = (
+            inventory.store.insert(b"a").unwrap(),
+            CatalogState::default(),
+        );
+        publish_blobs(&mut state, &[blob]);
+        assert_eq!(inventory.list_missing(&state).unwrap(), []);
+        for is_taken_down in [true, false] {
+            let id = stage_changes(
+                &mut state,
+                None,
+                [Change::SetTakenDown(blob, is_taken_down)].into(),
+            );
+            commit_publication(&mut state, id);
+            let deletion = inventory.delete_taken_down(vec![blob], || Ok(state.clone()));
+            assert_eq!(deletion.unwrap().0, []);
+        }
+        assert_eq!(inventory.list_missing(&state).unwrap(), [blob]);
     }
 
     #[test]

@@ -10,13 +10,13 @@ mod exchange;
 mod expiry;
 mod free_space;
 mod inventory;
-mod lifted_blobs;
 mod peer_api;
 mod peer_read;
 mod progress;
 mod repair;
 mod replicator;
 mod retention;
+mod unconfirmed_blobs;
 
 use std::time::Duration;
 

@@ -51,15 +51,6 @@ impl Rpc for ReportMissingPart {
     type Reply = Option<FxHashSet<BlobRef>>;
 }
 
-/// Returns the blobs that the origin's last round of repair could not fetch. Releases up to 0.3.0 lack it.
-pub(super) struct ListUnrepaired;
-
-impl Rpc for ListUnrepaired {
-    const ROUTE: Route = declare_route("/origin/publishing/unrepaired");
-    type Request = ();
-    type Reply = FxHashSet<BlobRef>;
-}
-
 /// Has the origin check the size of each blob's file, so that its next report is current. Releases up
 /// to 0.3.0 lack it.
 pub(super) struct ExamineStore;

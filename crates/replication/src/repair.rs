@@ -12,7 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use prometheus::{IntGauge, register_int_gauge};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
-use splitkey_admin_api::publishing::{BATCH_LENGTH, FindMissing};
+use splitkey_admin_api::publishing::BATCH_LENGTH;
 use splitkey_catalog::{BlobCheckRequest, CatalogState, Command};
 use splitkey_link::{Endpoint, rpc};
 use splitkey_store::{BlobRef, ReadError};
@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::{
     Replicator,
     inventory::{PART_COUNT, get_part},
-    peer_api::{ExamineStore, ListUnrepaired, ReportMissing, ReportMissingPart},
+    peer_api::{ExamineStore, ReportMissing, ReportMissingPart},
     replicator::ReplicatorState,
 };
 
@@ -29,6 +29,7 @@ const MAX_REPORTED_BLOBS: usize = 100_000;
 /// A catch-up reports its progress after this many blobs.
 const REPAIR_BATCH_LENGTH: usize = 32_768;
 const MAX_URGENT_REPAIRS: usize = 64;
+const MAX_CONCURRENT_QUERIES: usize = 8;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const TAKEDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -412,58 +413,46 @@ pub(super) async fn find_lost_blobs(
     })
 }
 
-pub(super) fn list_unrepaired(replicator: &Replicator) -> FxHashSet<BlobRef> {
-    FxHashSet::from_iter(
-        replicator
-            .0
-            .lost_blobs
-            .lock()
-            .iter()
-            .take(MAX_REPORTED_BLOBS)
-            .copied(),
-    )
+/// Returns the retained blobs that are missing here, and at every answering peer. Unlike the peers'
+/// reports, this includes their files that have vanished unnoticed.
+pub(super) async fn find_unrepairable_blobs(
+    replicator: &Replicator,
+    generation: u64,
+) -> Vec<BlobRef> {
+    let missing = match report_missing(replicator, generation).await {
+        Some(blobs) => Vec::from_iter(blobs),
+        None => replicator.0.lost_blobs.lock().clone(),
+    };
+    futures::stream::iter(Vec::from_iter(missing.chunks(BATCH_LENGTH).map(Vec::from)))
+        .map(|batch| select_missing_at_peers(replicator, batch))
+        .buffer_unordered(MAX_CONCURRENT_QUERIES)
+        .concat()
+        .await
 }
 
-/// Returns the blobs that so many voters have failed to fetch that no majority is known to have them.
-/// A failed upload of a lost blob leaves it in that state.
-pub(super) async fn find_unreplicated_blobs(replicator: &Replicator) -> Vec<BlobRef> {
-    let (view, peers) = (replicator.get_cluster_view(), replicator.list_peers());
-    let voters = peers.into_iter().filter(|peer| {
-        view.voter_sets
-            .iter()
-            .any(|names| names.contains(&peer.name))
-    });
-    let mut replies = FuturesUnordered::from_iter(voters.map(|voter| async move {
-        let request = replicator
-            .0
-            .control_client
-            .invoke(ListUnrepaired, &voter, &());
-        let blobs = match replicator.run_unless_silent(&voter, request).await.ok()? {
-            Err(error) if is_unknown_route(&error) => FxHashSet::default(),
-            reply => reply.ok()?,
-        };
-        Some((voter.name, blobs))
+async fn select_missing_at_peers(replicator: &Replicator, batch: Vec<BlobRef>) -> Vec<BlobRef> {
+    let (peers, batch) = (replicator.list_peers(), &batch);
+    let mut replies = FuturesUnordered::from_iter(peers.iter().map(|peer| async move {
+        Some((
+            peer,
+            replicator.find_missing_at_peer(peer, batch, false).await?,
+        ))
     }));
-    let mut reports = HashMap::from([(replicator.0.name.clone(), list_unrepaired(replicator))]);
-    loop {
-        let has_majority = |blob: &BlobRef| {
-            view.is_quorum(|name| reports.get(name).is_some_and(|blobs| !blobs.contains(blob)))
-        };
-        let blobs = Vec::from_iter(
-            reports
-                .values()
-                .flatten()
-                .copied()
-                .filter(|blob| !has_majority(blob)),
-        );
-        if blobs.is_empty() && view.is_quorum(|name| reports.contains_key(name)) {
-            return blobs;
-        }
-        match replies.next().await {
-            Some(reply) => reports.extend(reply),
-            None => return blobs,
+    let (mut blobs, mut responders) = (batch.clone(), Vec::new());
+    while !blobs.is_empty()
+        && let Some(reply) = replies.next().await
+    {
+        if let Some((peer, missing)) = reply {
+            let missing = FxHashSet::from_iter(missing);
+            blobs.retain(|blob| missing.contains(blob));
+            responders.push(peer);
         }
     }
+    // The upload may move to a peer, which records it only if it knows of the loss.
+    let notifications = (responders.into_iter().filter(|_| !blobs.is_empty()))
+        .map(|peer| replicator.find_missing_at_peer(peer, &blobs, true));
+    futures::future::join_all(Vec::from_iter(notifications)).await;
+    blobs
 }
 
 /// Fails unless every retained blob is on a majority of `request.voters`. A blob is disregarded as
@@ -566,10 +555,7 @@ async fn query_part(replicator: &Replicator, peer: &Endpoint, part: u8) -> Repor
     let blobs = replicator.run_blocking(move |_| Vec::from_iter(list_part(&state, part)));
     let mut missing = FxHashSet::default();
     for batch in blobs.await.chunks(BATCH_LENGTH) {
-        let request = FindMissing {
-            blobs: batch.into(),
-        };
-        missing.extend(replicator.find_missing_at_peer(peer, &request).await?);
+        missing.extend(replicator.find_missing_at_peer(peer, batch, false).await?);
     }
     Some(missing)
 }

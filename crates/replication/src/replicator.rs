@@ -16,7 +16,7 @@ use prometheus::{IntCounter, register_int_counter};
 use rustc_hash::{FxHashMap, FxHashSet};
 use splitkey_admin_api::{
     pack,
-    publishing::{Call, FindMissing, get_unix_time, is_segmented},
+    publishing::{FindAbsent, get_unix_time, is_segmented},
 };
 use splitkey_catalog::{Catalog, ClusterView, DeclareLost};
 use splitkey_link::{
@@ -39,13 +39,11 @@ use super::{
     expiry,
     free_space::FreeSpace,
     inventory::Inventory,
-    lifted_blobs,
     peer_api::{
-        ExamineStore, GetClocks, GetTime, ListUnrepaired, PACK_ROUTE, ReportMissing,
-        ReportMissingPart, StoreBlobs,
+        ExamineStore, GetClocks, GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs,
     },
     progress::{self, RepairProgress},
-    repair,
+    repair, unconfirmed_blobs,
 };
 
 /// Packs that an origin pulls at once for publishes and background repair.
@@ -168,7 +166,7 @@ impl Replicator {
             repair::scrub_periodically(replicator.clone()).boxed(),
             expiry::expire_periodically(replicator.clone()).boxed(),
             progress::find_paths_periodically(replicator.clone()).boxed(),
-            lifted_blobs::record_periodically(replicator.clone()).boxed(),
+            unconfirmed_blobs::confirm_periodically(replicator.clone()).boxed(),
             replicator.0.disk_probe.clone().probe_periodically().boxed(),
             clock::save_periodically(replicator.clone()).boxed(),
         ] {
@@ -380,10 +378,15 @@ impl Replicator {
     pub(super) async fn find_missing_at_peer(
         &self,
         peer: &Endpoint,
-        request: &FindMissing,
+        blobs: &[BlobRef],
+        should_repair: bool,
     ) -> Option<Vec<BlobRef>> {
-        let reply = (self.0.control_client).invoke(Call::<FindMissing>::default(), peer, request);
-        self.run_unless_silent(peer, reply).await.ok()?.ok()?.ok()
+        let request = FindAbsent {
+            blobs: blobs.into(),
+            should_repair,
+        };
+        let reply = request.send_to(&self.0.control_client, peer);
+        self.run_unless_silent(peer, reply).await.ok()?
     }
 
     /// The pack ends with an error if `peer` falls silent and no more of it arrives.
@@ -487,12 +490,10 @@ impl Replicator {
     /// Asks all peers at once and pulls in the order of their replies, so that a dead or distant
     /// peer costs no time while another one holds the blobs.
     async fn pull_packs(&self, mut missing: Vec<BlobRef>) {
-        let request = &FindMissing {
-            blobs: missing.clone(),
-        };
+        let requested = &missing.clone();
         let mut replies =
             FuturesUnordered::from_iter(self.list_peers().into_iter().map(|peer| async move {
-                let missing_at_peer = self.find_missing_at_peer(&peer, request).await?;
+                let missing_at_peer = self.find_missing_at_peer(&peer, requested, false).await?;
                 Some((peer, FxHashSet::from_iter(missing_at_peer)))
             }));
         while !missing.is_empty()
@@ -512,7 +513,7 @@ impl Replicator {
             }
             let transfer = async {
                 let body = self.request_pack(&peer, &available).await?;
-                anyhow::Ok(self.receive_pack(body).await?)
+                anyhow::Ok(self.receive_pack(body, |_| Ok(())).await?)
             };
             if let Err(error) = transfer.await {
                 tracing::warn!(%peer, "cannot copy blobs from a peer: {error:#}");
@@ -550,12 +551,19 @@ impl Replicator {
     }
 
     /// Stores a pack durably and returns its blobs. After a failure, the complete ones are kept.
-    pub(super) async fn receive_pack(&self, body: Body) -> io::Result<Arc<[BlobRef]>> {
+    /// `prepare_blobs` runs before any of them is written, and may block.
+    pub(super) async fn receive_pack(
+        &self,
+        body: Body,
+        prepare_blobs: impl FnOnce(&[BlobRef]) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Arc<[BlobRef]>> {
         let inner = self.0.clone();
         pack::receive_body(body, move |body| {
+            let (blobs, input) = pack::decode_body::<Vec<BlobRef>>(body)?;
+            prepare_blobs(&blobs)?;
             // Until every origin is upgraded, this one must be able to return to release 0.2.0.
             let is_upgraded = inner.catalog.subscribe().borrow().has_third_format();
-            pack::store_pack(body, &inner.store, is_upgraded, |size| {
+            pack::store_pack(blobs, input, &inner.store, is_upgraded, |size| {
                 inner.free_space.reserve_space(size)
             })
             .map(Arc::from)
@@ -586,7 +594,6 @@ impl Replicator {
     pub(super) fn create_peer_routes(&self) -> Routes {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
         let (examiner, loss_recorder, clock_reader) = (self.clone(), self.clone(), self.clone());
-        let lister = self.clone();
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_pack(blobs, Some(&SENT_BYTES), None)
         };
@@ -603,9 +610,6 @@ impl Replicator {
             })
             .add_rpc(ReportMissingPart, async move |_, (generation, part)| {
                 Ok(repair::report_missing_part(&part_reporter, generation, part).await)
-            })
-            .add_rpc(ListUnrepaired, async move |_, ()| {
-                Ok(repair::list_unrepaired(&lister))
             })
             .add_rpc(ExamineStore, async move |_, ()| {
                 Ok(repair::examine_store(&examiner)

@@ -599,6 +599,11 @@ impl BlobStore {
         let _ = self.0.damage_sender.send(blob);
     }
 
+    /// Tells whether [`Self::take_damage_reports`] would return `blob`. Does not block.
+    pub fn has_damage_report(&self, blob: BlobRef) -> bool {
+        self.0.damage_reports.lock().contains(&blob)
+    }
+
     /// Returns the blobs that were reported since the last call. Unlike a subscription, it omits none.
     pub fn take_damage_reports(&self) -> FxHashSet<BlobRef> {
         std::mem::take(&mut self.0.damage_reports.lock())

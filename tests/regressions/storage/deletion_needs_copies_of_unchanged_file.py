@@ -3,10 +3,11 @@
 Trigger: one of three origins has a full blob disk, so it lacks a file that the other two have confirmed. One of those
 is stopped. A publish with `--delete` then only removes a file.
 Bug: it exits with 1 because it cannot copy the unchanged file to the full origin, and the removed file stays public.
-`--control` stops no origin.
+`--through-full` publishes through the full origin. `--control` stops no origin.
 """
 
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -29,8 +30,9 @@ with Cluster(3, 1) as cluster:
     if not IS_CONTROL:
         cluster.kill_node(stopped_origin)
     time.sleep(3)
-    head, first_table, *_ = Path(cluster.admin_config).read_text().split("[[origins]]")
-    Path(cluster.admin_config).write_text(f"{head}[[origins]]{first_table}")  # As for a publisher near that origin.
+    head, *tables = Path(cluster.admin_config).read_text().split("[[origins]]")
+    table = tables[2 if "--through-full" in sys.argv else 0]
+    Path(cluster.admin_config).write_text(f"{head}[[origins]]{table}")  # As for a publisher near that origin.
     (source / "withdrawn").unlink()
     result = cluster.run_command("publish", source, "--delete")
     [(status, _)] = fetch_responses(cluster, ["/withdrawn"])

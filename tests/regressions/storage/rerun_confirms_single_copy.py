@@ -3,10 +3,12 @@
 Trigger: a publish must upload a file again (here after `takedown --lift`) while the blob disks of two of three origins
 are full. It fails, as it should, and is run again. The first origin's disk is then replaced.
 Bug: the second run exits with 0 although only the first origin has the file, which is lost with that disk.
-`--lost` deletes every copy instead of the takedown. `--control` frees the disks before the second run.
+`--lost` deletes every copy instead of the takedown.
+`--old-publisher` and `--old-origins` (the full ones) run release 0.3.0. `--control` frees the disks before the second run.
 """
 
 import contextlib
+import os
 import shutil
 import subprocess
 import sys
@@ -15,13 +17,15 @@ from pathlib import Path
 
 import blake3
 
-from harness import MIB, Cluster, create_content, report_result, require_condition, write_files
+from harness import BINARY, MIB, Cluster, create_content, report_result, require_condition, write_files
 from procedures import start_origins
 from storage_helpers import enter_namespaces, fetch_responses, get_blob_path, wait_until
 
 enter_namespaces("-m")
 content = create_content("file", 4 * MIB)
-with Cluster(3, 1) as cluster, contextlib.ExitStack() as mounts:
+old_binary = Path(os.environ["SPLITKEY_0_3"])
+initial_binary = old_binary if "--old-origins" in sys.argv else BINARY
+with Cluster(3, 1, binary=initial_binary) as cluster, contextlib.ExitStack() as mounts:
     first, *others = cluster.origins
     fillers = [Path(origin["data_directory"]) / "blobs/filler" for origin in others]
     for origin, filler in zip(others, fillers, strict=True):
@@ -46,6 +50,11 @@ with Cluster(3, 1) as cluster, contextlib.ExitStack() as mounts:
         for filler in fillers:
             filler.unlink(missing_ok=True)
 
+    def select_binary(binary):
+        cluster.program.unlink()
+        cluster.program.symlink_to(binary)
+
+    select_binary(BINARY)
     require_success("publish", source)
     if "--lost" in sys.argv:
         require_condition(wait_until(lambda: len(list_holders()) == 3, 30) is not None, "an origin lacks the blob")
@@ -60,6 +69,7 @@ with Cluster(3, 1) as cluster, contextlib.ExitStack() as mounts:
         require_success("takedown", "--lift", blake3.blake3(content).hexdigest())
     for filler in fillers:
         filler.write_bytes(bytes(30 * MIB))
+    select_binary(old_binary if "--old-publisher" in sys.argv else BINARY)
     result = cluster.run_command("publish", source, "--timeout", "3s")
     require_condition(result.returncode == 1, f"the first run did not fail: {result.output}")
     if "--control" in sys.argv:
@@ -69,6 +79,7 @@ with Cluster(3, 1) as cluster, contextlib.ExitStack() as mounts:
     holders = list_holders()
     if result.returncode:
         report_result("--control" not in sys.argv, f"the second run failed: {result.output}")
+    select_binary(BINARY)
     cluster.kill_node(first)
     shutil.rmtree(first["data_directory"])
     Path(first["data_directory"]).mkdir()

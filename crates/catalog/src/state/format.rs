@@ -21,8 +21,9 @@ impl FormatVersion {
     pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
+    pub const SIXTH: Self = Self(6);
     /// The newest format that this build reads and writes.
-    pub const LATEST: Self = Self::FIFTH;
+    pub const LATEST: Self = Self::SIXTH;
 
     pub(crate) fn iter_known() -> impl DoubleEndedIterator<Item = Self> {
         (Self::FIRST.0..=Self::LATEST.0).map(Self)

@@ -31,7 +31,7 @@ pub use command::{
     Provenance, PublicationId, Rejection,
 };
 pub use extensions::*;
-use extensions::{Extensions, ExtensionsV3, ExtensionsV4, ExtensionsV5};
+use extensions::{Extensions, ExtensionsV3, ExtensionsV4, ExtensionsV5, ExtensionsV6};
 pub use format::FormatVersion;
 use generations::Generation;
 pub use generations::{Expiry, GenerationSummary, sanitize_description};
@@ -72,6 +72,7 @@ pub struct CatalogState {
     extensions_v3: ExtensionsV3,
     extensions_v4: ExtensionsV4,
     extensions_v5: ExtensionsV5,
+    extensions_v6: ExtensionsV6,
 }
 
 impl CatalogState {
@@ -97,6 +98,11 @@ impl CatalogState {
     /// Whether commands have their effect of format 5, and may change `extensions_v5`.
     pub fn has_fifth_format(&self) -> bool {
         self.format_version >= FormatVersion::FIFTH
+    }
+
+    /// Whether commands have their effect of format 6, and may change `extensions_v6`.
+    pub fn has_sixth_format(&self) -> bool {
+        self.format_version >= FormatVersion::SIXTH
     }
 
     /// Returns a date that no response has exceeded so far.

@@ -15,7 +15,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, CatalogState, Coordination, Entry, Extensions, ExtensionsV3, ExtensionsV4,
-    ExtensionsV5, FormatVersion, Generation, Provenance, PublicationId, Tree,
+    ExtensionsV5, ExtensionsV6, FormatVersion, Generation, Provenance, PublicationId, Tree,
     history::{FormerContent, SymlinkTargets},
     prefix_set::PrefixSet,
     publication::PublicationDetails,
@@ -26,7 +26,7 @@ use super::{
 const BATCH_SIZE: usize = 256 * 1024;
 
 /// The variants after `End` need format 2, those after `Extensions` format 3, those after
-/// `Holds` format 4, and those after `ExtensionsV4` format 5.
+/// `Holds` format 4, those after `ExtensionsV4` format 5, and those from `ExtensionsV6` format 6.
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
     /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
@@ -74,6 +74,7 @@ enum Record<'a> {
     ExtensionsV5(Box<ExtensionsV5>),
     /// Applies to the previous `PublicationDetails`.
     OpenedInFifthFormat,
+    ExtensionsV6(Box<ExtensionsV6>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -224,6 +225,9 @@ impl CatalogState {
         if self.has_fifth_format() {
             writer.write_record(&Record::ExtensionsV5(self.extensions_v5.clone().into()))?;
         }
+        if self.has_sixth_format() {
+            writer.write_record(&Record::ExtensionsV6(self.extensions_v6.clone().into()))?;
+        }
         writer.write_record(&Record::End {
             immutable_prefixes: self.site.immutable_prefixes.clone(),
             coordination: self.coordination.clone(),
@@ -365,6 +369,7 @@ impl CatalogState {
                 let last = self.iter_confirmations_after(self.generation).next_back();
                 self.generation = last.map_or(self.generation, |last| last.number);
             }
+            Record::ExtensionsV6(extensions) => self.extensions_v6 = *extensions,
             Record::End {
                 immutable_prefixes,
                 coordination,

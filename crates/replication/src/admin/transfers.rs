@@ -3,9 +3,10 @@
 use std::io::{self, Read};
 
 use axum::{Extension, body::Body, extract::State};
+use rustc_hash::FxHashSet;
 use splitkey_admin_api::{pack, publishing::*};
 use splitkey_link::{
-    PeerIdentity,
+    PeerIdentity, Role,
     rpc::{self, Postcard},
 };
 use splitkey_store::{BlobRef, stream::get_encoded_size};
@@ -14,41 +15,46 @@ use super::{Context, Replicator, Reply, RequestError};
 use crate::repair;
 
 pub(super) async fn find_missing(context: Context, request: FindMissing) -> Reply<FindMissing> {
-    Ok(context.replicator.find_missing(request.blobs).await)
+    let (replicator, mut blobs) = (&context.replicator, request.blobs);
+    let missing = replicator.find_missing(blobs.clone()).await;
+    // Neither a probe nor the repair of a peer of an earlier release may depend on a majority.
+    let may_be_repair = context.peer.role == Role::Origin
+        && !replicator.0.catalog.subscribe().borrow().has_sixth_format();
+    if missing.len() == blobs.len() || may_be_repair {
+        return Ok(missing);
+    }
+    // An upload is recorded before it is stored, so the state is read after the store.
+    let (state, missing) = (context.read_state().await?, FxHashSet::from_iter(missing));
+    blobs.retain(|blob| missing.contains(blob) || state.is_unconfirmed(blob));
+    Ok(blobs)
+}
+
+pub(super) async fn find_absent(context: Context, request: FindAbsent) -> Reply<FindAbsent> {
+    let missing = context.replicator.find_missing(request.blobs).await;
+    if request.should_repair {
+        context.replicator.check_presence(missing.clone()).await;
+    }
+    Ok(missing)
 }
 
 pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<GetLostBlobs> {
-    // A publish may follow `takedown --lift` before a round of repair has failed to fetch the blob.
-    let mut blobs = (context.replicator)
-        .run_blocking(|inner| {
-            let state = inner.catalog.subscribe().borrow().clone();
-            inner.inventory.find_missing_lifted(&state)
-        })
-        .await;
-    blobs.extend(context.replicator.0.lost_blobs.lock().iter());
-    let state = context.read_state().await?;
-    let (lost, unreplicated) = tokio::join!(
-        repair::find_lost_blobs(&context.replicator, state.generation()),
-        repair::find_unreplicated_blobs(&context.replicator)
+    let generation = context.read_state().await?.generation();
+    let (lost, mut blobs) = tokio::join!(
+        repair::find_lost_blobs(&context.replicator, generation),
+        repair::find_unrepairable_blobs(&context.replicator, generation)
     );
     blobs.extend(lost.map_err(RequestError::from_transient)?);
-    blobs.extend(unreplicated.iter().chain(state.get_lifted_blobs()));
+    // An upload is recorded before it is stored, so the state is read after the stores.
+    blobs.extend(context.read_state().await?.iter_unconfirmed_blobs());
     blobs.sort_unstable();
     blobs.dedup();
     Ok(blobs)
 }
 
-pub(super) async fn store_on_majority(
-    context: Context,
-    request: StoreOnMajority,
-) -> Reply<StoreOnMajority> {
-    let (state, mut blobs) = (context.read_state().await?, request.blobs);
-    blobs.retain(|blob| !state.get_takedowns().contains(blob));
-    let view = context.replicator.get_cluster_view();
-    context
-        .replicator
-        .store_on_majority(&view, blobs.into())
-        .await
+/// Calls [`Replicator::record_upload`] on the thread of a transfer.
+fn record_upload_blocking(replicator: &Replicator, blobs: &[BlobRef]) -> io::Result<()> {
+    let recording = replicator.record_upload(blobs.into());
+    (tokio::runtime::Handle::current().block_on(recording)).map_err(io::Error::other)
 }
 
 pub(super) async fn check_space(
@@ -74,6 +80,7 @@ pub(super) async fn upload_stripe(
             let message = format!("a blob of {} bytes must be sent in a pack", blob.size);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        record_upload_blocking(&notifier, &[blob])?;
         let upload = notifier.0.exchange.begin_upload(blob)?;
         // The pull of a smaller blob would hold a shared permit until the upload ends.
         if stripe.index == 0 && blob.size > pack::MAX_PACK_SIZE {
@@ -99,10 +106,7 @@ pub(super) async fn upload_stripe(
             .await
             .map_err(RequestError::Storage)?
             .map_err(RequestError::from_transient)?;
-        let view = replicator.get_cluster_view();
-        replicator
-            .store_on_majority(&view, [stripe.blob].into())
-            .await?;
+        replicator.confirm_blobs([stripe.blob].into()).await?;
     }
     Ok(())
 }
@@ -113,13 +117,12 @@ pub(super) async fn upload_pack(
     body: Body,
 ) -> Result<(), rpc::Rejection> {
     let _permit = replicator.acquire_client_permit(&peer.name)?;
-    let receive = replicator
-        .0
-        .disk_probe
-        .run_unless_stalled(replicator.receive_pack(body));
+    let recorder = replicator.clone();
+    let receive =
+        replicator.receive_pack(body, move |blobs| record_upload_blocking(&recorder, blobs));
+    let receive = replicator.0.disk_probe.run_unless_stalled(receive);
     let blobs = receive.await.flatten().map_err(RequestError::Storage)?;
-    let view = replicator.get_cluster_view();
-    Ok(replicator.store_on_majority(&view, blobs).await?)
+    Ok(replicator.confirm_blobs(blobs).await?)
 }
 
 pub(super) async fn download_pack(

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use splitkey_admin_api::{
     pack,
-    publishing::{BATCH_LENGTH, Call, FindMissing, get_unix_time},
+    publishing::{BATCH_LENGTH, FindAbsent, get_unix_time},
 };
 use splitkey_publisher::{PublishError, Session};
 use splitkey_store::{BlobRef, BlobStore};
@@ -27,7 +27,7 @@ use crate::{
     },
 };
 
-/// An origin that does not answer `FindMissing` within this time counts as holding no blob.
+/// An origin that does not answer `FindAbsent` within this time counts as holding no blob.
 const FIND_MISSING_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -178,16 +178,15 @@ async fn find_lost_blobs(admin: &Admin, blobs: &[BlobRef]) -> BTreeSet<BlobRef> 
     let queries = admin.origins.iter().map(async |origin| {
         let mut missing = BTreeSet::new();
         for batch in blobs.chunks(BATCH_LENGTH) {
-            let request = FindMissing {
+            let request = FindAbsent {
                 blobs: batch.into(),
+                should_repair: false,
             };
-            let call = admin
-                .rpc
-                .invoke(Call::<FindMissing>::default(), origin, &request);
+            let call = request.send_to(&admin.rpc, origin);
             let reply = tokio::time::timeout(FIND_MISSING_TIMEOUT, call)
                 .await
                 .ok()?;
-            missing.extend(reply.ok()?.ok()?);
+            missing.extend(reply?);
         }
         Some(missing)
     });

@@ -62,8 +62,10 @@ impl CatalogState {
     ) -> Outcome {
         if takedown_version == self.get_takedown_version() {
             let lifted_blobs = Arc::make_mut(&mut self.extensions_v5.lifted_blobs);
+            let repeated_uploads = Arc::make_mut(&mut self.extensions_v6.repeated_uploads);
             for blob in blobs {
                 lifted_blobs.remove(blob);
+                repeated_uploads.remove(blob);
             }
         }
         Ok(self.generation)

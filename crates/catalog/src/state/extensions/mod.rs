@@ -16,6 +16,7 @@ mod lineage;
 mod placements;
 mod private_paths;
 mod read_groups;
+mod repeated_uploads;
 mod request_order;
 mod site_settings;
 
@@ -83,6 +84,13 @@ pub(super) struct ExtensionsV5 {
     accurate_dates: date_leads::AccurateDates,
 }
 
+/// The state that format 6 added. Each field must be cheap to clone, and must keep its default value
+/// until [`CatalogState::has_sixth_format`], because earlier snapshots omit it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ExtensionsV6 {
+    repeated_uploads: Arc<BTreeSet<BlobRef>>,
+}
+
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ExtensionCommand {
@@ -101,11 +109,14 @@ pub enum ExtensionCommand {
         revocation_key: String,
         command: Box<Command>,
     },
-    /// Records that a majority of the voters had these lifted blobs at `takedown_version`.
+    /// Records that a majority of the voters had these blobs at `takedown_version`, or that they were
+    /// not retained.
     RecordStoredBlobs {
         blobs: Vec<BlobRef>,
         takedown_version: u64,
     },
+    /// Records that an origin is about to store an upload of these retained blobs.
+    RecordRepeatedUploads(Vec<BlobRef>),
 }
 
 impl ExtensionCommand {
@@ -127,6 +138,7 @@ impl ExtensionCommand {
                 command.get_format_version().max(FormatVersion::FIFTH)
             }
             Self::RecordStoredBlobs { .. } => FormatVersion::FIFTH,
+            Self::RecordRepeatedUploads(_) => FormatVersion::SIXTH,
         }
     }
 
@@ -134,9 +146,10 @@ impl ExtensionCommand {
     /// whole group is silent.
     fn changes_responses(&self) -> bool {
         match self {
-            Self::AssignPlacement(..) | Self::PinPlacement(..) | Self::RecordStoredBlobs { .. } => {
-                false
-            }
+            Self::AssignPlacement(..)
+            | Self::PinPlacement(..)
+            | Self::RecordStoredBlobs { .. }
+            | Self::RecordRepeatedUploads(_) => false,
             Self::Authorized { command, .. } => command.needs_prepare(),
             Self::Ordered(ordered) => {
                 (ordered.command.as_deref()).is_some_and(Command::needs_prepare)
@@ -164,6 +177,7 @@ impl CatalogState {
                 blobs,
                 takedown_version,
             } => self.record_stored_blobs(&blobs, takedown_version),
+            ExtensionCommand::RecordRepeatedUploads(blobs) => self.record_repeated_uploads(blobs),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),

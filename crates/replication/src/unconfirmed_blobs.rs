@@ -1,0 +1,114 @@
+//! Maintains the catalog's unconfirmed blobs: retained ones of which one copy does not imply a majority.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use rustc_hash::FxHashSet;
+use splitkey_admin_api::publishing::BATCH_LENGTH;
+use splitkey_catalog::{CatalogState, Command, state::ExtensionCommand};
+use splitkey_store::BlobRef;
+
+use super::{Replicator, admin::RequestError, inventory::select_retained};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A check waits this many times as long as the previous search for retained blobs took.
+const SEARCH_PAUSE_FACTOR: u32 = 20;
+
+impl Replicator {
+    /// Must succeed before an upload of `blobs` is stored. Makes the retained ones that are missing here
+    /// unconfirmed, so that no publish relies on the copy that a failed upload leaves.
+    pub(super) async fn record_upload(&self, mut blobs: Vec<BlobRef>) -> Result<(), RequestError> {
+        let state = self.0.catalog.read_barrier().await?;
+        if !state.has_sixth_format() {
+            return Ok(());
+        }
+        blobs.retain(|blob| !state.is_unconfirmed(blob));
+        let selection = self.run_blocking(move |inner| inner.inventory.select_lost(blobs, &state));
+        match selection.await {
+            blobs if blobs.is_empty() => Ok(()),
+            blobs => (self.propose_extension(ExtensionCommand::RecordRepeatedUploads(blobs))).await,
+        }
+    }
+
+    /// Returns once `blobs` are on a majority of the voters, and ends their records as unconfirmed.
+    pub(super) async fn confirm_blobs(&self, blobs: Arc<[BlobRef]>) -> Result<(), RequestError> {
+        let state = self.0.catalog.subscribe().borrow().clone();
+        (self.store_on_majority(&self.get_cluster_view(), blobs.clone())).await?;
+        self.remove_records(&blobs, &state).await
+    }
+
+    async fn remove_records(
+        &self,
+        blobs: &[BlobRef],
+        state: &CatalogState,
+    ) -> Result<(), RequestError> {
+        let blobs = Vec::from_iter(
+            blobs
+                .iter()
+                .copied()
+                .filter(|blob| state.is_unconfirmed(blob)),
+        );
+        for batch in blobs.chunks(BATCH_LENGTH) {
+            let command = ExtensionCommand::RecordStoredBlobs {
+                blobs: batch.into(),
+                takedown_version: state.get_takedown_version(),
+            };
+            self.propose_extension(command).await?;
+        }
+        Ok(())
+    }
+
+    async fn propose_extension(&self, command: ExtensionCommand) -> Result<(), RequestError> {
+        (self.0.catalog.propose(Command::Extension(command))).await??;
+        Ok(())
+    }
+}
+
+pub(super) async fn confirm_periodically(replicator: Replicator) {
+    let mut checked_inputs = None;
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        let state = replicator.0.catalog.subscribe().borrow().clone();
+        let blobs = Vec::from_iter(state.iter_unconfirmed_blobs());
+        let inputs = Some((
+            blobs.clone(),
+            state.get_takedown_version(),
+            state.get_expiry_version(),
+            replicator.0.store.get_commit_count(),
+        ));
+        if inputs != checked_inputs && !blobs.is_empty() {
+            match confirm_stored_blobs(&replicator, blobs, state).await {
+                Ok(()) => checked_inputs = inputs,
+                Err(error) => tracing::debug!("cannot replicate the unconfirmed blobs: {error:#}"),
+            }
+        }
+    }
+}
+
+/// Confirms those of `blobs` that this origin has, and removes the records of those that are not retained.
+async fn confirm_stored_blobs(
+    replicator: &Replicator,
+    mut blobs: Vec<BlobRef>,
+    state: Arc<CatalogState>,
+) -> Result<(), RequestError> {
+    let (candidates, searched_state) = (FxHashSet::from_iter(blobs.clone()), state.clone());
+    let started_at = Instant::now();
+    let search = replicator.run_blocking(move |_| select_retained(candidates, &searched_state));
+    let mut retained = search.await;
+    let pause = SEARCH_PAUSE_FACTOR * started_at.elapsed();
+    blobs.retain(|blob| !retained.contains(blob));
+    for blob in replicator
+        .find_missing(Vec::from_iter(retained.clone()))
+        .await
+    {
+        retained.remove(&blob);
+    }
+    let (removal, confirmation, ()) = tokio::join!(
+        replicator.remove_records(&blobs, &state),
+        replicator.confirm_blobs(retained.into_iter().collect()),
+        tokio::time::sleep(pause)
+    );
+    removal.and(confirmation)
+}
