@@ -57,8 +57,35 @@ pub(super) fn has_intermediary_field(headers: &[Header]) -> bool {
     })
 }
 
+/// Recognizes the check of a copy by `wget -N`. Its options replace the values of these fields but not
+/// their order. The position of `Host` depends on its release.
+///
+/// A library sends this order only if the program sets the condition and then each of the other fields.
+pub(super) fn is_wget_revalidation(headers: &[Header]) -> bool {
+    let mut names = (headers.iter().map(|header| header.name))
+        .filter(|name| !name.eq_ignore_ascii_case("Host") && *name != "Range")
+        .skip_while(|name| *name != "If-Modified-Since" && !name.eq_ignore_ascii_case("User-Agent"))
+        .peekable();
+    let mut take_name = |expected| {
+        names
+            .next_if(|name| name.eq_ignore_ascii_case(expected))
+            .is_some()
+    };
+    let has_condition = take_name("If-Modified-Since");
+    // `--user-agent=` omits the field.
+    take_name("User-Agent");
+    has_condition
+        && ["Accept", "Accept-Encoding", "Connection"]
+            .into_iter()
+            .all(take_name)
+}
+
 /// Selects the framing for an HTTP/1.1 request. Either is valid for every client.
 pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: bool) -> Framing {
+    // Without the length, wget compares only the dates, and so keeps a truncated copy.
+    if is_wget_revalidation(headers) {
+        return Framing::Length;
+    }
     // A cache needs the length to answer ranges. It moves `Host` or `Connection`, so a request in a
     // library's own order has its proxy's field from the program itself.
     let has_agent = |prefixes: &[&str]| {
@@ -69,14 +96,11 @@ pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: 
         header.name == "Want-Digest" || header.value.ends_with(b"application/metalink+xml")
     });
     // `http.client` adds the first field before those of the program, and urllib surrounds them.
-    // curl and wget can have urllib's order, but always send `Accept`. wget needs the length only to
-    // check a copy.
-    let has_field = |name: &str| headers.iter().any(|header| header.name == name);
-    let needs_length = has_field("Accept")
-        && (has_agent(&["curl/"]) || (has_agent(&["Wget/"]) && has_field("If-Modified-Since")));
+    // curl can have urllib's order, but always sends `Accept`.
+    let is_curl = has_agent(&["curl/"]) && headers.iter().any(|header| header.name == "Accept");
     let is_python = headers.iter().take(2).any(is_identity)
         || (matches!(headers, [first, .., last] if first.name == "Host" && is_close(last))
-            && !needs_length);
+            && !is_curl);
     let is_other_client = !is_python && (is_aria2 || has_agent(&RESEMBLING_AGENTS));
     let may_ignore_truncation = has_library_order(headers, user_agent)
         || (!is_proxied && !is_other_client && resembles_library(headers, user_agent));

@@ -5,7 +5,7 @@ use std::{borrow::Cow, mem::MaybeUninit};
 use http::StatusCode;
 
 use super::{
-    framing::{Framing, has_intermediary_field, select_framing},
+    framing::{Framing, has_intermediary_field, is_wget_revalidation, select_framing},
     target::{parse_host, split_authority},
 };
 
@@ -68,7 +68,7 @@ pub struct Request<'a> {
     pub(super) is_proxied: bool,
     /// Whether the request has `Sec-Fetch-Mode`.
     pub(super) is_from_browser: bool,
-    /// Whether the request has wget's `User-Agent`, or its other default fields.
+    /// Whether the request has wget's `User-Agent`, its other default fields, or their order.
     pub(super) is_from_wget: bool,
     pub(super) framing: Framing,
     pub(super) field_count: usize,
@@ -173,7 +173,9 @@ impl<'a> Request<'a> {
                 _ => {}
             }
         }
-        request.is_from_wget = request.has_user_agent("Wget/") || has_wget_fields(head.headers);
+        request.is_from_wget = request.has_user_agent("Wget/")
+            || has_wget_fields(head.headers)
+            || is_wget_revalidation(head.headers);
         if host.is_none() && !is_http_1_0 {
             return Err(RequestError::bad_request("The Host field is missing."));
         }

@@ -9,16 +9,16 @@ use splitkey_store::BlobRef;
 
 use super::Selection;
 use crate::{
-    Request, Response,
+    Response,
     conditions::{RangeVersion, Validators, has_copy_before, to_http_date},
     file::{create_blob_response, create_range_response, get_content_type},
-    framing::Framing,
     resume_guard::{Hazard, find_hazard, is_aria2},
     url_history::{Source, UrlHistory},
 };
 
-/// Seconds by which a client's clock may be behind the origins'.
-const CLOCK_MARGIN: u64 = 60;
+/// Seconds by which a client's clock may be behind the origins'. Each file within it costs wget a
+/// connection per check, and can cause fill. See journal/bug-w24-wget-partial-date.md.
+const CLOCK_MARGIN: u64 = 300;
 /// Seconds by which a commit can follow the date of its publish.
 const COMMIT_MARGIN: u64 = 120;
 
@@ -53,15 +53,6 @@ pub(super) fn format_etag<'a>(
         None => Cow::Borrowed(buffer),
         Some(encoding) => [&buffer[..], b"-", encoding.as_bytes()].concat().into(),
     }
-}
-
-/// With another `User-Agent`, only curl's `Accept` remains.
-fn may_be_curl(request: &Request) -> bool {
-    let is_other_client = request.is_from_wget
-        || request.is_from_browser
-        || request.is_proxied
-        || request.framing == Framing::Chunked;
-    request.has_user_agent("curl/") || (request.accept == Some(b"*/*") && !is_other_client)
 }
 
 impl Selection<'_> {
@@ -163,8 +154,8 @@ impl Selection<'_> {
                 >= self.state.get_earliest_commit_time(file.changed_at)
                 && self.get_resume_offset() != Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
-            omits_date: may_be_curl(request)
-                && has_copy_before(request, file.changed_at + COMMIT_MARGIN)
+            // A client that repeats an earlier `Last-Modified` of the URL never sends a later date.
+            omits_date: has_copy_before(request, file.changed_at + COMMIT_MARGIN)
                 && !has_copy_before(request, file.last_modified + 1)
                 && (representation.history_path)
                     .is_none_or(|path| self.state.has_held_other_content(path)),

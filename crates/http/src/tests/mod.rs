@@ -381,6 +381,38 @@ fn framing_is_chunked_only_for_clients_that_ignore_truncation() {
             "Host: h|Accept-Encoding: identity|via: 1.1 cache",
             Length,
         ),
+        // `wget -N --user-agent` of releases 1.21.3 and 1.20.3.
+        (
+            "/",
+            "Host: h|If-Modified-Since: d|User-Agent: tool|Accept: */*|Accept-Encoding: identity|Connection: close",
+            Length,
+        ),
+        (
+            "/",
+            "If-Modified-Since: d|Range: bytes=1-|User-Agent: tool|Accept: */*|Accept-Encoding: identity|Host: h|Connection: Keep-Alive",
+            Length,
+        ),
+        // urllib and Java with the same fields.
+        (
+            "/",
+            "Host: h|User-Agent: Python-urllib/3.11|If-Modified-Since: d|Accept: */*|Accept-Encoding: identity|Connection: close",
+            Chunked,
+        ),
+        (
+            "/",
+            "Host: h|User-Agent: Wget/1.21|Accept: */*|Accept-Encoding: identity|If-Modified-Since: d|Connection: close",
+            Chunked,
+        ),
+        (
+            "/",
+            "Accept-Encoding: identity|Host: h|If-Modified-Since: d|User-Agent: tool|Accept: */*|Connection: close",
+            Chunked,
+        ),
+        (
+            "/",
+            "If-Modified-Since: d|Accept: */*|Accept-Encoding: identity|User-Agent: Java/17|Host: h|Connection: keep-alive",
+            Chunked,
+        ),
         // wget, Node.js, and nginx as a reverse proxy for urllib and requests.
         (
             "/",
