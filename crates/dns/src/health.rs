@@ -15,6 +15,8 @@ pub(crate) enum ProbeError {
     /// The connection was reset, which is how an overloaded edge or origin refuses it.
     Refused(anyhow::Error),
     Unavailable(anyhow::Error),
+    /// The probe that started at this time got no TCP connection, which needs no origin.
+    Unreachable(anyhow::Error, Instant),
     /// The edge works, but the origin that it chose answered 503.
     OriginUnavailable,
 }
@@ -26,6 +28,8 @@ pub(crate) struct Health {
     pub error: Option<String>,
     /// The address is not healthy, and its latest failure was a refusal outside a quarantine.
     pub is_refusing: bool,
+    /// When the latest probe started, if it got no TCP connection.
+    pub unreachable_time: Option<Instant>,
     /// Consecutive probes, up to the latest, that got an authentic 503.
     origin_failure_count: u32,
     required_success_count: u32,
@@ -54,6 +58,7 @@ impl Health {
         if !is_origin_failure && let Err(error) = &result {
             self.is_refusing = matches!(error, ProbeError::Refused(_)) && !self.is_quarantined();
         }
+        self.unreachable_time = None;
         let (penalty, error) = match result {
             Ok(()) | Err(ProbeError::OriginUnavailable) => {
                 self.last_success_time = Some(now);
@@ -66,6 +71,10 @@ impl Health {
             Err(ProbeError::Corrupt(error)) => {
                 self.quarantine_probe_count = PROBES_AFTER_CORRUPTION;
                 (PROBES_AFTER_CORRUPTION, error)
+            }
+            Err(ProbeError::Unreachable(error, start_time)) => {
+                self.unreachable_time = Some(start_time);
+                (PROBES_AFTER_FAILURE, error)
             }
             Err(ProbeError::Refused(error) | ProbeError::Unavailable(error)) => {
                 (PROBES_AFTER_FAILURE, error)

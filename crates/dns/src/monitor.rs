@@ -298,8 +298,12 @@ impl Monitor {
                     let mut edge = target.edge.clone();
                     if outage.is_some_and(|outage| outage.explains_failures(&health)) {
                         health.is_refusing = true;
-                        // An origin that resumes can reply before it has read the heartbeats.
-                        edge.is_live |= silence_time.elapsed() < REPORT_DELAY;
+                        // An origin that resumes can reply before it has read the heartbeats. A probe
+                        // from during the silence may have failed because this server was cut off.
+                        edge.is_live |= silence_time.elapsed() < REPORT_DELAY
+                            && health
+                                .unreachable_time
+                                .is_none_or(|time| time <= silence_time + TABLE_INTERVAL);
                     }
                     let is_refused =
                         self.is_refused_by_origins(&target.edge.name, &health, silence_time);

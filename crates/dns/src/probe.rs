@@ -8,7 +8,7 @@ use std::{
         LazyLock,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
@@ -54,6 +54,7 @@ struct Download<'a> {
     host: &'a str,
     path: &'a str,
     max_length: u64,
+    is_connected: bool,
     status: Option<StatusCode>,
     received_length: u64,
 }
@@ -64,6 +65,7 @@ impl<'a> Download<'a> {
             host,
             path,
             max_length,
+            is_connected: false,
             status: None,
             received_length: 0,
         }
@@ -108,11 +110,17 @@ impl Prober {
     /// Any authentic response but a 503 passes.
     pub async fn probe_edge(&self, address: SocketAddr) -> Result<(), ProbeError> {
         let mut download = Download::new(&self.hostname, self.path.as_str(), MAX_BODY_LENGTH);
+        let start_time = Instant::now();
         let result = timeout(PROBE_TIMEOUT, self.download(address, &mut download)).await;
         let status = result
             .with_context(|| format!("no complete response within {PROBE_TIMEOUT:?}"))
             .flatten()
-            .map_err(classify_error)?;
+            .map_err(|error| match classify_error(error) {
+                ProbeError::Unavailable(error) if !download.is_connected => {
+                    ProbeError::Unreachable(error, start_time)
+                }
+                error => error,
+            })?;
         if status == StatusCode::SERVICE_UNAVAILABLE {
             return Err(ProbeError::OriginUnavailable);
         }
@@ -151,6 +159,7 @@ impl Prober {
         download: &mut Download<'_>,
     ) -> anyhow::Result<StatusCode> {
         let socket = TcpStream::connect(address).await?;
+        download.is_connected = true;
         socket.set_nodelay(true)?;
         let mut stream = SslStream::new(
             self.connector.configure()?.into_ssl(&self.hostname)?,
@@ -230,7 +239,7 @@ mod tests {
         drop(listener);
         assert!(matches!(
             prober.probe_edge(address).await,
-            Err(ProbeError::Unavailable(_))
+            Err(ProbeError::Unreachable(..))
         ));
     }
 }
