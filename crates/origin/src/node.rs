@@ -131,7 +131,6 @@ impl OriginNode {
             &config.data_directory.join("catalog"),
             credentials.clone(),
         )?;
-        splitkey_link::spawn_supervised(saved_pins.clone().expire_pins(catalog.subscribe()));
         let replicator = Replicator::start(
             config.publishing.clone(),
             name.clone(),
@@ -257,6 +256,8 @@ impl OriginNode {
                 }
             },
         ));
+        // Started last, so that the caller can lock the pin file before the first check.
+        splitkey_link::spawn_supervised(saved_pins.clone().expire_pins(catalog.subscribe()));
         Ok(Self {
             status_page: operations::create_page_router(
                 rpc::Client::new(credentials.clone()),
@@ -313,6 +314,11 @@ impl OriginNode {
 
     pub fn duplicate_removal_lock(&self) -> std::io::Result<std::fs::File> {
         self.store.duplicate_removal_lock()
+    }
+
+    /// Returns `None` if no replaced process has saved its pins.
+    pub fn lock_pin_file(&self) -> Option<std::fs::File> {
+        self.saved_pins.lock_file().ok()
     }
 
     pub fn reopen_access_log(&self) -> anyhow::Result<()> {

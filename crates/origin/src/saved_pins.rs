@@ -8,9 +8,9 @@ use std::{
     collections::{HashMap, HashSet},
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -25,8 +25,8 @@ pub struct SavedPins {
     store: BlobStore,
     path: PathBuf,
     drain_timeout: Duration,
-    /// Locked from the handover until this process exits.
-    written_file: OnceLock<File>,
+    /// Has a shared lock from the handover until this process exits. The mutex orders the writes.
+    written_file: Mutex<Option<File>>,
     /// Each pin with its expiry.
     pins: Mutex<HashMap<BlobRef, (BlobPin, SystemTime)>>,
 }
@@ -43,7 +43,7 @@ impl SavedPins {
         });
         let pins = (entries.into_iter()).map(|(blob, expiry)| (blob, (store.pin(blob), expiry)));
         Arc::new(Self {
-            written_file: OnceLock::new(),
+            written_file: Mutex::default(),
             pins: Mutex::new(pins.collect()),
             store,
             path,
@@ -68,10 +68,26 @@ impl SavedPins {
         }
     }
 
-    pub fn add_pins(&self, blobs: Vec<BlobRef>) {
+    /// Takes the lock that a replaced process of release 0.3.0 does not take.
+    pub fn lock_file(&self) -> io::Result<File> {
+        let file = File::open(&self.path)?;
+        file.try_lock_shared()?;
+        Ok(file)
+    }
+
+    /// Also appends the pins to the file in the background, so that they survive a crash of this process.
+    pub fn add_pins(self: Arc<Self>, blobs: Vec<BlobRef>) {
         let expiry = SystemTime::now() + self.drain_timeout;
-        let pins = (blobs.into_iter()).map(|blob| (blob, (self.store.pin(blob), expiry)));
+        let pins = (blobs.iter()).map(|&blob| (blob, (self.store.pin(blob), expiry)));
         self.pins.lock().extend(pins);
+        tokio::task::spawn_blocking(move || {
+            let _guard = self.written_file.lock();
+            let entries = Vec::from_iter(blobs.into_iter().map(|blob| (blob, expiry)));
+            let file = (File::options().append(true).create(true).mode(0o600)).open(&self.path);
+            if let Err(error) = file.and_then(|file| write_entries(&file, &entries)) {
+                tracing::warn!("cannot append to {}: {error}", self.path.display());
+            }
+        });
     }
 
     pub fn list_blobs(&self) -> HashSet<BlobRef> {
@@ -90,6 +106,7 @@ impl SavedPins {
 
     /// The successor reads the file at once, so it is not synced.
     pub fn write_file(&self) -> io::Result<()> {
+        let mut written_file = self.written_file.lock();
         self.add_current_pins();
         let entries = Vec::from_iter(
             self.pins
@@ -97,14 +114,32 @@ impl SavedPins {
                 .iter()
                 .map(|(blob, (_, expiry))| (*blob, *expiry)),
         );
-        let mut file = File::create(&self.path)?;
+        let file = File::create(&self.path)?;
         file.set_permissions(Permissions::from_mode(0o600))?;
-        file.write_all(&postcard::to_vec(&entries).expect("pins have a postcard encoding"))?;
-        self.written_file.get_or_init(|| file).lock_shared()
+        write_entries(&file, &entries)?;
+        written_file.get_or_insert(file).lock_shared()
     }
 }
 
+fn write_entries(mut file: &File, entries: &[(BlobRef, SystemTime)]) -> io::Result<()> {
+    file.write_all(&postcard::to_vec(entries).expect("pins have a postcard encoding"))
+}
+
+/// The file is a sequence of lists, of which a full disk may have truncated the last.
 fn read_entries(path: &Path) -> io::Result<Vec<(BlobRef, SystemTime)>> {
-    postcard::from_bytes_exact(&fs::read(path)?)
-        .map_err(|error| io::Error::other(format!("malformed content: {error:?}")))
+    let content = fs::read(path)?;
+    let (mut entries, mut remaining) = (Vec::new(), &content[..]);
+    while let Ok((list, rest)) = postcard::take_from_bytes::<Vec<(BlobRef, SystemTime)>>(remaining)
+    {
+        entries.extend(list);
+        remaining = rest;
+    }
+    if !remaining.is_empty() {
+        tracing::warn!(
+            "the last {} bytes of {} are malformed",
+            remaining.len(),
+            path.display()
+        );
+    }
+    Ok(entries)
 }

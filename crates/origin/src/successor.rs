@@ -17,6 +17,8 @@ use tokio::time::{sleep, timeout};
 use crate::{relay::DRAIN_REQUEST_TIMEOUT, saved_pins::SavedPins};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The port stays open while a successor starts, so this many failures mean that it has exited.
+const MAX_CONNECT_FAILURE_COUNT: u32 = 10;
 const PIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether the state is still current, after a read barrier.
@@ -73,7 +75,8 @@ impl Successor {
     /// Returns the last state of the stopped `catalog`, unless it has changed or the successor has no quorum.
     pub async fn read_barrier(self, catalog: Catalog) -> Option<FreshState> {
         let confirm = |version| async move {
-            loop {
+            let mut connect_failure_count = 0;
+            while connect_failure_count < MAX_CONNECT_FAILURE_COUNT {
                 match self
                     .client
                     .invoke(ConfirmState, &self.endpoint, &version)
@@ -85,9 +88,13 @@ impl Successor {
                         status: StatusCode::NOT_FOUND,
                         ..
                     }) => return false,
-                    Err(_) => sleep(RETRY_DELAY).await,
+                    Err(error) => {
+                        connect_failure_count += u32::from(matches!(error, rpc::Error::Connect(_)));
+                        sleep(RETRY_DELAY).await;
+                    }
                 }
             }
+            false
         };
         (timeout(DRAIN_REQUEST_TIMEOUT, catalog.confirm_last_state(confirm)).await).ok()?
     }

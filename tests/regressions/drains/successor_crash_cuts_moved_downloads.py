@@ -7,12 +7,11 @@ Got: both are cut, because the replaced process has dropped its descriptors.
 --control kills nothing.
 """
 
-import os
-import signal
 import time
 
+from drain_helpers import kill_successor
 from harness import MIB, Cluster, SlowDownload, create_content, report_result, require_condition
-from storage_helpers import IS_CONTROL, start_passthrough_download, wait_until
+from storage_helpers import IS_CONTROL, start_passthrough_download
 
 FILES = {"/image": create_content(1, MIB) * 200, "/package": create_content(2, MIB) * 50}
 
@@ -27,9 +26,7 @@ with Cluster() as cluster:
     require_condition(result.returncode == 0, result.output)
     time.sleep(4)
     if not IS_CONTROL:
-        for pid in set(cluster.list_pids(origin)) - set(replaced_pids):
-            os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: cluster.list_pids(origin) == replaced_pids, 10)
+        kill_successor(cluster, origin, replaced_pids)
         cluster.start_node(origin)
         cluster.wait_until_ready(origin)
     time.sleep(2)

@@ -78,6 +78,9 @@ pub(super) async fn maintain_links(
         limits.tracker.is_closed() && workers[worker_index].client_count.load(Relaxed) == 0
     };
     loop {
+        if credentials.is_revoked(Role::Edge, &credentials.identity().name) {
+            (workers.iter()).for_each(|worker| worker.is_edge_revoked.store(true, Relaxed));
+        }
         let mut endpoints = origins.borrow_and_update().clone();
         endpoints.sort();
         let measure_origin = |endpoint: &Endpoint| {

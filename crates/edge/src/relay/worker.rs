@@ -46,6 +46,8 @@ pub(super) struct WorkerHandle {
     pub health: AtomicU8,
     pub is_overloaded: AtomicBool,
     pub has_origin_capacity: AtomicBool,
+    /// An origin has reported this edge's name as revoked.
+    pub is_edge_revoked: AtomicBool,
     pub client_count: AtomicUsize,
     /// The number of this edge's workers that have an accepting link.
     accepting_count: Arc<AtomicUsize>,
@@ -97,6 +99,7 @@ impl WorkerHandle {
             health: AtomicU8::new(LinkHealth::Unavailable as u8),
             is_overloaded: AtomicBool::new(false),
             has_origin_capacity: AtomicBool::new(false),
+            is_edge_revoked: AtomicBool::new(false),
             client_count: AtomicUsize::new(0),
             accepting_count,
         });
@@ -228,6 +231,7 @@ impl<Source: ContentSource> Worker<Source> {
             // This worker's own links may have fallen silent since it last counted itself.
             let own_count = usize::from(self.handle.is_accepting());
             self.engine.is_edge_accepting = self.handle.accepting_count.load(Relaxed) > own_count;
+            self.engine.is_edge_revoked = self.handle.is_edge_revoked.load(Relaxed);
             while let Some(link_index) = self.engine.handle_timeouts(now) {
                 self.close_link(link_index, ErrorKind::TimedOut.into(), now);
             }

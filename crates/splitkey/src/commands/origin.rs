@@ -168,6 +168,10 @@ impl Daemon for OriginNode {
         Some(self.duplicate_removal_lock())
     }
 
+    fn lock_pin_file(&self) -> Option<std::fs::File> {
+        self.lock_pin_file()
+    }
+
     fn create_monitoring_router(&self) -> axum::Router {
         self.status_page.clone()
     }

@@ -1,6 +1,7 @@
 //! A replaced origin of a release up to 0.3.0 continues its audit with an outdated catalog, and only
 //! another process's lock keeps it from deleting confirmed blobs. A child process shares that lock, so
-//! that it survives a crash of the successor.
+//! that it survives a crash of the successor. It also locks the file of the replaced origin's pins, which
+//! later releases do themselves.
 
 use std::{fs::File, io, process::Stdio};
 
@@ -9,14 +10,18 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::control::ControlStream;
 
-/// Starts a process that keeps `lock` open until `predecessor` exits.
-pub(super) fn start_holder(lock: File, predecessor: &ControlStream) -> io::Result<()> {
+/// Starts a process that keeps `lock` and `pin_file` open until `predecessor` exits.
+pub(super) fn start_holder(
+    lock: File,
+    pin_file: Option<File>,
+    predecessor: &ControlStream,
+) -> io::Result<()> {
     tokio::process::Command::new("/proc/self/exe")
         .arg0("splitkey")
         .arg("hold-lock")
         .stdin(predecessor.duplicate_socket()?)
         .stdout(lock)
-        .stderr(Stdio::null())
+        .stderr(pin_file.map_or_else(Stdio::null, Stdio::from))
         .spawn()
         .map(drop)
 }

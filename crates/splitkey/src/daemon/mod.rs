@@ -110,6 +110,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         listeners: &Listeners,
     ) -> anyhow::Result<Self>;
 
+    /// Returns a lock that keeps the files of an earlier process's responses after a takedown.
+    fn lock_pin_file(&self) -> Option<std::fs::File> {
+        None
+    }
+
     /// Returns the lock that keeps an earlier process from deleting the node's files, if the role has one.
     fn duplicate_removal_lock(&self) -> Option<std::io::Result<std::fs::File>> {
         None

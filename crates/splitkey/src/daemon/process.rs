@@ -95,8 +95,9 @@ impl<D: Daemon> Process<D> {
             let (stopped, unstopped) = predecessors.split_at(stopped_count.min(predecessors.len()));
             for predecessor in unstopped {
                 if let Some(lock) = node.duplicate_removal_lock()
-                    && let Err(error) =
-                        lock.and_then(|lock| lock_holder::start_holder(lock, predecessor))
+                    && let Err(error) = lock.and_then(|lock| {
+                        lock_holder::start_holder(lock, node.lock_pin_file(), predecessor)
+                    })
                 {
                     tracing::warn!("cannot start a process that holds the removal lock: {error}");
                 }

@@ -58,6 +58,8 @@ pub struct Engine<Socket, Source: ContentSource> {
     is_draining: bool,
     /// Whether any worker of this edge has an accepting link. The caller keeps it up to date.
     pub is_edge_accepting: bool,
+    /// Whether an origin has reported this edge's name as revoked. The caller sets it.
+    pub is_edge_revoked: bool,
 }
 
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
@@ -79,6 +81,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             retry_resume_time: now,
             is_draining: false,
             is_edge_accepting: false,
+            is_edge_revoked: false,
         }
     }
 

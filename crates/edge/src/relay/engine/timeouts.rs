@@ -19,6 +19,8 @@ use crate::{
 
 /// Period of timeout checks and of credits that are not urgent.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A revoked edge gets no more tags or content, so it ends connections after this long without progress.
+const REVOKED_EDGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Whether the caller should open another link to the same origin. After an outage, this one
@@ -90,6 +92,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             } else {
                 Liveness::Unavailable
             };
+        // A restore can lose the revocation, and origins then accept links again.
+        let max_timeout = if self.is_edge_revoked && self.get_health() == LinkHealth::Unavailable {
+            REVOKED_EDGE_TIMEOUT
+        } else {
+            Duration::MAX
+        };
         for (_, link) in &mut self.links {
             link.has_connections = false;
         }
@@ -99,7 +107,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             };
             connection.send_credit(&mut self.links, now);
             connection.poll_progress(now);
-            if now - connection.progress_time >= connection.get_timeout(&self.config) {
+            if now - connection.progress_time
+                >= connection.get_timeout(&self.config).min(max_timeout)
+            {
                 let outcome = match connection.phase {
                     Phase::Lingering => Outcome::Finished,
                     _ => Outcome::TimedOut,

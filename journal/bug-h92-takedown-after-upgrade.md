@@ -1,0 +1,10 @@
+# H92: A takedown after an upgrade in place cut running downloads
+
+- **Found by:** a developer (a model), from a tester's lead. Release 0.3.0 finishes those downloads.
+- **Symptom:** After a sole origin's upgrade from 0.3.0, a takedown cut the `split` downloads that were still on the replaced process.
+- **Cause:** Since X16's fix, the saved pin of a taken-down blob lasts only while a replaced process locks `pins-1`. Release 0.3.0 takes no lock,
+  so the successor dropped the pin and refused the fills, while the edge deleted its copy.
+- **Fix:** `splitkey hold-lock`, which runs as long as such a process, holds that lock for it. The lock thus also survives the successor's crash.
+- **What remains:** By reading, an edge of 0.3.0 that has all of a download's tags uses no origin, so the replaced process can exit before that download ends.
+- **Cost:** The content stays on that origin until the replaced process exits, as after any other restart.
+- **Test:** tests/regressions/cases/h92.txt, which fails without the fix.

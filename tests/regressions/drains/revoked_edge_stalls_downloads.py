@@ -1,0 +1,34 @@
+"""CRED-2: a revoked edge keeps its clients waiting for tags and content that it can no longer get.
+
+Trigger: the edge is revoked during a long download of a cached file, and a download of a file that it has not filled.
+Expected: both end, so that the clients resume at another edge. Got: they stall for 5 minutes.
+--control revokes nothing.
+"""
+
+import asyncio
+import time
+
+from harness import MIB, Cluster, SlowDownload, create_content, fetch_paths, report_result, require_condition
+from storage_helpers import IS_CONTROL
+
+files = {"/cached": create_content(1, MIB) * 130, "/cold": create_content(2, 40 * MIB)}
+
+with Cluster(3, 1) as cluster:
+    edge = cluster.edges[0]
+    cluster.publish_files(files)
+    outcomes = asyncio.run(fetch_paths(cluster, edge, files, ["/cached"], timeout=120))
+    require_condition(outcomes == {"ok": 1}, f"the first download gave {outcomes}")
+    downloads = {path: SlowDownload(cluster, edge, path, content) for path, content in files.items()}
+    time.sleep(5)
+    if not IS_CONTROL:
+        result = cluster.run_command("revoke", edge["name"])
+        require_condition(result.returncode == 0, result.output)
+    for download in downloads.values():
+        download.bytes_per_second = 0
+    start_time = time.monotonic()
+    outcomes = {path: download.finish_download() for path, download in downloads.items()}
+    duration = time.monotonic() - start_time
+report_result(
+    not any(outcome.startswith(("TimeoutError", "WRONG")) for outcome in outcomes.values()),
+    f"outcomes after {duration:.0f} s: {outcomes}",
+)
