@@ -4,7 +4,7 @@
 - **Symptom:** with `blobs` as a symlink, the origin started with an empty store on the catalog's disk. As a mount point, it did not start.
 - **Cause:** the fix of [H46](bug-h46-damaged-inode-blocks-start.md) renamed the symlink, and cannot rename a mount point.
 - **Fix:** it renames the symlink's target. The removal lock moves to the next directory if `00` stays damaged.
-- **What remains:** in a mount point, a damaged inode can be neither removed nor renamed. The origin cannot store that directory's blobs, and with a
-  damaged `packs` or `staging` does not start, until `fsck` has run.
+  In a mount point, a damaged inode can be neither removed nor renamed. The store then stages in `staging.substitute`, or writes files instead of packs.
+- **What remains:** in a mount point, the origin cannot store the blobs of a damaged directory among `00` to `ff` until `fsck` has run.
 - **Cost:** none.
 - **Test:** `cases/h68.txt`.

@@ -95,6 +95,16 @@ pub(super) async fn repair_reported_blobs(replicator: Replicator) {
         .await;
 }
 
+fn set_lost_blobs(inner: &ReplicatorState, mut blobs: Vec<BlobRef>) {
+    blobs.sort_unstable();
+    let previous = std::mem::replace(&mut *inner.lost_blobs.lock(), blobs.clone());
+    for blob in blobs {
+        if previous.binary_search(&blob).is_err() {
+            inner.store.report_loss(blob);
+        }
+    }
+}
+
 pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     let mut states = replicator.0.catalog.subscribe();
     let mut views = replicator.0.catalog.subscribe_cluster();
@@ -124,7 +134,10 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         }
         drop(missing);
         progress.set_missing(&remaining, Instant::now());
-        replicator.0.lost_blobs.lock().clone_from(&remaining);
+        let lost = remaining.clone();
+        replicator
+            .run_blocking(|inner| set_lost_blobs(inner, lost))
+            .await;
         if remaining.is_empty() || !can_any_member_serve(&replicator, &remaining, generation).await
         {
             replicator.0.complete_generation.send_replace(generation);

@@ -22,7 +22,7 @@ impl<'a> BatchWriter<'a> {
     /// `blobs` are the ones that the caller expects to write.
     pub fn create(store: &'a BlobStore, blobs: &[BlobRef]) -> io::Result<Self> {
         let small_count = blobs.iter().copied().filter(is_small).count() as u32;
-        let pack = (small_count >= MIN_PACK_LENGTH)
+        let pack = (small_count >= MIN_PACK_LENGTH && store.can_commit_packs())
             .then(|| store.create_staged(|directory| PackWriter::create(directory, small_count)));
         Ok(Self {
             store,

@@ -30,6 +30,7 @@ use crate::{
     blob_file::{BlobFile, get_file_size},
     check_format_version,
     corruption::{CorruptBlobs, is_damage},
+    damaged_directory::has_damaged_inode,
     encoder::Encoder,
     format_version::get_marker_path,
     io_mode::IoMode,
@@ -82,6 +83,7 @@ pub struct BlobStore(Arc<StoreState>);
 
 struct StoreState {
     directory: PathBuf,
+    staging_directory: PathBuf,
     /// `syncfs` on it reports write errors since it was opened.
     directory_file: File,
     has_syncfs_failed: Mutex<bool>,
@@ -97,19 +99,29 @@ struct StoreState {
     unsynced: RwLock<FxHashSet<BlobRef>>,
     damage_reports: Mutex<FxHashSet<BlobRef>>,
     damage_sender: broadcast::Sender<BlobRef>,
+    loss_sender: broadcast::Sender<BlobRef>,
 }
 
 impl BlobStore {
     /// Opens or creates the store and deletes unfinished writes. Reads the table of every pack.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
-        let has_packs = get_marker_path(&directory, FORMAT_NAME, 2).exists();
+        let marker_path = get_marker_path(&directory, FORMAT_NAME, 2);
+        let has_packs = marker_path.exists() || has_damaged_inode(&marker_path);
         check_format_version(&directory, FORMAT_NAME, if has_packs { 2 } else { 1 })?;
         let directory_file = File::open(&directory)?;
         let ownership = Ownership::acquire(&directory)?;
         let pack_directory = directory.join(PACK_DIRECTORY);
-        fs::create_dir_all(&pack_directory)?;
+        let staging_directories =
+            ["staging", "staging.substitute"].map(|name| directory.join(name));
+        // An entry with a damaged inode stays in a store that is a mount point.
+        let staging_directory = staging_directories
+            .iter()
+            .find(|path| !has_damaged_inode(path))
+            .cloned()
+            .ok_or(Errno::BADMSG)?;
         let store = Self(Arc::new(StoreState {
+            staging_directory: staging_directory.clone(),
             ownership,
             format_lock: Mutex::default(),
             corrupt: CorruptBlobs::open(&directory)?,
@@ -123,10 +135,10 @@ impl BlobStore {
             unsynced: RwLock::default(),
             damage_reports: Mutex::default(),
             damage_sender: broadcast::Sender::new(1024),
+            loss_sender: broadcast::Sender::new(1024),
         }));
-        let staging_directory = store.get_staging_directory();
         // The directory itself stays, because a full disk could not create it again.
-        for entry in fs::read_dir(&staging_directory).into_iter().flatten() {
+        for entry in staging_directories.iter().flat_map(fs::read_dir).flatten() {
             // After a handover, the previous process may remove its own files first.
             match ignore_not_found(fs::remove_file(entry?.path())) {
                 // A backup may be read-only.
@@ -135,15 +147,17 @@ impl BlobStore {
                         error.kind(),
                         io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied
                     ) => {}
+                Err(error) if is_damage(&error) => {}
                 result => result?,
             }
         }
         let mut directories: Vec<_> = (0..=u8::MAX)
             .map(|prefix| store.get_shard_directory(prefix))
+            .chain([pack_directory])
             // The blobs of a damaged directory count as missing.
             .filter(|path| !fs::metadata(path).is_err_and(|error| is_damage(&error)))
             .collect();
-        directories.extend([staging_directory, pack_directory, store.0.directory.clone()]);
+        directories.extend([staging_directory, store.0.directory.clone()]);
         directories.iter().try_for_each(fs::create_dir_all)?;
         // The previous process may have died between a rename and the sync of its directory.
         sync_paths(&directories)?;
@@ -173,9 +187,12 @@ impl BlobStore {
         create: impl FnOnce(&Path) -> io::Result<T>,
     ) -> io::Result<T> {
         let _guard = self.0.ownership.begin_change()?;
-        let directory = self.get_staging_directory();
-        self.restore_directory(&directory)?;
-        create(&directory)
+        self.restore_directory(&self.0.staging_directory)?;
+        create(&self.0.staging_directory)
+    }
+
+    pub(crate) fn can_commit_packs(&self) -> bool {
+        self.0.packs.is_writable()
     }
 
     /// Durably creates the store's subdirectory `path` if it has vanished.
@@ -599,6 +616,15 @@ impl BlobStore {
         let _ = self.0.damage_sender.send(blob);
     }
 
+    pub fn subscribe_to_losses(&self) -> broadcast::Receiver<BlobRef> {
+        self.0.loss_sender.subscribe()
+    }
+
+    /// Tells the subscribers that `blob` is missing or corrupt, and that its repair has failed.
+    pub fn report_loss(&self, blob: BlobRef) {
+        let _ = self.0.loss_sender.send(blob);
+    }
+
     /// Tells whether [`Self::take_damage_reports`] would return `blob`. Does not block.
     pub fn has_damage_report(&self, blob: BlobRef) -> bool {
         self.0.damage_reports.lock().contains(&blob)
@@ -628,10 +654,6 @@ impl BlobStore {
 
     fn get_shard_directory(&self, prefix: u8) -> PathBuf {
         self.0.directory.join(format!("{prefix:02x}"))
-    }
-
-    fn get_staging_directory(&self) -> PathBuf {
-        self.0.directory.join("staging")
     }
 
     pub(crate) fn read_file<T>(

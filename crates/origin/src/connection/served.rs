@@ -7,6 +7,7 @@ use std::{
 
 use quick_cache::unsync::Cache;
 use splitkey_store::BlobRef;
+use tokio::sync::broadcast::{Receiver, error::TryRecvError};
 
 /// About 10 MB.
 const MAX_BLOB_COUNT: usize = 100_000;
@@ -37,6 +38,20 @@ impl ServedBlobs {
 
     pub fn clear(&mut self) {
         self.entries.clear();
+    }
+
+    /// Removes the blobs that [`splitkey_store::BlobStore::subscribe_to_losses`] has reported.
+    pub fn remove_lost_blobs(&mut self, reports: &mut Receiver<BlobRef>) {
+        loop {
+            match reports.try_recv() {
+                Ok(blob) => drop(self.entries.remove(&blob)),
+                Err(TryRecvError::Lagged(_)) => {
+                    *reports = reports.resubscribe();
+                    return self.clear();
+                }
+                Err(TryRecvError::Empty | TryRecvError::Closed) => return,
+            }
+        }
     }
 
     pub fn contains(&self, blob: BlobRef) -> bool {

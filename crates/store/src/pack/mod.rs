@@ -25,7 +25,10 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{BlobRef, blob_store::ignore_not_found, corruption::is_damage, io_mode::IoMode};
+use crate::{
+    BlobRef, blob_store::ignore_not_found, corruption::is_damage,
+    damaged_directory::has_damaged_inode, io_mode::IoMode,
+};
 
 pub(crate) const PACK_DIRECTORY: &str = "packs";
 const MAX_OPEN_PACKS: usize = 256;
@@ -61,6 +64,8 @@ impl Location {
 
 pub(crate) struct Packs {
     directory: PathBuf,
+    /// False if `directory` had a damaged inode, so that its packs are unknown.
+    is_writable: bool,
     /// The *live* entries. A shard's lock is never held during I/O.
     index: [RwLock<FxHashMap<Key, Location>>; 256],
     /// Held during every change of `index` or of a pack.
@@ -90,14 +95,18 @@ fn get_key(blob: BlobRef) -> Key {
 }
 
 impl Packs {
-    /// Reads the table of every pack in `directory`.
+    /// Reads the table of every pack in `directory`, which it creates if necessary.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
-        let mut ids = BTreeSet::new();
-        for entry in fs::read_dir(&directory)? {
-            ids.extend(entry?.file_name().to_str().and_then(PackId::parse));
+        let (mut ids, is_writable) = (BTreeSet::new(), !has_damaged_inode(&directory));
+        if is_writable {
+            fs::create_dir_all(&directory)?;
+            for entry in fs::read_dir(&directory)? {
+                ids.extend(entry?.file_name().to_str().and_then(PackId::parse));
+            }
         }
         let packs = Self {
             directory,
+            is_writable,
             index: std::array::from_fn(|_| RwLock::default()),
             state: Mutex::default(),
             open_files: quick_cache::sync::Cache::new(MAX_OPEN_PACKS),
@@ -112,6 +121,10 @@ impl Packs {
             }
         }
         Ok(packs)
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.is_writable
     }
 
     /// Makes no system call.

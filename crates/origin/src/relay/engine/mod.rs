@@ -66,6 +66,7 @@ pub struct Engine {
     last_admission_time: Option<Instant>,
     /// Of the latest barrier's state.
     takedown_version: u64,
+    loss_reports: tokio::sync::broadcast::Receiver<splitkey_store::BlobRef>,
     links: Slab<Link>,
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     next_batch: Vec<(ConnectionKey, InputOffset)>,
@@ -124,6 +125,7 @@ impl Engine {
             admission: dependencies.admission.clone(),
             last_admission_time: None,
             takedown_version: 0,
+            loss_reports: dependencies.store.subscribe_to_losses(),
             links: Slab::new(),
             connections: SlotMap::with_key(),
             next_batch: Vec::new(),
@@ -309,6 +311,7 @@ impl Engine {
             // A blob whose takedown was lifted has a path again, but may have been deleted.
             self.environment.served_blobs.clear();
         }
+        (self.environment.served_blobs).remove_lost_blobs(&mut self.loss_reports);
         for &(key, end) in barrier.get_requests() {
             self.update(key, now, |connection, context| {
                 connection.complete_barrier(end, state, context)
