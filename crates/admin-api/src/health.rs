@@ -42,6 +42,18 @@ impl Rpc for GetLatestRequests {
     type Reply = RequestSample;
 }
 
+/// Returns why the origin's blob store is unusable, if it is. Release 0.3.0 lacks it.
+pub struct GetDiskFault;
+
+impl Rpc for GetDiskFault {
+    const ROUTE: Route = Route {
+        path: "/admin/disk-fault",
+        ..GetHealth::ROUTE
+    };
+    type Request = ();
+    type Reply = Option<String>;
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RequestSample {
     pub counts: RequestCounts,

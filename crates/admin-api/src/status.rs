@@ -19,8 +19,8 @@ use crate::{
         ByteKind, Counts, DnsState, EdgeEvidence, EvidenceReport, GetEvidence, HistoryPoint,
     },
     health::{
-        CatchUpProgress, EdgeRefusals, GenerationStatus, GetHealth, GetLatestRequests,
-        HealthReport, RequestCounts, RequestSample, UnrepairedBlobs,
+        CatchUpProgress, EdgeRefusals, GenerationStatus, GetDiskFault, GetHealth,
+        GetLatestRequests, HealthReport, RequestCounts, RequestSample, UnrepairedBlobs,
     },
     history::{GetRateHistory, RateHistory},
     problems::{Problem, ProblemKind, Severity, find_edge_problem, list_problems},
@@ -187,6 +187,8 @@ pub struct OriginStatus {
     pub catch_up: Option<CatchUpProgress>,
     pub unrepaired_blobs: Option<usize>,
     pub recent_requests: Option<RequestCounts>,
+    /// Why the blob store is unusable. Release 0.3.0 does not report it.
+    pub disk_fault: Option<String>,
 }
 
 impl OriginStatus {
@@ -246,6 +248,7 @@ pub struct Reply {
     pub history: RateHistory,
     /// `None` if the origin is unreachable or runs release 0.3.0.
     pub latest_requests: Option<RequestSample>,
+    pub disk_fault: Option<String>,
 }
 
 /// Asks `origins`, and any further members that they name, for their reports.
@@ -253,7 +256,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
     // Heartbeat ages are as of the replies, which a silent origin does not delay.
     let time = SystemTime::now();
     let fetch_report = |origin: Endpoint| async move {
-        let (report, evidence, health, history, latest_requests) = tokio::join!(
+        let (report, evidence, health, history, latest_requests, disk_fault) = tokio::join!(
             timeout(REPORT_TIMEOUT, client.invoke(GetReport, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetEvidence, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetHealth, &origin, &())),
@@ -262,6 +265,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 REPORT_TIMEOUT,
                 client.invoke(GetLatestRequests, &origin, &())
             ),
+            timeout(REPORT_TIMEOUT, client.invoke(GetDiskFault, &origin, &())),
         );
         let report = match report {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -274,6 +278,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             evidence,
             health: health.ok().and_then(Result::ok),
             latest_requests: latest_requests.ok().and_then(Result::ok),
+            disk_fault: disk_fault.ok().and_then(Result::ok).flatten(),
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
     };
@@ -468,6 +473,7 @@ fn describe_origin(reply: &Reply, history: &RateHistory) -> OriginStatus {
         catch_up: health.and_then(|health| health.catch_up),
         unrepaired_blobs: health.map(|health| health.unrepaired.count),
         recent_requests: health.map(|health| health.recent_requests.clone()),
+        disk_fault: reply.disk_fault.clone(),
         version: report.map(|report| report.version.clone()),
         sent_bytes_per_second: report.map_or(0.0, |report| report.rates.sent_bytes_per_second),
         counters: sum_counters(result.iter().flat_map(|report| &report.edge_statistics)),

@@ -103,6 +103,7 @@ pub enum ProblemKind {
     NoQuorum,
     NoEdge,
     CertificateExpired,
+    DiskFault,
     LostFiles,
     NoEdgeInDns,
     Refusals,
@@ -141,6 +142,11 @@ impl ProblemKind {
                 Degraded,
                 "Every client that gets an expired certificate rejects the connection.",
                 "Renew the certificate, and run `splitkey reload` on each origin.",
+            ),
+            Self::DiskFault => (
+                Warning,
+                "The origin cannot store files, and may be unable to read them. Edges avoid it.",
+                "Check the disk that holds the origin's `blobs` directory.",
             ),
             Self::LostFiles => (
                 Degraded,

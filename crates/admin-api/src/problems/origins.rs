@@ -17,11 +17,16 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
     let are_all_expired = (status.origins.iter())
         .flat_map(|origin| &origin.certificates)
         .all(|certificate| certificate.expires_at <= status.time);
+    let has_no_usable_disk =
+        (status.origins.iter()).all(|origin| origin.error.is_some() || origin.disk_fault.is_some());
     let mut problems = Vec::new();
     for origin in &status.origins {
         let name = &origin.endpoint.name;
         let fault = find_fault(origin, status);
-        problems.extend(fault.map(|(kind, message)| Problem::new(kind, name, message)));
+        problems.extend(fault.map(|(kind, message)| {
+            let affects_clients = kind == ProblemKind::DiskFault && has_no_usable_disk;
+            Problem::new(kind, name, message).with_severity_if(affects_clients, Severity::Degraded)
+        }));
         for certificate in &origin.certificates {
             let (kind, verb) = match certificate.expires_at {
                 time if time <= status.time => (ProblemKind::CertificateExpired, "expired"),
@@ -58,6 +63,9 @@ fn find_fault(origin: &OriginStatus, status: &SiteStatus) -> Option<(ProblemKind
             ProblemKind::OriginFailed,
             format!("cannot be reached: {cause}"),
         )),
+        _ if origin.disk_fault.is_some() => {
+            Some((ProblemKind::DiskFault, origin.disk_fault.clone()?))
+        }
         // Blobs that every origin lacks are a problem of the site.
         (_, Some(progress)) if lost_count == 0 || progress.missing_blobs > lost_count => {
             Some((ProblemKind::CatchingUp, describe_catch_up(progress)))

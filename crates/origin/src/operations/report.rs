@@ -11,8 +11,8 @@ use prometheus::{register_int_gauge, register_int_gauge_vec};
 use splitkey_admin_api::{
     evidence::{Counts, EvidenceReport, GetEvidence, HistoryPoint},
     health::{
-        EdgeRefusals, GenerationStatus, GetHealth, GetLatestRequests, HealthReport, RequestCounts,
-        RequestSample,
+        EdgeRefusals, GenerationStatus, GetDiskFault, GetHealth, GetLatestRequests, HealthReport,
+        RequestCounts, RequestSample,
     },
     history::GetRateHistory,
     publishing::get_unix_time,
@@ -60,6 +60,7 @@ impl Reporter {
         splitkey_link::spawn_supervised(reporter.clone().exchange_periodically());
         let (health_reporter, request_archive) = (reporter.clone(), reporter.archive.clone());
         let (evidence_reporter, archive) = (reporter.clone(), reporter.archive.clone());
+        let replicator = reporter.replicator.clone();
         let steering_routes =
             super::steering::create_routes(&reporter.catalog, reporter.admission.clone());
         Ok((reporter.evidence.create_routes())
@@ -72,6 +73,9 @@ impl Reporter {
             })
             .add_rpc(GetLatestRequests, async move |_, ()| {
                 Ok((request_archive.requests.lock()).sum_increases(GetLatestRequests::PERIOD))
+            })
+            .add_rpc(GetDiskFault, async move |_, ()| {
+                Ok(replicator.check_disk().err().map(|error| error.to_string()))
             })
             .add_rpc(GetEvidence, async move |_, ()| {
                 Ok(evidence_reporter.create_evidence_report())
