@@ -275,8 +275,17 @@ impl Node {
             );
             // In an earlier format, the next commit would take the number of a lost generation.
             let version = FormatVersion::LATEST;
-            if is_bootstrap && (self.check_format_support(&plan.members, version).await).is_ok() {
-                commands.push(Command::RaiseFormat(version));
+            let participants =
+                Vec::from_iter(plan.participants.iter().map(|name| &endpoints[name]));
+            match self.check_format_support(participants, version).await {
+                Ok(()) => commands.push(Command::RaiseFormat(version)),
+                Err(_)
+                    if is_bootstrap
+                        || self.storage.get_format_version() >= FormatVersion::FOURTH => {}
+                Err(error) => {
+                    return Err(error
+                        .context("a forced recovery needs this release on every running origin"));
+                }
             }
         }
         let old_node_id = reports[&plan.coordinator].node_id;
