@@ -14,6 +14,8 @@ pub struct PatternSet {
     rules: Vec<Rule>,
     /// The patterns as release 0.3.0 read them, for files and for directories.
     legacy_globs: [GlobSet; 2],
+    has_empty_pattern: bool,
+    literal_paths: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,12 +49,23 @@ impl PatternSet {
             }
             rules.push(rule);
         }
+        let literal_paths = (patterns.iter().zip(&rules))
+            .take_while(|(_, rule)| **rule == Rule::Match)
+            .filter_map(|(text, _)| parse_literal_path(text).map(String::from))
+            .collect();
         Ok(Self {
+            literal_paths,
             files: compile_expressions(files)?,
             directories: compile_expressions(directories)?,
             rules,
             legacy_globs: compile_legacy_globs(patterns).unwrap_or_default(),
+            has_empty_pattern: patterns.iter().any(String::is_empty),
         })
+    }
+
+    /// Returns the relative paths that a pattern spells out, and below which it leaves out everything.
+    pub(super) fn get_literal_paths(&self) -> &[String] {
+        &self.literal_paths
     }
 
     fn get_expressions(&self, is_directory: bool) -> &RegexSet {
@@ -71,6 +84,11 @@ impl PatternSet {
         path: &[u8],
         is_directory: bool,
     ) -> Result<()> {
+        ensure!(
+            !self.has_empty_pattern,
+            "{option} has an empty pattern, which matched every path in release 0.3.0 and matches none in \
+             rsync's syntax; nothing was changed. Remove it, or check for an unset variable"
+        );
         let globs = &self.legacy_globs[usize::from(is_directory)];
         ensure!(
             globs.is_empty()
@@ -91,6 +109,15 @@ impl PatternSet {
             && (patterns.matches(path).iter().next())
                 .is_some_and(|index| self.rules[index] == Rule::Match)
     }
+}
+
+/// Returns `PATH` of the patterns `/PATH`, `/PATH/`, `/PATH/*`, `/PATH/**` and `/PATH/***`.
+fn parse_literal_path(text: &str) -> Option<&str> {
+    let pattern = text.strip_prefix("- ").unwrap_or(text).strip_prefix('/')?;
+    let path = (pattern.trim_end_matches('*').strip_suffix('/')).unwrap_or(pattern);
+    let is_literal =
+        |name: &str| !matches!(name, "" | ".") && !name.contains(['*', '?', '[', '\\']);
+    path.split('/').all(is_literal).then_some(path)
 }
 
 /// Fails for the lists that release 0.3.0 refused.
@@ -329,6 +356,28 @@ mod tests {
                 .check_legacy_match("--exclude", path.as_bytes(), false);
             assert_eq!(result.is_err(), is_refused, "{list} on {path}");
         }
+    }
+
+    #[test]
+    fn refusal_names_an_empty_pattern() {
+        let patterns = PatternSet::parse(&[String::new()]).unwrap();
+        let error = patterns
+            .check_legacy_match("--exclude", b"a", false)
+            .unwrap_err();
+        assert!(
+            error.to_string().contains("--exclude has an empty pattern"),
+            "{error}"
+        );
+    }
+
+    #[test]
+    fn literal_paths_are_anchored_and_precede_every_exemption() {
+        let list = r"/x|!|/a|- /b/c/|/d/*|/e/***|f|/g*|/h/*/|/i/?|/./j|/k//|/l\m/*|/|/**|+ n|/o";
+        let patterns = PatternSet::parse(&Vec::from_iter(list.split('|').map(String::from)));
+        assert_eq!(
+            patterns.unwrap().get_literal_paths(),
+            ["a", "b/c", "d", "e"]
+        );
     }
 
     #[test]

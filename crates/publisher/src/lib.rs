@@ -31,6 +31,7 @@ mod source;
 mod summary;
 mod symlinks;
 mod takedown;
+mod uncompared;
 mod upload;
 
 use std::{

@@ -22,6 +22,7 @@ use super::{
     planner::PathEntry,
     skipped::{SkipReason, report_paths},
     source::{SourceDirectory, SourceFile},
+    uncompared::list_uncompared_paths,
 };
 
 /// ftpsync's names, which end with a host name.
@@ -57,7 +58,7 @@ pub struct Plan {
     pub(super) expiry_delay: Duration,
     /// The outermost published paths that stay as they are because they are excluded or skipped.
     pub kept_paths: Vec<CatalogPath>,
-    /// Published paths that the plan leaves alone, whatever they hold.
+    /// Paths that the plan leaves alone, whatever they hold.
     pub(super) uncompared_paths: Vec<CatalogPath>,
     /// The outermost paths that `changes` withdraw because they have become private.
     pub(super) private_paths: Vec<CatalogPath>,
@@ -259,7 +260,7 @@ impl Planner<'_> {
             private_paths,
         } = classify_omitted(omitted, directories, scanner, deletion, &archives);
         plan.uncompared_paths =
-            list_uncompared_paths(directories, deletion, &archives, &kept_paths);
+            list_uncompared_paths(directories, scanner, deletion, &archives, &kept_paths);
         (plan.kept_paths, plan.private_paths) = (kept_paths, private_paths);
         let root = &directories[0];
         if root.children.is_empty()
@@ -341,50 +342,6 @@ impl Planner<'_> {
             .filter_map(|(path, entry)| Some((path, entry?)))
             .collect())
     }
-}
-
-/// Returns the shortest of `kept_paths` and, unless `deletion` applies, of the archives that the source
-/// lacks.
-fn list_uncompared_paths(
-    directories: &[SourceDirectory],
-    deletion: Deletion,
-    archives: &Archives,
-    kept_paths: &[CatalogPath],
-) -> Vec<CatalogPath> {
-    /// The catalog keeps no more.
-    const MAX_PATH_COUNT: usize = 256;
-    let mut absent_archives: HashSet<_> = (archives.iter_within(&directories[0].catalog_path))
-        .filter(|_| deletion == Deletion::Never)
-        .collect();
-    let parents: HashSet<_> = (absent_archives.iter())
-        .flat_map(|archive| archive.iter_ancestors())
-        .collect();
-    for directory in directories {
-        absent_archives.remove(&directory.catalog_path);
-        if parents.contains(&directory.catalog_path) {
-            // A file or a symlink of the source may have replaced an archive or its parent.
-            absent_archives.retain(|archive| {
-                let rest = directory
-                    .catalog_path
-                    .strip_from(archive.as_bytes())
-                    .unwrap_or_default();
-                let name = rest.split(|byte| *byte == b'/').next().unwrap_or_default();
-                let index = directory
-                    .children
-                    .binary_search_by(|child| child.name[..].cmp(name));
-                !index.is_ok_and(|index| directory.children[index].content != Content::Directory)
-            });
-        }
-        for (path, reason) in &directory.skipped_children {
-            if reason.is_confidential() {
-                absent_archives.retain(|archive| !path.contains(archive));
-            }
-        }
-    }
-    let mut paths = Vec::from_iter(absent_archives.into_iter().chain(kept_paths));
-    paths.sort_by_key(|&path| (path.as_bytes().len(), path));
-    paths.dedup();
-    paths.into_iter().take(MAX_PATH_COUNT).cloned().collect()
 }
 
 /// Downstream mirrors wait while such a file exists, so it gets no `--delete-after` period.

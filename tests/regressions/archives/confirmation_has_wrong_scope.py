@@ -6,6 +6,8 @@ A job with --if-generation waits for a paused edge's prefetch. Meanwhile, a publ
   Expected: exit 3. Got: exit 0, and the confirmed publish is undone. --control never publishes /current as an archive.
 --wildcard: that publish has --exclude '/debian/**'. The job adds a file to /debian.
   Expected: exit 0. Got: exit 3. --control uses --exclude /debian.
+--directory: that publish has --exclude '/empty/**' and an empty directory there. The job replaces that with a file.
+  Expected: exit 3, because the directory itself was compared.
 --immutable: that publish has --exclude /debian. The job adds /debian/v2 with --immutable.
   Expected: exit 0. Got: exit 3. --control leaves out --immutable.
 """
@@ -33,6 +35,12 @@ with Cluster() as cluster, ThreadPoolExecutor() as executor:
         (changed_source / "v2").rename(changed_source / "debian/v2")
         run_checked(cluster, "publish", unchanged_source, "--delete")
         unchanged_options, changed_options, expected_exit_code = [], [], 3
+    elif "--directory" in sys.argv:
+        (unchanged_source / "empty").mkdir()
+        (changed_source / "empty").write_bytes(b"file")
+        run_checked(cluster, "publish", unchanged_source)
+        unchanged_options, expected_exit_code = ["--exclude", "/empty/**"], 3
+        changed_options = ["--delete", "--exclude", "+ /empty", "--exclude", "/*"]
     else:
         pattern = "/debian/**" if "--wildcard" in sys.argv and not IS_CONTROL else "/debian"
         unchanged_options, changed_options = ["--delete", "--exclude", pattern], ["--prefix", "/debian"]

@@ -5,6 +5,7 @@ Trigger: a job publishes the site's unchanged top-level page every second, at / 
 Expected: the /debian job is confirmed, as with release 0.3.0. Got: exit 3 on every run, although nothing else has changed.
 
 --enclosing swaps the roles, so that the slow job is the one at /. --first has no earlier publish of /debian.
+--same-prefix gives both jobs the prefix /, with different sources.
 --control leaves out the unchanged publishes.
 """
 
@@ -19,6 +20,8 @@ with Cluster() as cluster:
     top_level, archive = cluster.directory / "initial", cluster.directory / "debian"
     write_files(archive, {"InRelease": b"old"})
     frequent_job, slow_job = (top_level, "--exclude", "/debian"), (archive, "--prefix", "/debian")
+    if "--same-prefix" in sys.argv:
+        frequent_job, slow_job = (top_level,), (archive,)
     if "--first" not in sys.argv:
         require_condition(cluster.run_command("publish", *slow_job).returncode == 0, "publish failed")
     if "--enclosing" in sys.argv:
