@@ -42,7 +42,7 @@ pub const UPLOAD_ROUTE: Route = declare_upload_route("/admin/publishing/upload")
 pub const UPLOAD_STRIPE_ROUTE: Route = declare_upload_route("/admin/publishing/upload-stripe");
 /// Takes a list of blobs and returns their pack.
 pub const DOWNLOAD_ROUTE: Route = declare_route("/admin/publishing/download");
-/// Returns an empty header and a snapshot of the catalog.
+/// Returns an empty header, a snapshot of the catalog and, after release 0.3.0, the history of its log.
 pub const SNAPSHOT_ROUTE: Route = Route {
     roles: &[Role::Admin],
     ..declare_route("/admin/publishing/snapshot")

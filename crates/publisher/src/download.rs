@@ -9,7 +9,7 @@ use splitkey_admin_api::{
     pack,
     publishing::{DOWNLOAD_ROUTE, SNAPSHOT_ROUTE},
 };
-use splitkey_catalog::CatalogState;
+use splitkey_catalog::{CatalogState, LogHistory};
 use splitkey_link::rpc::{self, Route};
 use splitkey_store::BlobRef;
 use tokio::sync::Mutex;
@@ -45,9 +45,15 @@ impl Session {
         result
     }
 
-    /// Returns a state with every change that was confirmed before the call.
-    pub async fn download_catalog(&self) -> Result<CatalogState> {
-        let read_state = |body| CatalogState::read_snapshot(pack::decode_body::<()>(body)?.1);
+    /// Returns a state with every change that was confirmed before the call, and its log's history.
+    pub async fn download_catalog(&self) -> Result<(CatalogState, LogHistory)> {
+        let read_state = |body| {
+            let mut input = pack::decode_body::<()>(body)?.1;
+            Ok((
+                CatalogState::read_snapshot(&mut input)?,
+                LogHistory::read_trailer(input)?,
+            ))
+        };
         self.download_body(SNAPSHOT_ROUTE, &(), &read_state, &TaskTracker::new())
             .await
     }

@@ -8,17 +8,19 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use splitkey_catalog::{
-    CatalogState,
+    CatalogState, LogHistory,
     state::{CatalogPath, Tree},
 };
 use splitkey_store::{BlobRef, BlobStore, check_format_version};
 
 use crate::files::{SECRET_MODE, write_file_durably};
 
-/// Holds `BLAKE3 hash of the rest ‖ time:u64 ‖ catalog snapshot`.
+/// Holds `BLAKE3 hash of the rest ‖ time:u64 ‖ catalog snapshot ‖ log history`.
 pub const CATALOG_FILE: &str = "catalog";
+/// Followed by a generation, it names a replaced catalog whose content stays in the backup.
+const PRESERVED_CATALOG_PREFIX: &str = "catalog.generation-";
 const FORMAT_NAME: &str = "splitkey-backup";
 
 pub struct BackupDirectory {
@@ -27,10 +29,26 @@ pub struct BackupDirectory {
     catalog_path: PathBuf,
 }
 
+#[derive(Default)]
 pub struct SavedCatalog {
     /// `state` has every change that was confirmed before this Unix time.
     pub time: u64,
     pub state: CatalogState,
+    /// Empty if the origin or the command had release 0.3.0.
+    pub log_history: LogHistory,
+}
+
+impl SavedCatalog {
+    /// Tells whether the generation of `earlier` is in this catalog's history. Returns `None` if nothing
+    /// proves or refutes that.
+    pub fn prove_descent_from(&self, earlier: &Self) -> Option<bool> {
+        match self.log_history.continues_log(&earlier.log_history) {
+            Some(true) => Some(true),
+            _ if !self.state.is_descendant_of(&earlier.state) => Some(false),
+            _ if self.state.has_last_commit_of(&earlier.state) => Some(true),
+            result => result,
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -51,20 +69,52 @@ impl BackupDirectory {
 
     /// Returns `None` until a backup has finished.
     pub fn read_catalog(&self) -> Result<Option<SavedCatalog>> {
-        let path = &self.catalog_path;
+        Self::read_catalog_file(&self.catalog_path)
+    }
+
+    fn read_catalog_file(path: &Path) -> Result<Option<SavedCatalog>> {
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result.with_context(|| format!("cannot read {path:?}"))?,
         };
-        let (time, snapshot) = (bytes.split_first_chunk::<32>())
+        let (time, mut snapshot) = (bytes.split_first_chunk::<32>())
             .filter(|(hash, rest)| blake3::hash(rest) == **hash)
             .and_then(|(_, rest)| rest.split_first_chunk())
-            .ok_or_else(|| DamagedCatalog(path.clone()))?;
+            .ok_or_else(|| DamagedCatalog(path.into()))?;
+        let describe_failure = || format!("cannot read {path:?}");
         Ok(Some(SavedCatalog {
             time: u64::from_be_bytes(*time),
-            state: CatalogState::read_snapshot(snapshot)
-                .with_context(|| format!("cannot read {path:?}"))?,
+            state: CatalogState::read_snapshot(&mut snapshot).with_context(describe_failure)?,
+            log_history: LogHistory::read_trailer(snapshot).with_context(describe_failure)?,
         }))
+    }
+
+    /// Copies the catalog, which has `generation`, to a name that keeps its content from deletion.
+    pub fn preserve_catalog(&self, generation: u64) -> Result<()> {
+        let path = &self.catalog_path;
+        let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+        let name = format!("{PRESERVED_CATALOG_PREFIX}{generation}");
+        write_file_durably(&path.with_file_name(name), bytes, SECRET_MODE)
+    }
+
+    /// Returns the blobs of the preserved catalogs, and warns of each catalog.
+    pub fn list_preserved_blobs(&self) -> Result<BTreeSet<BlobRef>> {
+        let mut blobs = BTreeSet::new();
+        for entry in fs::read_dir(self.catalog_path.with_file_name("."))? {
+            let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+            if !name.to_string_lossy().starts_with(PRESERVED_CATALOG_PREFIX) {
+                continue;
+            }
+            let Ok(Some(saved)) = Self::read_catalog_file(&path) else {
+                bail!("{path:?} is unreadable; delete it to give up its content");
+            };
+            splitkey_publisher::print_diagnostic!(
+                "warning: keeping the content of {path:?}, because nothing proves that the site has \
+                 had that generation; delete that file unless the site has lost publishes"
+            );
+            blobs.extend(list_retained_blobs(&saved.state));
+        }
+        Ok(blobs)
     }
 
     /// Atomically replaces the catalog. The store must have its blobs.
@@ -72,6 +122,7 @@ impl BackupDirectory {
         let mut bytes = vec![0; blake3::OUT_LEN];
         bytes.extend(catalog.time.to_be_bytes());
         catalog.state.write_snapshot(&mut bytes)?;
+        catalog.log_history.write_trailer(&mut bytes)?;
         let (hash, rest) = bytes.split_at_mut(blake3::OUT_LEN);
         hash.copy_from_slice(blake3::hash(rest).as_bytes());
         write_file_durably(&self.catalog_path, bytes, SECRET_MODE)

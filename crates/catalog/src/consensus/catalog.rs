@@ -21,7 +21,7 @@ use super::{
     errors::{ProposeError, Unavailable},
     node::Node,
     storage::Applied,
-    types::{LogId, Proposal},
+    types::{LogHistory, LogId, Proposal},
     view::ClusterView,
 };
 use crate::state::{CatalogState, Command, FormatVersion, Outcome};
@@ -45,6 +45,10 @@ impl FreshState {
     /// Whether this is the state that `version` names. It can err only toward `false`.
     pub fn is_unchanged_since(&self, version: &StateVersion) -> bool {
         self.0.is_unchanged_since(version.0)
+    }
+
+    pub fn get_log_history(&self) -> &LogHistory {
+        &self.0.progress.history
     }
 }
 

@@ -58,5 +58,6 @@ pub use self::{
     handle::{BarrierHandle, BarrierSchedule},
     restart_check::fetch_awaited_origins,
     restore::restore_catalog,
+    types::LogHistory,
     view::{ClusterView, OriginMember},
 };

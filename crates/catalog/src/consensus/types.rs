@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    io::{self, Read, Write},
 };
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use openraft::alias;
 use serde::{Deserialize, Serialize};
 use splitkey_link::Endpoint;
 
-use super::encoding::encode_message;
+use super::encoding::{decode_message, encode_message};
 use crate::state::{Command, Outcome};
 
 openraft::declare_raft_types!(
@@ -151,6 +152,28 @@ impl LogHistory {
                 && *last_index > previous_index + 1
                 && !other.0.contains_key(leader_id)
         })
+    }
+
+    /// Returns whether this log has all of the log `earlier`. Returns `None` if either is unknown, or
+    /// if a bootstrap or a restore has started this one anew.
+    pub fn continues_log(&self, earlier: &Self) -> Option<bool> {
+        let (leader_id, index) = earlier.0.last_key_value()?;
+        (self.has_same_bootstrap(earlier))
+            .then(|| self.has_prefix(Some(LogId::new(*leader_id, *index))))
+    }
+
+    /// Writes the history after a catalog snapshot, where releases up to 0.3.0 stop reading.
+    pub fn write_trailer(&self, mut output: impl Write) -> io::Result<()> {
+        output.write_all(&encode_message(self))
+    }
+
+    /// Reads the rest of `input`. The history is empty if an earlier release wrote the snapshot.
+    pub fn read_trailer(mut input: impl Read) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        match input.read_to_end(&mut bytes)? {
+            0 => Ok(Self::default()),
+            _ => decode_message(&bytes),
+        }
     }
 
     pub fn has_same_bootstrap(&self, other: &Self) -> bool {

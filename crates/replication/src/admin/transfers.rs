@@ -142,5 +142,9 @@ pub(super) async fn download_snapshot(
     State(replicator): State<Replicator>,
 ) -> Result<Body, rpc::Rejection> {
     let state = (replicator.0.catalog.read_barrier().await).map_err(RequestError::from)?;
-    Ok(pack::encode_body(&(), move |output| Ok(state.write_snapshot(output)?)).0)
+    Ok(pack::encode_body(&(), move |output| {
+        state.write_snapshot(&mut *output)?;
+        Ok(state.get_log_history().write_trailer(output)?)
+    })
+    .0)
 }

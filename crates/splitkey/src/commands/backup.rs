@@ -48,7 +48,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let store = &backup.store;
     let previous = match backup.read_catalog() {
         Err(error) if arguments.verify && error.is::<DamagedCatalog>() => {
-            let retained = list_retained_blobs(&session.download_catalog().await?);
+            let mut retained = list_retained_blobs(&session.download_catalog().await?.0);
+            retained.extend(backup.list_preserved_blobs()?);
             for blob in store.list() {
                 ensure!(
                     retained.contains(&blob?),
@@ -61,12 +62,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         result => result?,
     };
-    let previous = previous.map(|saved| saved.state).unwrap_or_default();
+    let previous = previous.unwrap_or_default();
     let fetch_catalog = async || {
-        let (time, state) = (get_unix_time(), session.download_catalog().await?);
+        let (time, (state, log_history)) = (get_unix_time(), session.download_catalog().await?);
+        let catalog = SavedCatalog {
+            time,
+            state,
+            log_history,
+        };
+        let is_descendant = catalog.prove_descent_from(&previous);
+        let (state, previous) = (&catalog.state, &previous.state);
         // A scheduled run must not erase the only copy of another site or of a lost history.
         ensure!(
-            state.is_descendant_of(&previous),
+            is_descendant != Some(false),
             "{directory:?} holds generation {}, which is not in the history of this site's \
              generation {}; restore that, or name another directory",
             previous.generation(),
@@ -80,7 +88,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             "{directory:?} holds settings or revocations that this site has lost; restore that, or \
              name another directory"
         );
-        Ok(SavedCatalog { time, state })
+        Ok(catalog)
     };
     let mut catalog = fetch_catalog().await?;
     let damaged = match arguments.verify {
@@ -95,7 +103,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (mut retained, mut lost) = (list_retained_blobs(&catalog.state), BTreeSet::new());
     let lifted = Vec::from_iter(
         retained
-            .intersection(catalog.state.get_lifted_blobs())
+            .intersection(&catalog.state.list_lifted_blobs())
             .copied(),
     );
     if !lifted.is_empty() {
@@ -124,9 +132,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         break;
     }
 
+    if catalog.prove_descent_from(&previous).is_none() {
+        backup.preserve_catalog(previous.state.generation())?;
+    }
     backup.write_catalog(&catalog)?;
+    let preserved = &backup.list_preserved_blobs()? - catalog.state.get_takedowns();
     for blob in store.list().collect::<io::Result<Vec<_>>>()? {
-        if !retained.contains(&blob) {
+        if !retained.contains(&blob) && !preserved.contains(&blob) {
             (store.remove(blob))
                 .with_context(|| format!("cannot delete {:?}", store.get_path(blob)))?;
         }
@@ -138,7 +150,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ByteSize(retained.iter().map(|blob| blob.size).sum())
     );
     // A takedown has deleted the lifted blobs on purpose.
-    let lifted = catalog.state.get_lifted_blobs();
+    let lifted = catalog.state.list_lifted_blobs();
     lost.retain(|blob| retained.contains(blob) && is_missing(blob) && !lifted.contains(blob));
     warn_about_blobs(&catalog.state, &lost, "is on no origin");
     ensure!(

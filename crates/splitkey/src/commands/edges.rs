@@ -80,7 +80,7 @@ async fn fetch_assigned_placement(
         // An origin of release 0.3.0 sends it only with the whole catalog, and one of 0.2.0 never.
         Err(error) if error.is_unknown_route() => match session.download_catalog().await {
             Err(error) if error.is_unknown_route() => Ok(None),
-            state => Ok(state?.get_assigned_placement(edge).cloned()),
+            state => Ok(state?.0.get_assigned_placement(edge).cloned()),
         },
         placement => Ok(placement?),
     }

@@ -82,7 +82,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let describe_absence = || format!("{directory:?} holds no finished backup");
     ensure!(directory.join(CATALOG_FILE).is_file(), describe_absence());
     let backup = BackupDirectory::open(directory)?;
-    let SavedCatalog { time, mut state } = backup.read_catalog()?.with_context(describe_absence)?;
+    let SavedCatalog {
+        time, mut state, ..
+    } = backup.read_catalog()?.with_context(describe_absence)?;
     let generation = state.generation();
     // In an earlier format, the next commit would take the number of a lost generation.
     state.apply(Command::RaiseFormat(FormatVersion::FOURTH))?;
@@ -110,7 +112,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     create_private_directory(&blob_directory)?;
     let store = BlobStore::open(blob_directory)?;
     let mut blobs = Vec::from_iter(list_retained_blobs(&state));
-    blobs.retain(|blob| !state.get_lifted_blobs().contains(blob) || backup.store.has_copy(*blob));
+    let lifted = state.list_lifted_blobs();
+    blobs.retain(|blob| !lifted.contains(blob) || backup.store.has_copy(*blob));
     let damaged = copy_blobs(&blobs, &backup.store, &store)?;
     warn_about_blobs(&state, &damaged, "is damaged or missing in the backup");
     ensure!(

@@ -16,6 +16,15 @@ impl CatalogState {
         &self.extensions_v5.lifted_blobs
     }
 
+    /// Like [`Self::get_lifted_blobs`], also before catalog format 5, where it reads every generation.
+    pub fn list_lifted_blobs(&self) -> Arc<BTreeSet<BlobRef>> {
+        let mut state = self.clone();
+        if !self.has_fifth_format() {
+            state.record_earlier_lifts();
+        }
+        state.extensions_v5.lifted_blobs
+    }
+
     /// Before format 5, only the description of its generation records a lift.
     pub(in crate::state) fn record_earlier_lifts(&mut self) {
         let hashes: BTreeSet<_> = (self.generations.iter().map(|(_, generation)| generation))

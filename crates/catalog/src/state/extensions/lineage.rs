@@ -62,7 +62,18 @@ impl CatalogState {
         self.site.min_date
     }
 
-    /// Tells whether the current generation of `earlier` is part of this state's history.
+    fn find_nonce(&self, number: u64) -> Option<u128> {
+        (self.generations.get(&number).map(|own| own.nonce))
+            .or_else(|| Some(self.get_confirmation(number)?.nonce))
+    }
+
+    /// Tells whether this state retains the last commit of `earlier`, which proves its descent.
+    pub fn has_last_commit_of(&self, earlier: &Self) -> bool {
+        self.find_nonce(earlier.generation) == earlier.find_nonce(earlier.generation)
+    }
+
+    /// Tells whether the current generation of `earlier` is part of this state's history. Unless
+    /// [`Self::has_last_commit_of`] holds, it can err toward `true`.
     pub fn is_descendant_of(&self, earlier: &Self) -> bool {
         let [lineage, earlier_lineage] = [self, earlier].map(|state| &state.extensions_v4.lineage);
         let Some(later_branches) = lineage.strip_prefix(&earlier_lineage[..]) else {
@@ -70,17 +81,12 @@ impl CatalogState {
         };
         let last_generation =
             (later_branches.first()).map_or(self.generation, |branch| branch.parent_generation);
-        let find_nonce = |number| {
-            (self.generations.get(&number).map(|own| own.nonce))
-                .or_else(|| Some(self.get_confirmation(number)?.nonce))
-        };
         let has_equal_nonces = (earlier.iter_commits_after(0))
-            .all(|(number, expected, _)| find_nonce(number).is_none_or(|own| own == expected));
+            .all(|(number, expected, _)| self.find_nonce(number).is_none_or(|own| own == expected));
         // A lineage does not show that the disks have returned to an earlier state.
-        let is_identified = find_nonce(earlier.generation).is_some();
         earlier.generation <= last_generation
             && has_equal_nonces
-            && (is_identified || self.has_record_of_paths(earlier))
+            && (self.has_last_commit_of(earlier) || self.has_record_of_paths(earlier))
     }
 
     /// Tells whether each node of `earlier` is still present, or is recorded as replaced or removed.
