@@ -5,7 +5,7 @@ a download keeps the old process alive. The successor confirms a publish and is 
 Expected: every confirmed file is served once the origin has been started again, 5 s later.
 Got: the old audit has deleted those in the directories that it listed meanwhile.
 
---twice restarts the successor before the publish. --control leaves out the crash.
+--twice restarts the successor before the publish, and --second-crash kills and starts it then. --control leaves out the crash.
 """
 
 import os
@@ -40,6 +40,13 @@ with Cluster(origin_settings=("publishing.audit_interval=3s",), binary=get_relea
     for _ in range(2 if "--twice" in sys.argv else 1):
         output = run_checked(cluster, "restart", config=origin["config"]).output
     new_pid = int(re.search(r"process (\d+)", output)[1])
+    if "--second-crash" in sys.argv:
+        os.kill(new_pid, signal.SIGKILL)
+        while new_pid in cluster.list_pids(origin):
+            time.sleep(0.02)
+        cluster.start_node(origin)
+        new_pid = origin["process_groups"][-1]
+        cluster.wait_until_ready(origin)
     cluster.publish_files({f"/new/{index}": create_content(index, FILE_SIZE) for index in range(FILE_COUNT)})
     require_condition(old_pid in cluster.list_pids(origin), "the replaced process has exited")
     if not IS_CONTROL:

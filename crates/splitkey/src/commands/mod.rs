@@ -103,7 +103,7 @@ pub enum Command {
     ManPages(man_pages::Arguments),
     /// Started by an origin that replaces one of an earlier release
     #[command(hide = true)]
-    HoldLock,
+    HoldLock { config_file: std::path::PathBuf },
 }
 
 impl Command {
@@ -140,7 +140,7 @@ impl Command {
             Self::Proxy(arguments) => proxy::run(arguments).await,
             Self::Completions(arguments) => completions::run(arguments),
             Self::ManPages(arguments) => man_pages::run(arguments),
-            Self::HoldLock => daemon::lock_holder::run_holder(),
+            Self::HoldLock { config_file } => daemon::lock_holder::run_holder(&config_file).await,
         }
     }
 }

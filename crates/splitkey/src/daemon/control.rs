@@ -164,6 +164,13 @@ impl ControlStream {
         })
     }
 
+    /// Returns a stream and its other end.
+    pub fn create_pair() -> io::Result<(Self, OwnedFd)> {
+        let (own, other) =
+            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, FLAGS, None)?;
+        Ok((Self::new(own)?, other))
+    }
+
     fn connect_to(
         address: &ControlAddress,
         socket_address: io::Result<SocketAddrUnix>,

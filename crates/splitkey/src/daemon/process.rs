@@ -92,12 +92,20 @@ impl<D: Daemon> Process<D> {
                 .bind(keys.metrics_address)
                 .context("key `metrics_address`")?;
             let node = Arc::new(D::start(&config, &credentials, &listeners)?);
+            if let Some(Ok(lock)) = node.duplicate_removal_lock()
+                && let Err(error) =
+                    lock_holder::replace_held_locks(file, &credentials.identity().name, lock).await
+            {
+                tracing::warn!("cannot replace the removal lock of an earlier process: {error:#}");
+            }
             let (stopped, unstopped) = predecessors.split_at(stopped_count.min(predecessors.len()));
             for predecessor in unstopped {
                 if let Some(lock) = node.duplicate_removal_lock()
-                    && let Err(error) = lock.and_then(|lock| {
-                        lock_holder::start_holder(lock, node.lock_pin_file(), predecessor)
-                    })
+                    && let Err(error) = async {
+                        lock_holder::start_holder(file, lock?, node.lock_pin_file(), predecessor)
+                            .await
+                    }
+                    .await
                 {
                     tracing::warn!("cannot start a process that holds the removal lock: {error}");
                 }
