@@ -141,13 +141,7 @@ impl BlobStore {
         for entry in staging_directories.iter().flat_map(fs::read_dir).flatten() {
             // After a handover, the previous process may remove its own files first.
             match ignore_not_found(fs::remove_file(entry?.path())) {
-                // A backup may be read-only.
-                Err(error)
-                    if matches!(
-                        error.kind(),
-                        io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied
-                    ) => {}
-                Err(error) if is_damage(&error) => {}
+                Err(error) if is_read_only(&error) || is_damage(&error) => {}
                 result => result?,
             }
         }
@@ -158,7 +152,8 @@ impl BlobStore {
             .filter(|path| !fs::metadata(path).is_err_and(|error| is_damage(&error)))
             .collect();
         directories.extend([staging_directory, store.0.directory.clone()]);
-        directories.iter().try_for_each(fs::create_dir_all)?;
+        (directories.iter()).try_for_each(|path| create_directory_if_writable(path).map(drop))?;
+        directories.retain(|path| !matches!(path.try_exists(), Ok(false)));
         // The previous process may have died between a rename and the sync of its directory.
         sync_paths(&directories)?;
         Ok(store)
@@ -759,6 +754,22 @@ fn sync_paths<P: AsRef<Path> + Sync>(paths: &[P]) -> io::Result<()> {
             .into_iter()
             .try_for_each(|thread| thread.join().expect("fsync does not panic"))
     })
+}
+
+/// A backup may be read-only.
+fn is_read_only(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied
+    )
+}
+
+/// Returns false if `path` stays absent, as in a read-only copy without empty directories.
+pub(crate) fn create_directory_if_writable(path: &Path) -> io::Result<bool> {
+    match fs::create_dir_all(path) {
+        Err(error) if is_read_only(&error) => Ok(false),
+        result => result.map(|()| true),
+    }
 }
 
 pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

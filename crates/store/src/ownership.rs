@@ -8,9 +8,12 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use rustix::io::Errno;
+use rustix::{
+    fs::{MemfdFlags, memfd_create},
+    io::Errno,
+};
 
-use crate::damaged_directory::has_damaged_inode;
+use crate::{blob_store::create_directory_if_writable, damaged_directory::has_damaged_inode};
 
 /// Creates `directory` if necessary, and gives only its owner access. Whoever can read a directory
 /// can lock it, and so block the node that uses it.
@@ -45,8 +48,11 @@ impl Ownership {
                 .map(|prefix| directory.join(format!("{prefix:02x}")))
                 .find(|path| !has_damaged_inode(path))
                 .ok_or(Errno::BADMSG)?;
-            fs::create_dir_all(&first_shard)?;
-            let removal_lock = File::open(first_shard)?;
+            let removal_lock = match create_directory_if_writable(&first_shard)? {
+                true => File::open(first_shard)?,
+                // No other process can have locked an absent directory.
+                false => memfd_create("removal-lock", MemfdFlags::CLOEXEC)?.into(),
+            };
             removal_lock.lock_shared()?;
             io::Result::Ok(Self {
                 directory: directory_file,

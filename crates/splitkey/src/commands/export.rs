@@ -1,7 +1,7 @@
 //! `splitkey export`
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsStr,
     fs::{self, File, Permissions},
     io::{self, BufRead, Write},
@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use splitkey_admin_api::{
     pack,
-    publishing::{GetAttributes, GetTakedowns, Scope},
+    publishing::{GetAttributes, GetLostBlobs, GetTakedowns, Scope},
 };
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_client::pending_file::{PendingFile, close_file, sync_directory};
@@ -98,20 +98,31 @@ pub async fn run(
             SystemTime::UNIX_EPOCH + Duration::from_secs(attributes.modified.unwrap_or_default());
         (files_by_blob.entry(blob).or_default()).push(ExportedFile { path, modified });
     }
-    let blobs = Vec::from_iter(files_by_blob.keys().copied());
+    // An origin refuses a whole pack for one blob that no origin has, so those come last.
+    let lost = BTreeSet::from_iter(session.call(GetLostBlobs {}).await.unwrap_or_default());
+    let (lost, intact): (Vec<_>, Vec<_>) =
+        files_by_blob.keys().partition(|blob| lost.contains(blob));
     let files_by_blob = Arc::new(files_by_blob);
+    let pack_files = files_by_blob.clone();
     let write_pack = move |body| {
         pack::decode_pack(body, |blob, content| {
-            write_files(blob, content, &files_by_blob[&blob])
+            write_files(blob, content, &pack_files[&blob])
         })
     };
-    session
-        .download_blobs(&blobs, write_pack)
-        .await
-        .with_context(|| format!("the export in {directory:?} is incomplete"))?;
+    let describe_failure = || format!("the export in {directory:?} is incomplete");
+    (session.download_blobs(&intact, write_pack.clone()).await).with_context(describe_failure)?;
+    let result = session.download_blobs(&lost, write_pack).await;
+    for ExportedFile { path, .. } in lost.iter().flat_map(|blob| &files_by_blob[blob]) {
+        if !path.exists() {
+            print_diagnostic!(
+                "warning: {path:?} is absent: its content is lost, or a takedown has deleted it"
+            );
+        }
+    }
     for path in &changed_directories {
         sync_directory(path).with_context(|| format!("cannot sync {path:?}"))?;
     }
+    result.with_context(describe_failure)?;
     Ok(writeln!(
         io::stdout(),
         "exported {file_count} files of generation {generation} to {directory:?}"

@@ -26,8 +26,11 @@ use rustix::{
 };
 
 use crate::{
-    BlobRef, blob_store::ignore_not_found, corruption::is_damage,
-    damaged_directory::has_damaged_inode, io_mode::IoMode,
+    BlobRef,
+    blob_store::{create_directory_if_writable, ignore_not_found},
+    corruption::is_damage,
+    damaged_directory::has_damaged_inode,
+    io_mode::IoMode,
 };
 
 pub(crate) const PACK_DIRECTORY: &str = "packs";
@@ -98,8 +101,7 @@ impl Packs {
     /// Reads the table of every pack in `directory`, which it creates if necessary.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
         let (mut ids, is_writable) = (BTreeSet::new(), !has_damaged_inode(&directory));
-        if is_writable {
-            fs::create_dir_all(&directory)?;
+        if is_writable && create_directory_if_writable(&directory)? {
             for entry in fs::read_dir(&directory)? {
                 ids.extend(entry?.file_name().to_str().and_then(PackId::parse));
             }
