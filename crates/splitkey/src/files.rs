@@ -1,9 +1,9 @@
 //! Atomic writes of configurations, certificates and keys.
 
 use std::{
-    fs::{File, Permissions},
+    fs::{File, Metadata, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -12,7 +12,8 @@ use anyhow::Context;
 pub const PUBLIC_MODE: u32 = 0o644;
 pub const SECRET_MODE: u32 = 0o600;
 
-/// Replaces `path` atomically, creating its directory if necessary.
+/// Replaces `path` atomically, creating its directory if necessary. An existing file keeps its owner,
+/// its group's permissions, and those of its other permissions that `mode` has.
 pub fn write_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> anyhow::Result<()> {
     replace_file(path, content.as_ref(), mode, |_| Ok(()))
 }
@@ -32,9 +33,20 @@ fn replace_file(
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(Path::new("/"));
         std::fs::create_dir_all(directory)?;
+        let replaced = path.symlink_metadata().ok().filter(Metadata::is_file);
+        let mode = replaced
+            .as_ref()
+            .map_or(mode, |replaced| replaced.mode() & mode);
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(directory)?;
+        // Only root may give a file away, and some file systems have neither owners nor modes.
+        if let Some(replaced) = replaced
+            && fchown(&file, Some(replaced.uid()), Some(replaced.gid())).is_ok()
+        {
+            let permissions = Permissions::from_mode(mode | (replaced.mode() & 0o060));
+            let _ = file.as_file().set_permissions(permissions);
+        }
         file.write_all(content)?;
         flush(file.as_file())?;
         file.persist(&path)?;

@@ -7,7 +7,7 @@ use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use splitkey_admin_api::credentials::RenewCertificate;
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Role, read_pem, rpc};
 
-use crate::files::{PUBLIC_MODE, write_file_durably};
+use crate::files::{PUBLIC_MODE, SECRET_MODE, write_file_durably};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(10);
@@ -77,9 +77,28 @@ async fn renew_certificate(
     };
     let certificate = tokio::time::timeout(REQUEST_TIMEOUT, first_success).await??;
     if !has_replacement(files, credentials) {
-        write_file_durably(&files.certificate, certificate, PUBLIC_MODE)?;
+        replace_certificate(files, &certificate)?;
     }
     credentials.reload(files)
+}
+
+/// Replaces the first certificate of `files.certificate`, which may be a symlink and may also hold the key.
+fn replace_certificate(files: &CredentialFiles, certificate: &str) -> anyhow::Result<()> {
+    let [path, key_path] = [&files.certificate, &files.private_key]
+        .map(|path| path.canonicalize().unwrap_or_else(|_| path.clone()));
+    let text = read_pem(&path).unwrap_or_default();
+    let (before, after) = (text.split_once("-----BEGIN CERTIFICATE-----\n"))
+        .and_then(|(before, rest)| {
+            Some((before, rest.split_once("-----END CERTIFICATE-----\n")?.1))
+        })
+        // A damaged file is overwritten, unless it may hold the key.
+        .or((path != key_path).then_some(("", "")))
+        .with_context(|| format!("{} holds no PEM certificate", path.display()))?;
+    let mode = match text.contains("PRIVATE KEY-----") {
+        true => SECRET_MODE,
+        false => PUBLIC_MODE,
+    };
+    write_file_durably(&path, [before, certificate, after].concat(), mode)
 }
 
 /// Whether `files` hold another valid certificate of this node, such as one from `rotate-ca reissue`.
