@@ -56,8 +56,12 @@ impl Client {
         output: Output<'_>,
         mut report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<u64, Error> {
+        let mut unwritten_output = None;
         for _ in 0..=MAX_RESTARTS {
-            let (mut file, completion) = open_output(output).await.map_err(Error::Output)?;
+            let (mut file, completion) = match unwritten_output.take() {
+                Some(output) => output,
+                None => open_output(output).await.map_err(Error::Output)?,
+            };
             let (sender, mut receiver) = mpsc::channel::<Bytes>(WRITE_QUEUE_LENGTH);
             let writer = spawn_blocking(move || {
                 std::iter::from_fn(|| receiver.blocking_recv())
@@ -85,9 +89,12 @@ impl Client {
             drop(sender);
             let file = join_output_task(writer).await?;
             match result {
-                Err(Error::VersionChanged)
-                    if matches!(completion, Completion::Rename(_)) || received == 0 =>
-                {
+                // Closing a FIFO would end its reader.
+                Err(Error::VersionChanged) if received == 0 => {
+                    unwritten_output = Some((file, completion));
+                    continue;
+                }
+                Err(Error::VersionChanged) if matches!(completion, Completion::Rename(_)) => {
                     continue;
                 }
                 result => result?,
