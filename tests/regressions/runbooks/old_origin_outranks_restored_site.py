@@ -9,6 +9,7 @@ a forced recovery without that origin, after which the same steps pass.
 """
 
 import contextlib
+import re
 import shutil
 import sys
 import time
@@ -49,7 +50,7 @@ with Cluster(origin_count=3) as cluster:
         shutil.rmtree(old_origin["data_directory"])
     cluster.start_node(old_origin)
     deadline = time.monotonic() + 60
-    while not IS_CONTROL and "diverged, damaged" not in cluster.run_command("origins list").output:
+    while not IS_CONTROL and not re.search("diverged +damaged", cluster.run_command("origins list").output):
         require_condition(time.monotonic() < deadline, "the old origin does not show as diverged")
         time.sleep(0.2)
     require_condition(fetch_when_available(cluster, "/index")[2] == b"after the restore", "the site does not serve")
