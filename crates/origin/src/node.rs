@@ -8,7 +8,7 @@ use std::sync::{
 use anyhow::Context;
 use splitkey_catalog::{Catalog, ConsensusConfig};
 use splitkey_link::{
-    Credentials, Endpoint, Listeners, NodeListener, Protocol, digest::TokenSigner, rpc,
+    Credentials, Endpoint, Listeners, NodeListener, Protocol, Role, digest::TokenSigner, rpc,
 };
 use splitkey_replication::Replicator;
 use splitkey_store::{BlobStore, create_private_directory};
@@ -172,6 +172,10 @@ impl OriginNode {
             (replicator.clone())
                 .watch_catch_up(move |is_catching_up| tag_demand.set_catching_up(is_catching_up)),
         );
+        splitkey_link::spawn_supervised(watch_certificate_expiry(
+            certificates.clone(),
+            admission.clone(),
+        ));
         let relay = relay::start(
             dependencies,
             catalog.clone(),
@@ -210,35 +214,39 @@ impl OriginNode {
             sent_blobs.clone(),
         ));
         let drain_signal = CancellationToken::new();
-        let routes = operations::require_revocation_list(edge_routes, catalog.clone())
-            .merge(catalog.router())
-            .merge(descriptor_exchange.start(&catalog))
-            .merge(sent_blobs.start_exchange(
-                name.clone(),
-                config.region.clone(),
-                rpc::Client::new(credentials.clone()),
-                catalog.subscribe_cluster(),
-            ))
-            .merge(restart_intent::create_routes(
-                catalog.clone(),
-                drain_signal.clone(),
-            ))
-            .merge(reporter.start()?)
-            .merge(admission.accept_predecessors(name.clone()))
-            .merge(successor::create_routes(
-                name.clone(),
-                catalog.clone(),
-                saved_pins.clone(),
-            ))
-            .merge(operations::create_routes(
-                catalog.clone(),
-                replicator.clone(),
-            ))
-            .merge(operations::create_renewal_routes(config, catalog.clone())?)
-            .merge(splitkey_replication::create_routes(
-                replicator.clone(),
-                prefetch,
-            ));
+        let admin_routes = operations::create_routes(catalog.clone(), replicator.clone()).merge(
+            splitkey_replication::create_routes(replicator.clone(), prefetch),
+        );
+        let routes = operations::require_revocation_list(
+            edge_routes,
+            &[Role::Edge, Role::Admin],
+            catalog.clone(),
+        )
+        .merge(catalog.router())
+        .merge(descriptor_exchange.start(&catalog))
+        .merge(sent_blobs.start_exchange(
+            name.clone(),
+            config.region.clone(),
+            rpc::Client::new(credentials.clone()),
+            catalog.subscribe_cluster(),
+        ))
+        .merge(restart_intent::create_routes(
+            catalog.clone(),
+            drain_signal.clone(),
+        ))
+        .merge(reporter.start()?)
+        .merge(admission.accept_predecessors(name.clone()))
+        .merge(successor::create_routes(
+            name.clone(),
+            catalog.clone(),
+            saved_pins.clone(),
+        ))
+        .merge(operations::create_renewal_routes(config, catalog.clone())?)
+        .merge(operations::require_revocation_list(
+            admin_routes,
+            &[Role::Admin, Role::Publisher],
+            catalog.clone(),
+        ));
         let revocations =
             Revocations::start(&config.data_directory, credentials.clone(), &catalog)?;
         let (peer_revocations, stream_revocations) = (revocations.clone(), revocations.clone());
@@ -396,5 +404,15 @@ impl OriginNode {
         self.lease_file.clone().close().await;
         self.ledger.clone().save_counts().await;
         self.archive.clone().save_file(true).await;
+    }
+}
+
+async fn watch_certificate_expiry(certificates: SiteCertificates, admission: Admission) {
+    loop {
+        if let Err(error) = certificates.update_selection() {
+            tracing::warn!("cannot select the site's certificates: {error:#}");
+        }
+        (admission.tag_demand).set_lacks_valid_certificate(certificates.are_all_expired());
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }

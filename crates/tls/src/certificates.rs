@@ -122,6 +122,22 @@ impl SiteCertificates {
         self.0.load().summaries.clone()
     }
 
+    pub fn are_all_expired(&self) -> bool {
+        let acceptor = self.0.load();
+        count_expired(&acceptor.certificates, SystemTime::now()) == acceptor.certificates.len()
+    }
+
+    /// Selects each host's certificates again if one has expired, or a corrected clock makes it valid.
+    pub fn update_selection(&self) -> anyhow::Result<()> {
+        let current = self.0.load_full();
+        if count_expired(&current.certificates, SystemTime::now()) != current.expired_count {
+            let acceptor = Acceptor::build(current.certificates.clone())?;
+            // A concurrent reload wins.
+            self.0.compare_and_swap(&current, Arc::new(acceptor));
+        }
+        Ok(())
+    }
+
     /// Returns `None` unless `input` is a ClientHello that rustls answers.
     pub(super) fn start_rustls_handshake(&self, input: &[u8]) -> Option<RustlsHandshake> {
         let (offer, acceptor) = (ClientOffer::from_record(input)?, self.0.load());
@@ -191,6 +207,12 @@ impl Certificate {
     }
 }
 
+fn count_expired(certificates: &[Certificate], now: SystemTime) -> usize {
+    (certificates.iter())
+        .filter(|certificate| certificate.summary.expires_at <= now)
+        .count()
+}
+
 fn check_dates(certificate: &X509, subject: &str) -> anyhow::Result<()> {
     let now = Asn1Time::days_from_now(0)?;
     let (start, end) = (certificate.not_before(), certificate.not_after());
@@ -234,20 +256,31 @@ struct Host {
 
 impl Host {
     /// Builds the host `host_name`. `None` selects the certificates without a DNS name.
-    fn build(certificates: &[Certificate], host_name: Option<&String>) -> anyhow::Result<Self> {
+    /// It gets expired certificates only if it has no other.
+    fn build(
+        certificates: &[Certificate],
+        host_name: Option<&String>,
+        now: SystemTime,
+    ) -> anyhow::Result<Self> {
+        let mut candidates: Vec<_> = match host_name {
+            Some(host_name) => get_matching_names(host_name)
+                .flat_map(|name| {
+                    (certificates.iter())
+                        .filter(move |other| other.summary.host_names.contains(&name))
+                })
+                .collect(),
+            None => (certificates.iter())
+                .filter(|other| other.summary.host_names.is_empty())
+                .collect(),
+        };
+        let is_valid = |certificate: &&Certificate| certificate.summary.expires_at > now;
+        if candidates.iter().any(is_valid) {
+            candidates.retain(is_valid);
+        }
         let mut builder = create_context_builder()?;
         let (mut keys, mut rustls_config) = (Vec::new(), None);
         for key_type in [KeyType::Ecdsa, KeyType::Rsa] {
-            let find_certificate = |matches: &dyn Fn(&[String]) -> bool| {
-                certificates.iter().find(|Certificate { summary, .. }| {
-                    summary.key_type == key_type && matches(&summary.host_names)
-                })
-            };
-            let certificate = match host_name {
-                Some(host_name) => get_matching_names(host_name)
-                    .find_map(|name| find_certificate(&|names| names.contains(&name))),
-                None => find_certificate(&<[String]>::is_empty),
-            };
+            let certificate = (candidates.iter()).find(|other| other.summary.key_type == key_type);
             let Some(certificate) = certificate else {
                 continue;
             };
@@ -309,6 +342,9 @@ impl Hosts {
 struct Acceptor {
     context: SslContext,
     hosts: Arc<Hosts>,
+    certificates: Arc<[Certificate]>,
+    /// How many of `certificates` had expired when `hosts` was built.
+    expired_count: usize,
     summaries: Vec<CertificateSummary>,
     /// The intermediates other than the leaves' issuers, each with its file.
     upper_certificates: Vec<(X509, PathBuf)>,
@@ -319,17 +355,22 @@ impl Acceptor {
         let certificates = (config.certificates.iter().map(Certificate::load))
             .collect::<anyhow::Result<Vec<_>>>()
             .context("invalid tls.certificates")?;
+        Self::build(certificates.into())
+    }
+
+    fn build(certificates: Arc<[Certificate]>) -> anyhow::Result<Self> {
+        let now = SystemTime::now();
         let summaries: Vec<_> = (certificates.iter())
             .map(|certificate| certificate.summary.clone())
             .collect();
         let first_summary = summaries.first().context("tls.certificates is empty")?;
-        let default_host = Host::build(&certificates, first_summary.host_names.first())?;
+        let default_host = Host::build(&certificates, first_summary.host_names.first(), now)?;
         let mut by_name = HashMap::new();
         for name in summaries.iter().flat_map(|summary| &summary.host_names) {
-            by_name.insert(name.clone(), Host::build(&certificates, Some(name))?);
+            by_name.insert(name.clone(), Host::build(&certificates, Some(name), now)?);
         }
         let mut upper_certificates = Vec::new();
-        for Certificate { chain, summary, .. } in &certificates {
+        for Certificate { chain, summary, .. } in &*certificates {
             let others =
                 iterate_intermediates(chain).filter(|other| Some(*other) != find_issuer(chain));
             upper_certificates.extend(others.map(|other| (other.clone(), summary.path.clone())));
@@ -346,6 +387,8 @@ impl Acceptor {
         Ok(Self {
             context: builder.build(),
             hosts,
+            expired_count: count_expired(&certificates, now),
+            certificates,
             summaries,
             upper_certificates,
         })

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use futures::future::select_ok;
+use futures::future::{select_ok, try_join_all};
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Endpoint, PeerIdentity, Role,
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::{
     catalog::Catalog,
     errors::{ProposeError, Reply},
-    messages::LeaderRequest,
+    messages::{LeaderRequest, Request},
     node::Node,
     recovery::report::{find_cluster_report, list_diverged_origins},
     transport::{retry_until, run_with_timeout},
@@ -30,7 +30,7 @@ pub use super::{
     request_order::{SETTINGS_SUBJECT, format_origin_subject, format_placement_subject},
     storage::DiskCondition,
 };
-use crate::state::GroupMember;
+use crate::state::{FormatVersion, GroupMember};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -172,6 +172,25 @@ impl Node {
         )
     }
 
+    /// Fails if any origin that answers knows `author` as revoked. A command that needs no quorum
+    /// may reach an origin whose disk is new or old.
+    async fn check_author(&self, author: &PeerIdentity) -> anyhow::Result<()> {
+        let (transport, timeout) = (&self.transport, self.transport.request_timeout);
+        let request = Request::CheckRevocation(author.format_revocation_key());
+        let survey = self.survey_origins(&[]).await;
+        let peers = (survey.reports.keys()).filter(|name| **name != self.endpoint.name);
+        let checks = peers.map(async |name| {
+            let peer = &survey.endpoints[name];
+            let latest: FormatVersion =
+                (transport.call(peer, &Request::GetLatestFormat, timeout)).await?;
+            let is_revoked =
+                latest >= FormatVersion::SIXTH && transport.call(peer, &request, timeout).await?;
+            anyhow::ensure!(!is_revoked, "{} {} is revoked", author.role, author.name);
+            Ok(())
+        });
+        try_join_all(checks).await.map(drop)
+    }
+
     async fn change_members(
         &self,
         RequestContext { author, id }: RequestContext,
@@ -215,15 +234,18 @@ impl Catalog {
             self.create_route(GetStatus, |node, _, ()| async move {
                 Ok(node.get_cluster_status().await)
             }),
-            self.create_route(Bootstrap, |node, _, origins| async move {
+            self.create_route(Bootstrap, |node, context, origins| async move {
+                node.check_author(&context.author).await?;
                 node.bootstrap(&origins, SiteHistory::None).await
             }),
-            self.create_route(BootstrapAgain, |node, _, origins| async move {
+            self.create_route(BootstrapAgain, |node, context, origins| async move {
+                node.check_author(&context.author).await?;
                 node.bootstrap(&origins, SiteHistory::Lost).await
             }),
-            self.create_route(Recover, |node, _, options| async move {
-                node.recover(node.get_position().node_id, None, &options)
-                    .await
+            self.create_route(Recover, |node, context, options| async move {
+                let node_id = node.get_position().node_id;
+                node.check_author(&context.author).await?;
+                node.recover(node_id, None, &options).await
             }),
             self.create_route(GetNodeId, |node, _, ()| async move {
                 Ok(node.get_report()?.node_id)
@@ -231,13 +253,17 @@ impl Catalog {
             self.create_route(
                 RecoverIncarnation,
                 |node, context, (node_id, options)| async move {
+                    node.check_author(&context.author).await?;
                     node.recover(node_id, context.id, &options).await
                 },
             ),
             self.create_route(CreateRequestId, |node, _, ()| async move {
                 Ok(node.create_request_id().await?)
             }),
-            self.create_route(CancelRequest, |node, _, (id, subject)| async move {
+            self.create_route(CancelRequest, |node, context, (id, subject)| async move {
+                let key = context.author.format_revocation_key();
+                let applied = node.wait_for_barrier().await?;
+                anyhow::ensure!(!applied.catalog.is_revoked(&key), "{key} is revoked");
                 node.cancel_request(id, subject).await
             }),
             self.create_route(AddOrigin, |node, context, endpoint| async move {

@@ -32,6 +32,9 @@ pub enum Request {
     ReserveLogSpace(u64),
     /// Returns the Unix time in seconds. Release 0.3.0 closes the connection at this request.
     GetTime,
+    /// Returns whether the origin knows this revocation key as revoked. A release without catalog
+    /// format 6 closes the connection at this request.
+    CheckRevocation(String),
 }
 
 /// Keeps the index of a variant that no supported release sends.

@@ -74,6 +74,11 @@ impl Node {
                 Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
                 Request::GetTime => send_reply(output, read_unix_time()).await?,
+                Request::CheckRevocation(key) => {
+                    let revoked_keys = self.transport.credentials.subscribe_revocations();
+                    let is_revoked = revoked_keys.borrow().contains(&key);
+                    send_reply(output, anyhow::Ok(is_revoked)).await?
+                }
                 Request::GetReport => send_reply(output, self.get_report()).await?,
                 Request::GetDetailedReport => {
                     send_reply(output, self.get_detailed_report()).await?

@@ -129,7 +129,7 @@ pub async fn retry_until<T, E, Attempt: Future<Output = Result<T, E>>>(
 }
 
 pub struct Transport {
-    credentials: Credentials,
+    pub credentials: Credentials,
     /// The origins in this origin's configuration file, itself included.
     pub configured: Vec<Endpoint>,
     /// Limits a connection attempt or a request that needs no disk write.

@@ -196,21 +196,23 @@ async fn revoke_credential(
     })
 }
 
-/// Makes `routes` refuse edges until a read barrier has succeeded, because a restarted origin's
-/// list may be old. A later loss of the quorum refuses nothing, so that responses can finish.
-pub fn require_revocation_list(routes: Routes, catalog: Catalog) -> Routes {
+/// Makes `routes` refuse peers with one of `roles` until a read barrier has succeeded, because a
+/// restarted origin's list may be old. A later loss of the quorum refuses nothing, so that responses
+/// can finish.
+pub fn require_revocation_list(routes: Routes, roles: &'static [Role], catalog: Catalog) -> Routes {
     let has_caught_up = Arc::<AtomicBool>::default();
     routes.require_authorization(move |peer| {
-        authorize_edge(catalog.clone(), has_caught_up.clone(), peer)
+        authorize_peer(catalog.clone(), has_caught_up.clone(), roles, peer)
     })
 }
 
-async fn authorize_edge(
+async fn authorize_peer(
     catalog: Catalog,
     has_caught_up: Arc<AtomicBool>,
+    roles: &[Role],
     peer: PeerIdentity,
 ) -> Result<(), Rejection> {
-    if peer.role != Role::Edge {
+    if !roles.contains(&peer.role) {
         return Ok(());
     }
     if !has_caught_up.load(Ordering::Acquire) {
@@ -218,8 +220,8 @@ async fn authorize_edge(
         has_caught_up.store(true, Ordering::Release);
     }
     // The listener's check may have preceded the barrier.
-    if catalog.subscribe().borrow().is_revoked(&peer.name) {
-        let message = format!("edge {} is revoked", peer.name);
+    if (catalog.subscribe().borrow()).is_revoked(&peer.format_revocation_key()) {
+        let message = format!("{} {} is revoked", peer.role, peer.name);
         return Err((StatusCode::FORBIDDEN, message));
     }
     Ok(())

@@ -1,0 +1,9 @@
+# X41: a starting origin accepted a revoked administrator
+
+- **Found by:** the ledger tester (a model).
+- **Symptom:** a revoked administrator revoked an edge through an origin that had missed its revocation, or had a new disk.
+- **Cause:** until its first read barrier, an origin's state is empty. It knew no revocation, and attached no author to the command. Only edges had to wait for that barrier.
+- **Fix:** administrators and publishers wait for it too, on every route that reads or changes the catalog or content.
+- **Limit:** until then, such an origin still tells a revoked administrator its status.
+- **Cost:** one more read barrier after an origin's start.
+- **Test:** `cases/x41.txt`, which fails without the fix.
