@@ -11,6 +11,9 @@ librepo 1.14.5 restarts at offset 0 but keeps the partial file's length, so old 
 resumption with 200, 403, 404, 412, 416, 503, a redirect loop and a closed connection. Each time dnf repeated the request without `Range`, and exited 0 with
 that file. That request is the one of a fresh download, so the origin cannot refuse it.
 
+librepo's source shows why: after any error it truncates the file to its original length, and it resumes only once. Remembering the refused range
+for the connection was rejected. An edge can close that connection in between, and the later requests could only be refused too.
+
 ## Tests
 
 `tests/regressions/cases/w11.txt`. The dnf script had both cases in one run; `--shorter` now selects the open one, with the same checks.

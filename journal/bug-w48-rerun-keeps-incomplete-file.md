@@ -5,6 +5,9 @@
   `curl --etag-save` stores the tag before the body. `lftp mirror --use-pget-n` leaves a file of full size, and requests no content again.
 - **Failed attempt:** A test server left out `Last-Modified` from a 200 to `If-Modified-Since`. `curl -z` then completed the file, but it downloaded it
   again on each of three runs, with and without `-R`, since it never learns the date. That breaks every job that uses `curl -z` to fetch only changes.
-- **Why no fix exists:** Each client sends the same requests with a complete copy as with an incomplete one, so a server can only disable
+- **Fixed part:** without a saved tag, `curl --etag-compare` sends `If-None-Match: ""`. That request gets chunks, and the tag in a trailer,
+  from which curl 7.88.1 and 8.23.0 save it. The cost is that this download has no `Content-Length`.
+- **Rejected:** a trailer for an update too. That request equals one with `--header`, and a script's `%header{etag}` or `--include` would lose the tag.
+- **Why no fix exists for the rest:** Each client sends the same requests with a complete copy as with an incomplete one, so a server can only disable
   their conditional downloads altogether.
-- **Test:** tests/regressions/cases/w48.txt, expected to fail.
+- **Test:** tests/regressions/cases/w48.txt. The fixed part fails without the fix, and the others are expected to fail.

@@ -57,35 +57,8 @@ pub(super) fn has_intermediary_field(headers: &[Header]) -> bool {
     })
 }
 
-/// Recognizes the check of a copy by `wget -N`. Its options replace the values of these fields but not
-/// their order. The position of `Host` depends on its release.
-///
-/// A library sends this order only if the program sets the condition and then each of the other fields.
-pub(super) fn is_wget_revalidation(headers: &[Header]) -> bool {
-    let mut names = (headers.iter().map(|header| header.name))
-        .filter(|name| !name.eq_ignore_ascii_case("Host") && *name != "Range")
-        .skip_while(|name| *name != "If-Modified-Since" && !name.eq_ignore_ascii_case("User-Agent"))
-        .peekable();
-    let mut take_name = |expected| {
-        names
-            .next_if(|name| name.eq_ignore_ascii_case(expected))
-            .is_some()
-    };
-    let has_condition = take_name("If-Modified-Since");
-    // `--user-agent=` omits the field.
-    take_name("User-Agent");
-    has_condition
-        && ["Accept", "Accept-Encoding", "Connection"]
-            .into_iter()
-            .all(take_name)
-}
-
 /// Selects the framing for an HTTP/1.1 request. Either is valid for every client.
 pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: bool) -> Framing {
-    // Without the length, wget compares only the dates, and so keeps a truncated copy.
-    if is_wget_revalidation(headers) {
-        return Framing::Length;
-    }
     // A cache needs the length to answer ranges. It moves `Host` or `Connection`, so a request in a
     // library's own order has its proxy's field from the program itself.
     let has_agent = |prefixes: &[&str]| {
@@ -174,8 +147,8 @@ fn resembles_library(headers: &[Header], user_agent: &[u8]) -> bool {
     is_urllib || is_java || is_http_client || (has_library_agent && connection > Some(1))
 }
 
-/// Returns `parts` with chunked framing, and appends the first chunk's size line to `head`.
-pub(super) fn encode_chunks(parts: Vec<Part>, head: &mut Vec<u8>) -> Vec<Part> {
+/// Returns `parts` with chunked framing and the field lines `trailer`, and appends the first chunk's size line to `head`.
+pub(super) fn encode_chunks(parts: Vec<Part>, trailer: &str, head: &mut Vec<u8>) -> Vec<Part> {
     let mut encoded = Vec::with_capacity(2 * parts.len());
     let mut push_chunk = |length: u64, part| {
         if encoded.is_empty() {
@@ -200,7 +173,7 @@ pub(super) fn encode_chunks(parts: Vec<Part>, head: &mut Vec<u8>) -> Vec<Part> {
             }
         }
     }
-    let text = CHUNKED_BODY_END.into();
+    let text = format!("\r\n0\r\n{trailer}\r\n");
     encoded.push(Part::Text { text });
     encoded
 }

@@ -3,9 +3,10 @@
 use std::{borrow::Cow, mem::MaybeUninit};
 
 use http::StatusCode;
+use splitkey_link::digest::{WGET_HEADER, is_wget_revalidation};
 
 use super::{
-    framing::{Framing, has_intermediary_field, is_wget_revalidation, select_framing},
+    framing::{Framing, has_intermediary_field, select_framing},
     target::{parse_host, split_authority},
 };
 
@@ -163,6 +164,7 @@ impl<'a> Request<'a> {
                 b"referer" => request.referer = Some(value),
                 b"sec-fetch-mode" => request.is_from_browser = true,
                 b"splitkey-probe" => request.probe_token = Some(value),
+                name if name == WGET_HEADER.as_bytes() => request.is_from_wget = true,
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {
                     for option in split_list(value) {
@@ -173,9 +175,9 @@ impl<'a> Request<'a> {
                 _ => {}
             }
         }
-        request.is_from_wget = request.has_user_agent("Wget/")
+        request.is_from_wget |= request.has_user_agent("Wget/")
             || has_wget_fields(head.headers)
-            || is_wget_revalidation(head.headers);
+            || is_wget_revalidation(head.headers.iter().map(|header| header.name));
         if host.is_none() && !is_http_1_0 {
             return Err(RequestError::bad_request("The Host field is missing."));
         }
@@ -203,6 +205,12 @@ impl<'a> Request<'a> {
             request.framing = select_framing(head.headers, user_agent, request.is_proxied);
         }
         Ok(request)
+    }
+
+    /// Whether this is `curl --etag-compare` without a saved tag. It saves one as soon as it arrives, also
+    /// from a trailer, which a proxy may drop.
+    pub(super) fn needs_etag_trailer(&self) -> bool {
+        self.if_none_match == [b"\"\""] && !self.is_http_1_0 && !self.is_proxied
     }
 
     /// Whether `User-Agent` starts with `prefix`, in any case.

@@ -53,6 +53,8 @@ pub struct Response {
     pub(super) settings: Option<Arc<Settings>>,
     /// The length that a listing must have for the client's copy to be complete.
     pub(super) required_length: Option<u64>,
+    /// Field lines that follow a blob. With any other body, they are part of the head.
+    pub(super) trailer: String,
     head: Vec<u8>,
 }
 
@@ -70,6 +72,7 @@ impl Response {
             cache_control: REVALIDATE_CACHE_CONTROL.into(),
             settings: None,
             required_length: None,
+            trailer: String::new(),
             head,
         }
     }
@@ -128,13 +131,27 @@ impl Response {
         let cache_control = std::mem::take(&mut self.cache_control);
         self.add_field("Cache-Control", &[cache_control.as_bytes()]);
         self.add_field("Date", &[date.as_bytes()]);
+        let has_body = request.method != "HEAD";
+        if !(has_body && matches!(self.body, Body::Blob(..))) {
+            self.head.extend(std::mem::take(&mut self.trailer).bytes());
+        }
         // A text body shares a TLS record with the head, so it cannot be truncated.
         let framing = match self.body {
-            Body::Blob(..) | Body::Listing(_) if request.method != "HEAD" => request.framing,
+            _ if !self.trailer.is_empty() => Framing::Chunked,
+            Body::Blob(..) | Body::Listing(_) if has_body => request.framing,
             _ => Framing::Length,
         };
         if framing == Framing::Chunked {
             self.add_field("Transfer-Encoding", &[b"chunked"]);
+            // wget can send the same request as urllib, and accepts an incomplete chunk unless it knows
+            // the length. Another client that asked for a range could take this field for its answer.
+            if self.status == StatusCode::OK && (request.range.is_none() || request.is_from_wget) {
+                let length = self.body.get_length();
+                self.add_formatted_field(
+                    "Content-Range",
+                    format_args!("bytes 0-{}/{length}", length - 1),
+                );
+            }
         } else if !matches!(self.body, Body::None) {
             let length = self.body.get_length();
             self.add_field(
@@ -155,7 +172,7 @@ impl Response {
                 Body::None
             }
             Body::Blob(blob, parts) if framing == Framing::Chunked => {
-                Body::Blob(blob, encode_chunks(parts, &mut self.head))
+                Body::Blob(blob, encode_chunks(parts, &self.trailer, &mut self.head))
             }
             Body::Listing(mut listing) if framing == Framing::Chunked => {
                 self.head

@@ -3,7 +3,7 @@
 Trigger: the edge fails during a download, and the same command is run again. The first argument selects the client.
 Expected: the whole file, or a failure. Got: exit 0 with the first run's incomplete file, also with release 0.3.0.
 
---control leaves out the cut. --nginx runs the same steps against nginx.
+--control leaves out the cut. --nginx runs the same steps against nginx. --update starts with an earlier version's tag.
 """
 
 import sys
@@ -27,6 +27,8 @@ with Cluster() as cluster, run_nginx(cluster, f"root {cluster.directory}/source;
     proxy = CuttingProxy(nginx_port if "--nginx" in sys.argv else cluster.edges[0]["port"])
     output_directory = cluster.directory / "output"
     output_directory.mkdir()
+    if "--update" in sys.argv:
+        write_files(output_directory, {"a.iso": b"earlier", "etag": b'"earlier"\n'})
     command = COMMANDS[sys.argv[1]].format(ca=cluster.ca_certificate, url=f"https://localhost:{proxy.port}/images/")
     if "--control" not in sys.argv:
         proxy.set_fault(remaining_bytes=MIB, stays_closed=True)

@@ -18,6 +18,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::SockRef;
+use splitkey_link::digest::{WGET_HEADER, is_wget_revalidation};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -145,6 +146,9 @@ fn create_site_request(
         .filter(|(name, _)| FORWARDED_HEADERS.contains(name))
         .map(|(name, value)| (name.clone(), value.clone()))
         .collect();
+    if is_wget_revalidation(head.headers.keys().map(HeaderName::as_str)) {
+        headers.insert(WGET_HEADER, HeaderValue::from_static("1"));
+    }
     // libtorrent sends only `Host` and `Range` after a connection's first request. The site
     // remembers its exemption by connection, but each request may take another session.
     if head.headers.len() == 2 && headers.len() == 1 && headers.contains_key(header::RANGE) {

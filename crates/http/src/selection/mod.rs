@@ -122,7 +122,12 @@ impl Selection<'_> {
             create_response(range_version)
         };
         if !response.status.is_client_error() {
-            response.add_field("ETag", &[b"\"", validators.etag, b"\""]);
+            if self.request.needs_etag_trailer() {
+                let etag = String::from_utf8_lossy(validators.etag);
+                response.trailer = format!("ETag: \"{etag}\"\r\n");
+            } else {
+                response.add_field("ETag", &[b"\"", validators.etag, b"\""]);
+            }
             if !validators.omits_date {
                 response.add_formatted_field("Last-Modified", validators.last_modified);
             }

@@ -381,36 +381,10 @@ fn framing_is_chunked_only_for_clients_that_ignore_truncation() {
             "Host: h|Accept-Encoding: identity|via: 1.1 cache",
             Length,
         ),
-        // `wget -N --user-agent` of releases 1.21.3 and 1.20.3.
+        // Both urllib and `wget -N` can send these.
         (
             "/",
-            "Host: h|If-Modified-Since: d|User-Agent: tool|Accept: */*|Accept-Encoding: identity|Connection: close",
-            Length,
-        ),
-        (
-            "/",
-            "If-Modified-Since: d|Range: bytes=1-|User-Agent: tool|Accept: */*|Accept-Encoding: identity|Host: h|Connection: Keep-Alive",
-            Length,
-        ),
-        // urllib and Java with the same fields.
-        (
-            "/",
-            "Host: h|User-Agent: Python-urllib/3.11|If-Modified-Since: d|Accept: */*|Accept-Encoding: identity|Connection: close",
-            Chunked,
-        ),
-        (
-            "/",
-            "Host: h|User-Agent: Wget/1.21|Accept: */*|Accept-Encoding: identity|If-Modified-Since: d|Connection: close",
-            Chunked,
-        ),
-        (
-            "/",
-            "Accept-Encoding: identity|Host: h|If-Modified-Since: d|User-Agent: tool|Accept: */*|Connection: close",
-            Chunked,
-        ),
-        (
-            "/",
-            "If-Modified-Since: d|Accept: */*|Accept-Encoding: identity|User-Agent: Java/17|Host: h|Connection: keep-alive",
+            "Host: h|If-Modified-Since: d|User-Agent: Wget/1.21|Accept: */*|Accept-Encoding: identity|Connection: close",
             Chunked,
         ),
         // wget, Node.js, and nginx as a reverse proxy for urllib and requests.
@@ -463,8 +437,55 @@ fn chunked_bodies_decode_to_the_ordinary_ones() {
         assert_eq!(reply.get_field("Content-Length"), None);
     }
     let (mut head, length) = (Vec::new(), 5 << 30);
-    let parts = framing::encode_chunks(vec![Part::Range { offset: 1, length }], &mut head);
+    let parts = framing::encode_chunks(vec![Part::Range { offset: 1, length }], "", &mut head);
     assert_eq!((&head[..], parts.len()), (&b"3fffffff\r\n"[..], 12));
+}
+
+#[test]
+fn whole_chunked_body_states_its_length() {
+    for target in ["/file", "/pool/"] {
+        let length = get(target, &[]).body.len();
+        let reply = get(target, &["Accept-Encoding: identity"]);
+        assert_eq!(
+            reply.get_field("Content-Range"),
+            Some(&*format!("bytes 0-{}/{length}", length - 1))
+        );
+    }
+    let reply = get(
+        "/file",
+        &[
+            "Accept-Encoding: identity",
+            "Range: bytes=1-",
+            "If-Range: \"other\"",
+        ],
+    );
+    assert_eq!(
+        (reply.status, reply.get_field("Content-Range")),
+        (200, None)
+    );
+}
+
+#[test]
+fn etag_follows_a_file_only_for_an_empty_tag() {
+    const CONDITION: &str = "If-None-Match: \"\"";
+    let head = send(&create_state(), "HEAD", "/file", &[CONDITION]);
+    let (reply, etag) = (get("/file", &[CONDITION]), head.get_field("ETag").unwrap());
+    assert_eq!(reply.get_field("ETag"), None);
+    assert!(
+        reply
+            .body
+            .ends_with(&format!("\r\n0\r\nETag: {etag}\r\n\r\n"))
+    );
+    for (target, fields) in [
+        ("/file", &[CONDITION, "Via: 1.1 cache"][..]),
+        ("/file", &["If-None-Match: \"other\""]),
+        ("/pool/", &[CONDITION]),
+    ] {
+        assert!(
+            get(target, fields).get_field("ETag").is_some(),
+            "{fields:?}"
+        );
+    }
 }
 
 #[test]
