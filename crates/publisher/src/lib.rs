@@ -49,6 +49,7 @@ pub use mount_points::MountPoints;
 pub use plan::{Deletion, Plan};
 pub use planner::Planner;
 pub use publication::{CommitOptions, PublishRequest, ReplacementOptions, publish_plan};
+pub use rollback::NestedArchives;
 pub use session::Session;
 pub use source::Scanner;
 use splitkey_catalog::state::CatalogPath;

@@ -7,9 +7,17 @@ use splitkey_catalog::state::{CatalogPath, Change, Content};
 
 use super::{
     Deletion, PatternSet, Plan, Planner, PublishError, Result,
+    archives::Archives,
     planner::refuse_unchanged_symlink,
     skipped::{is_secret, report_paths},
 };
+
+/// What a rollback does to the archives inside its prefix.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum NestedArchives {
+    Keep,
+    Revert,
+}
 
 impl Planner<'_> {
     /// Without `prefix`, it restores the whole site, unless that would revert another archive.
@@ -20,6 +28,7 @@ impl Planner<'_> {
         deletion: Deletion,
         included_secrets: &PatternSet,
         includes_private: bool,
+        nested_archives: Option<NestedArchives>,
     ) -> Result<Plan> {
         let Self {
             session,
@@ -60,6 +69,14 @@ impl Planner<'_> {
                     .await?,
             );
         }
+        let kept_archives = match nested_archives {
+            Some(NestedArchives::Keep) => {
+                self.list_nested_archives(target_generation, &prefix, &self.list_archives().await?)
+                    .await?
+            }
+            _ => BTreeSet::new(),
+        };
+        differences.retain(|(path, _)| find_outermost_archive(&kept_archives, path).is_none());
         let paths = Vec::from_iter(differences.iter().map(|(path, _)| path.clone()));
         let current_entries = session.get_entries(generation, &paths).await?;
         let request = |paths| GetAttributes {
@@ -125,16 +142,73 @@ impl Planner<'_> {
         report_paths(skipped_secrets.iter(), |path| {
             format!("skipped {path}: only --include-secret restores a well-known secret")
         });
-        let (mut removed, omitted): (Vec<_>, _) =
-            (self.add_descendants(omitted).await?.into_iter()).partition(|(path, entry)| {
-                find_secret(path, &entry.content, &prefix, included_secrets).is_some()
-            });
+        let kept_parents =
+            BTreeSet::from_iter(kept_archives.iter().flat_map(CatalogPath::iter_ancestors));
+        let mut omitted = self.add_descendants(omitted).await?;
+        omitted.retain(|(path, _)| {
+            !kept_parents.contains(path) && find_outermost_archive(&kept_archives, path).is_none()
+        });
+        if let Some((path, _)) = replaced
+            .iter()
+            .find(|(path, _)| kept_parents.contains(path))
+        {
+            return Err(PublishError::InvalidRequest(format!(
+                "{path} contains another archive, but is no directory in generation {target_generation}"
+            )));
+        }
+        let (mut removed, omitted): (Vec<_>, _) = omitted.into_iter().partition(|(path, entry)| {
+            find_secret(path, &entry.content, &prefix, included_secrets).is_some()
+        });
         removed.extend(self.add_descendants(replaced).await?);
         plan.add_deletions(removed, omitted, deletion);
         if is_prefix_implied {
             self.check_single_archive(target_generation, &plan).await?;
+        } else if nested_archives.is_none() && !prefix.is_root() {
+            self.check_nested_archives(target_generation, &prefix, &plan)
+                .await?;
         }
         Ok(plan)
+    }
+
+    /// Returns the `archives` below `prefix` that have had a command of their own after `target_generation`.
+    async fn list_nested_archives(
+        self,
+        target_generation: u64,
+        prefix: &CatalogPath,
+        archives: &Archives,
+    ) -> Result<BTreeSet<CatalogPath>> {
+        let request = GetProvenances {
+            first_generation: target_generation + 1,
+        };
+        Ok((self.session.call(request).await?.into_values())
+            .filter_map(|later| archives.find_containing(&later.prefix?))
+            .filter(|&archive| archive != prefix && prefix.contains(archive))
+            .cloned()
+            .collect())
+    }
+
+    /// Fails if `prefix` is an archive, and `plan` would undo a command of another one inside it.
+    async fn check_nested_archives(
+        self,
+        target_generation: u64,
+        prefix: &CatalogPath,
+        plan: &Plan,
+    ) -> Result<()> {
+        let archives = self.list_archives().await?;
+        if archives.find_containing(prefix) != Some(prefix) {
+            return Ok(());
+        }
+        let nested = self
+            .list_nested_archives(target_generation, prefix, &archives)
+            .await?;
+        let reverted =
+            iter_changed_paths(plan).find_map(|path| find_outermost_archive(&nested, path));
+        reverted.map_or(Ok(()), |archive| {
+            Err(PublishError::InvalidRequest(format!(
+                "{prefix} contains the archive {archive}, which this would revert too; nothing was \
+                 changed. Pass --nested-archives keep, or --nested-archives revert"
+            )))
+        })
     }
 
     /// Fails if one of `skipped_paths` is public again, because it would keep its newer content.
@@ -188,8 +262,7 @@ impl Planner<'_> {
         };
         let published = (self.session.call(request).await?.remove(&target_generation))
             .and_then(|provenance| provenance.prefix.filter(|_| provenance.is_archive));
-        let paths = (plan.changes.iter().filter_map(Change::get_path))
-            .chain(plan.expiring.iter().map(|(path, _)| path));
+        let paths = iter_changed_paths(plan);
         let outside_published = published.as_ref().and_then(|archive| {
             Some((archive, paths.clone().find(|path| !path.overlaps(archive))?))
         });
@@ -211,6 +284,21 @@ impl Planner<'_> {
             )))
         })
     }
+}
+
+fn iter_changed_paths(plan: &Plan) -> impl Iterator<Item = &CatalogPath> + Clone {
+    (plan.changes.iter().filter_map(Change::get_path))
+        .chain(plan.expiring.iter().map(|(path, _)| path))
+}
+
+fn find_outermost_archive<'a>(
+    archives: &'a BTreeSet<CatalogPath>,
+    path: &CatalogPath,
+) -> Option<&'a CatalogPath> {
+    let parents = path
+        .iter_ancestors()
+        .filter_map(|parent| archives.get(&parent));
+    parents.last().or(archives.get(path))
 }
 
 /// Returns the outermost well-known secret that is `path` or a parent of it. A pattern sees the

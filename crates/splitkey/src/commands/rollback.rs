@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::Context;
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{
-    CommitOptions, Deletion, PatternSet, PublishRequest, ReplacementOptions, build_path_parser,
-    publish_plan,
+    CommitOptions, Deletion, NestedArchives, PatternSet, PublishRequest, ReplacementOptions,
+    build_path_parser, publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Also restore the paths that a later publish has withdrawn because others could not read them
     #[arg(long)]
     include_private: bool,
+    /// What happens to other archives inside the prefix that have been published since
+    #[arg(long, value_name = "ACTION", requires = "prefix")]
+    nested_archives: Option<NestedArchives>,
     #[command(flatten)]
     replacement: ReplacementOptions,
     #[command(flatten)]
@@ -47,6 +50,7 @@ pub async fn run(
         hold,
         include_secret,
         include_private,
+        nested_archives,
         replacement,
         commit,
     }: Arguments,
@@ -73,6 +77,7 @@ pub async fn run(
                 deletion,
                 &included_secrets,
                 include_private,
+                nested_archives,
             )
             .await?;
         if let Some(prefix) = prefix.as_ref().filter(|_| hold) {
