@@ -288,11 +288,14 @@ impl Publication<'_> {
                 && !plan.changes.iter().any(changes_tree)
                 && has_fifth_format().await?
             {
-                // An option such as --mutable confirms its path, even if the source lacks it.
-                plan.uncompared_paths.retain(|path| {
-                    !(plan.changes.iter().filter_map(Change::get_path))
-                        .any(|named| named.overlaps(path))
-                });
+                // An option such as --mutable confirms its path, even if the source lacks it. From
+                // catalog format 6, the origins record that.
+                if session.call(GetFormatVersion {}).await? < FormatVersion::SIXTH {
+                    plan.uncompared_paths.retain(|path| {
+                        !(plan.changes.iter().filter_map(Change::get_path))
+                            .any(|named| named.overlaps(path))
+                    });
+                }
                 let changes =
                     Vec::from_iter(plan.uncompared_paths.drain(..).map(Change::MarkUncompared));
                 batch_count = self.stage_changes(id, batch_count, &changes).await?;

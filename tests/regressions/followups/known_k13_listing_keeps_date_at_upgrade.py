@@ -3,11 +3,13 @@
 Trigger: fetch a listing under 0.2.0, upgrade, and revalidate it with If-Modified-Since.
 Expected: 200 if the body differs. Got: 304.
 
+--through-0.3 runs release 0.3.0 in between.
 --control restarts with 0.2.0. Needs `$SPLITKEY_0_2`.
 """
 
 import difflib
 import os
+import sys
 import time
 
 from consensus_helpers import IS_CONTROL, ConsensusCluster
@@ -16,14 +18,16 @@ from harness import BINARY, report_result, require_condition
 with ConsensusCluster(binary=os.path.abspath(os.environ["SPLITKEY_0_2"])) as cluster:
     cluster.publish_files({"pool/a.deb": b"a", "pool/b.deb": b"b"})
     _, old_body, old_headers = cluster.fetch_path("/pool/")
-    if not IS_CONTROL:
-        cluster.program.unlink()
-        cluster.program.symlink_to(BINARY)
-    for node in cluster.origins + cluster.edges:
-        cluster.kill_node(node)
-        cluster.start_node(node)
-        cluster.wait_until_ready(node)
-    time.sleep(10)  # The leader starts catalog format 3 in the background.
+    binaries = [os.path.abspath(os.environ["SPLITKEY_0_3"])] if "--through-0.3" in sys.argv else []
+    for binary in [*binaries, BINARY]:
+        if not IS_CONTROL:
+            cluster.program.unlink()
+            cluster.program.symlink_to(binary)
+        for node in cluster.origins + cluster.edges:
+            cluster.kill_node(node)
+            cluster.start_node(node)
+            cluster.wait_until_ready(node)
+        time.sleep(10)  # The leader starts catalog format 3 in the background.
     status, new_body, _ = cluster.fetch_until_answered("/pool/", 10)
     require_condition(status == 200, f"the listing has status {status}")
     status = cluster.fetch_path("/pool/", headers={"If-Modified-Since": old_headers["Last-Modified"]})[0]

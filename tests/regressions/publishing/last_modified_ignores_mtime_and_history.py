@@ -3,7 +3,7 @@
 Triggers: (1) a file with mtime 0, as in OSTree repositories; (2) a new file in a directory whose path was a symlink at any
 earlier time; (3) a file there that is removed and published again; (4) a symlink that is removed and published again.
 Expected: Last-Modified is the mtime in 1 and 2, and stays in 3 and 4. Got: the time of the publish in each case.
---files leaves out trigger 4.
+--files leaves out trigger 4. --moved gives that symlink another target first.
 --control uses mtime 1, a directory that never was a symlink, and removes no symlink.
 """
 
@@ -33,6 +33,10 @@ with Cluster() as cluster:
 
     write_file("object", int(IS_CONTROL))
     write_file("v1/image")
+    if "--moved" in sys.argv and not IS_CONTROL:
+        (source_directory / "alias").symlink_to("v0")
+        publish_archive()
+        (source_directory / "alias").unlink()
     (source_directory / "alias").symlink_to("v1")
     if not IS_CONTROL:
         (source_directory / "stable").symlink_to("v1")

@@ -98,7 +98,7 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
     Ok(())
 }
 
-/// The values are those that the first release sent for the fixture, apart from the markup's version.
+/// The values are those that the first release sent for the fixture.
 fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
     const IMAGE_ETAG: &str = "5e1ccee74226615ffce752b76b6c892c03a4164253b13287d21141853708c0a0";
     const INDEX_ETAG: &str = "42f1d0a285aebbec81c29b9e334aaa322f6f24ac7d5f14c3b89aa50a9bc7b2d1";
@@ -107,7 +107,6 @@ fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
         ("/index", INDEX_ETAG, "05:05:22"),
         ("/link", IMAGE_ETAG, "05:05:17"),
         ("/pool/image", IMAGE_ETAG, "05:05:17"),
-        ("/pool/", "listing-v2-1799384717", "05:05:17"),
     ] {
         for condition in [
             ("If-None-Match", &*format!("\"{etag}\"")),
@@ -123,6 +122,18 @@ fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
             );
         }
     }
+    assert_listing_has_later_validators(
+        cluster,
+        "/pool/",
+        "\"listing-1799384717\"",
+        "Fri, 08 Jan 2027 05:05:17 GMT",
+    )?;
+    let listing = client.get("/pool/", &[])?;
+    let condition = (
+        "If-Modified-Since",
+        listing.get_header("last-modified").unwrap(),
+    );
+    assert_eq!(client.get("/pool/", &[condition])?.status, 304);
     // That release stored no SHA-256.
     let response = client.get(
         "/link",
@@ -130,6 +141,34 @@ fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
     )?;
     let expected_digest = "SHA-256=DQNsek7dyHlmuirohgkWcRU1P2MhF+IihVEidxnBjVY=";
     assert_eq!(response.get_header("digest"), Some(expected_digest));
+    Ok(())
+}
+
+/// Releases up to 0.2.0 sent `etag` and `date` with other markup.
+fn assert_listing_has_later_validators(
+    cluster: &Cluster,
+    path: &str,
+    etag: &str,
+    date: &str,
+) -> Result<()> {
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    wait_until("the listing has another date", || {
+        (client.get(path, &[])).is_ok_and(|response| {
+            response
+                .get_header("last-modified")
+                .is_some_and(|current| current != date)
+        })
+    })?;
+    for condition in [("If-None-Match", etag), ("If-Modified-Since", date)] {
+        assert_eq!(
+            client.get(path, &[condition])?.status,
+            200,
+            "{path} {condition:?}"
+        );
+    }
+    let response = client.get(path, &[])?;
+    let condition = ("If-None-Match", response.get_header("etag").unwrap());
+    assert_eq!(client.get(path, &[condition])?.status, 304, "{path}");
     Ok(())
 }
 
@@ -166,17 +205,15 @@ fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
     assert_eq!(validators.lines().count(), 6);
     for line in validators.lines() {
         let fields = Vec::from_iter(line.split('\t'));
-        // A listing keeps its date, but has other markup.
-        let etag = fields[1].replace("listing-", "listing-v2-");
         if fields[0].ends_with('/') {
-            let response = client.get(fields[0], &[("If-None-Match", fields[1])])?;
-            assert_eq!(response.status, 200, "{line}");
+            assert_listing_has_later_validators(cluster, fields[0], fields[1], fields[2])?;
+            continue;
         }
-        let conditions = [("If-None-Match", &*etag), ("If-Modified-Since", fields[2])];
-        // Under settings of that release, which have no date, only its ETag validates a listing.
-        let condition_count = if fields[0].ends_with('/') { 1 } else { 2 };
-        for condition in &conditions[..condition_count] {
-            assert_eq!(client.get(fields[0], &[*condition])?.status, 304, "{line}");
+        for condition in [
+            ("If-None-Match", fields[1]),
+            ("If-Modified-Since", fields[2]),
+        ] {
+            assert_eq!(client.get(fields[0], &[condition])?.status, 304, "{line}");
         }
     }
     Ok(())

@@ -407,6 +407,11 @@ impl Draft {
                 .is_break()
     }
 
+    /// Tells whether this draft adds or removes an immutable prefix at or below `prefix`.
+    pub fn changes_immutability_within(&self, prefix: &CatalogPath) -> bool {
+        (self.site.immutable_prefixes).differs_within(&self.base.immutable_prefixes, prefix)
+    }
+
     /// Fails if the changes below `prefix` take the immutable prefixes or the holds that `current`
     /// has within `granted_prefix` past their limit.
     pub fn check_prefix_counts(
@@ -486,7 +491,11 @@ impl Draft {
         );
         (merged.immutable_prefixes).replace_within(&immutable_prefixes, prefix);
         merged.holds.replace_within(&holds, prefix);
-        let symlink_paths = self.symlink_paths.iter().map(|(path, ())| path.clone());
+        let symlink_paths = (self.symlink_paths.iter().map(|(path, ())| path.clone()))
+            .filter(|path| {
+                format < FormatVersion::SIXTH || !merged.carry_over_transparency(current, path)
+            })
+            .collect();
         let limits = (format >= FormatVersion::THIRD).then(|| TrackingLimits {
             own_prefix: limits.granted_prefix.as_ref().unwrap_or(prefix),
             max_step_count: limits.max_symlink_step_count,
@@ -495,7 +504,7 @@ impl Draft {
         if self.is_opened_in_fifth_format {
             merged.set_dates_below_former_symlinks(current, &self.conditional_dates);
         }
-        merged.update_symlink_dates(current, &symlink_paths.collect(), limits);
+        merged.update_symlink_dates(current, &symlink_paths, limits);
         merged
     }
 }

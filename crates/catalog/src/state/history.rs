@@ -62,6 +62,46 @@ impl Site {
         (separators.chain([path.len()])).any(|end| self.symlink_targets.get(&path[..end]).is_some())
     }
 
+    /// Keeps a symlink at `path` transparent across its removal, if it returns with the same target and
+    /// the path has been nothing else. `old` is the site before the commit. Returns whether it has returned.
+    pub fn carry_over_transparency(&mut self, old: &Self, path: &CatalogPath) -> bool {
+        // No path has a NUL byte, so this record is not that of any former content.
+        let key = hash_path(&[path.as_bytes(), b"\0"].concat());
+        let was_transparent = match old.tree.0.get_node(path.as_bytes()) {
+            Some(node) => node.is_symlink() && node.is_transparent(),
+            None => old.former_contents.get(key).is_some(),
+        };
+        let has_other_history = || {
+            self.get_former_content(path).is_some()
+                || self
+                    .symlink_targets
+                    .get(path)
+                    .is_none_or(|targets| targets.len() > 1)
+                || path
+                    .split_last()
+                    .is_none_or(|(parent, _)| self.has_symlink_history(&parent))
+        };
+        if !was_transparent || has_other_history() {
+            return false;
+        }
+        match self.tree.0.get_node(path.as_bytes()).cloned() {
+            Some(mut node) if node.is_symlink() => {
+                node.set_transparent();
+                Arc::make_mut(&mut self.tree.0).set_node(path.as_bytes(), Some(node), 0);
+                return true;
+            }
+            Some(_) => {}
+            None => {
+                let record = FormerContent {
+                    fingerprint: SEVERAL_CONTENTS,
+                    date: 0,
+                };
+                Arc::make_mut(&mut self.former_contents).insert(key, record);
+            }
+        }
+        false
+    }
+
     /// Returns whether `target` is new at `path`.
     pub fn record_symlink_target(&mut self, path: &CatalogPath, target: &[u8]) -> bool {
         let mut targets = self.symlink_targets.get(path).cloned().unwrap_or_default();

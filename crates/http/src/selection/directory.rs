@@ -101,15 +101,18 @@ impl Selection<'_> {
 
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
         let etag = format_listing_etag(root, &listing);
+        // Before format 3, an origin of release 0.2.0 may serve this date with other markup.
+        let has_unique_markup = self.state.has_third_format();
         let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),
             // In catalog format 2, a change of the settings advanced no date.
-            is_date_unique: self.state.get_settings_date() > 0
-                || self.state.get_site_settings().is_empty(),
+            is_date_unique: has_unique_markup
+                && (self.state.get_settings_date() > 0
+                    || self.state.get_site_settings().is_empty()),
             // wget needs a 200 for a complete copy too: it follows no link after a 304.
             may_match_partial_copy: true,
-            omits_date: false,
+            omits_date: !has_unique_markup,
         };
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.

@@ -63,11 +63,22 @@ impl CatalogState {
         let (mut examined, mut path_count) = (BTreeSet::new(), 0);
         self.iter_confirmations_after(base_generation)
             .filter(|later| later.overlaps_partly(provenance))
-            .filter_map(|later| Some((later.get_prefix()?, &later.uncompared_paths)))
+            .filter_map(|later| {
+                let has_immutability = self
+                    .extensions_v6
+                    .immutability_confirmations
+                    .contains(&later.number);
+                Some((
+                    later.get_prefix()?,
+                    &later.uncompared_paths,
+                    has_immutability,
+                ))
+            })
             .filter(|scope| examined.insert(*scope))
-            .any(|(prefix, uncompared_paths)| {
+            .any(|(prefix, uncompared_paths, has_immutability)| {
                 path_count += 1 + uncompared_paths.len();
                 path_count > MAX_EXAMINED_PATH_COUNT
+                    || (has_immutability && draft.changes_immutability_within(prefix))
                     || draft.has_changes_within(prefix, uncompared_paths)
             })
     }
@@ -103,6 +114,22 @@ impl CatalogState {
             && let Some(oldest) = confirmations.pop_front()
         {
             self.discard_drafts_before(&oldest);
+        }
+        let is_uncompared = |change: &Change| matches!(change, Change::SetImmutable(prefix, _) if confirmation.uncompared_paths.iter().any(|path| path.overlaps(prefix)));
+        if self.has_sixth_format()
+            && batches
+                .iter()
+                .flat_map(|batch| batch.iter())
+                .any(is_uncompared)
+        {
+            let numbers = (self
+                .extensions_v6
+                .immutability_confirmations
+                .iter()
+                .copied())
+            .filter(|number| self.get_confirmation(*number).is_some());
+            self.extensions_v6.immutability_confirmations =
+                Arc::new(numbers.chain([confirmation.number]).collect());
         }
         confirmation
     }

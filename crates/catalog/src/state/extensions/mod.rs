@@ -89,6 +89,8 @@ pub(super) struct ExtensionsV5 {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct ExtensionsV6 {
     repeated_uploads: Arc<BTreeSet<BlobRef>>,
+    /// The numbers of the confirmations that name an immutable or mutable prefix among their uncompared paths.
+    immutability_confirmations: Arc<BTreeSet<u64>>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.

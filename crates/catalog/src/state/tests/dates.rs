@@ -124,18 +124,23 @@ fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>)
 
 /// Interleaves publications to several prefixes, with symlinks between them, after some in format 1.
 /// A replica restarts from a snapshot before each commit. From seed 300, the format rises to 3 midway,
-/// and commits have too few steps for some symlinks. From seed 600, it rises to 5.
+/// and commits have too few steps for some symlinks. From seed 600, it rises to 5, and from 800 to 6.
 #[test]
 fn concurrent_publications_never_reuse_a_date() {
     let request_paths = list_request_paths();
     let mut concurrent_count = 0;
-    for seed in 0..800 {
+    for seed in 0..1400 {
         let mut random = StdRng::seed_from_u64(seed);
         let (mut state, mut open_ids) = (build_state(&[""]), Vec::new());
         let mut responses: HashMap<&str, Vec<(String, u64)>> = HashMap::new();
         for step in 0..80 {
             if seed >= 600 && step == 8 {
-                (state.apply(Command::RaiseFormat(FormatVersion::FIFTH))).unwrap();
+                let format = if seed < 800 {
+                    FormatVersion::FIFTH
+                } else {
+                    FormatVersion::SIXTH
+                };
+                (state.apply(Command::RaiseFormat(format))).unwrap();
             }
             let time = NOW + random.random_range(0..30);
             let (prefix, changes) = generate_scoped_changes(&mut random);
