@@ -6,6 +6,8 @@
   The others remember an end for only 10 to 20 s.
 - **Fix:** Twice a second, a replaced process offers its descriptors to its successor again, and drops those that the same process had and now lacks.
   That happens 10 to 20 s after their end. A first fix dropped all unused ones at once (H87).
-- **What remains:** A replaced process of 0.3.0 still offers its copies, and an edge of 0.3.0 announces an end to only one origin.
+- **A second fix:** A replaced process of 0.3.0 never drops its copies. Its successor now remembers their ends until those copies time out, refuses them,
+  and repeats the ends to every new process. Remembering every end for 10 minutes was rejected, since edges decide how many there are.
+- **What remains:** A crash of that successor loses those ends. An edge of 0.3.0 announces an end to only one origin.
 - **Cost:** About 40 bytes a second over loopback for each descriptor of a replaced process.
-- **Test:** tests/regressions/cases/x36.txt, which fails without the fix.
+- **Test:** tests/regressions/cases/x36.txt, whose passing cases fail without their fix.

@@ -61,6 +61,9 @@ impl DescriptorExchange {
                 let message = format!("origin {} is not a member of the cluster", peer.name);
                 return Err((StatusCode::FORBIDDEN, message));
             }
+            if *peer.name == exchange.endpoint.name {
+                (exchange.table).record_predecessor_copies(&update, Instant::now());
+            }
             let reply = exchange.table.apply_update(update, Instant::now());
             exchange.update_gauge();
             Ok(reply)

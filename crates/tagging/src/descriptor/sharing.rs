@@ -12,7 +12,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use splitkey_link::frame::DescriptorId;
 
-use super::{DescriptorTable, EncodedDescriptor, table::IDLE_TIMEOUT};
+use super::{
+    DescriptorTable, EncodedDescriptor,
+    table::{IDLE_TIMEOUT, PredecessorCopy},
+};
 
 /// Bounds the time for which one update locks a table to about 1 ms.
 const MAX_BATCH_SIZE: usize = 4096;
@@ -74,6 +77,22 @@ impl DescriptorTable {
         }
     }
 
+    /// Records which descriptors the sender of `update`, a replaced process of this origin, holds.
+    pub fn record_predecessor_copies(&self, update: &Update, now: Instant) {
+        let mut state = self.0.state.lock();
+        for offer in &update.offers {
+            let idle_deadline =
+                now + IDLE_TIMEOUT.min(Duration::from_secs(offer.idle_seconds.into()));
+            let has_ended = state.has_ended(offer.id);
+            let new_copy = PredecessorCopy {
+                idle_deadline,
+                has_ended,
+            };
+            let copy = state.predecessor_copies.entry(offer.id).or_insert(new_copy);
+            copy.idle_deadline = copy.idle_deadline.max(idle_deadline);
+        }
+    }
+
     pub fn apply_update(&self, update: Update, now: Instant) -> UpdateReply {
         let to_time = |seconds: u32| now + Duration::from_secs(seconds.into());
         let descriptors = Vec::from_iter(update.offers.iter().map(|offer| {
@@ -89,6 +108,10 @@ impl DescriptorTable {
             } else if state.has_ended(offer.id) {
                 continue;
             } else if let Some((descriptor, expires_at)) = descriptor {
+                // The offer was still reported as missing, which makes a replaced process drop its copy.
+                if (state.predecessor_copies.get(&offer.id)).is_some_and(|copy| copy.has_ended) {
+                    continue;
+                }
                 let store = &self.0.store;
                 state.insert_descriptor(offer.id, descriptor, expires_at, idle_deadline, store);
             } else if offer.descriptor.is_none() {

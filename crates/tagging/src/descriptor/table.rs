@@ -61,6 +61,14 @@ pub(super) struct TableState {
     /// The downloads that ended since the last scan, and in the interval before it. An offer can
     /// cross the announcement of the end.
     ended_ids: [HashSet<DescriptorId>; 2],
+    /// The descriptors that replaced processes of this origin hold. One of release 0.3.0 offers them to
+    /// every new process, so their ends are remembered until its copies time out.
+    pub predecessor_copies: HashMap<DescriptorId, PredecessorCopy>,
+}
+
+pub(super) struct PredecessorCopy {
+    pub idle_deadline: Instant,
+    pub has_ended: bool,
 }
 
 impl TableState {
@@ -100,7 +108,9 @@ impl TableState {
 
     /// Whether there is neither a descriptor nor a recent end.
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.ended_ids.iter().all(HashSet::is_empty)
+        self.entries.is_empty()
+            && self.ended_ids.iter().all(HashSet::is_empty)
+            && self.predecessor_copies.is_empty()
     }
 
     pub fn has_ended(&self, id: DescriptorId) -> bool {
@@ -111,12 +121,17 @@ impl TableState {
     pub fn queue_all_changes(&mut self, outbox_index: usize) {
         let outbox = &mut self.outboxes[outbox_index];
         outbox.extend(self.ended_ids.iter().flatten().copied().map(Change::Ended));
+        let ended_copies = (self.predecessor_copies.iter()).filter(|(_, copy)| copy.has_ended);
+        outbox.extend(ended_copies.map(|(&id, _)| Change::Ended(id)));
         outbox.extend(self.entries.keys().copied().map(Change::Live));
     }
 
     /// Returns the same as [`Self::remove_unused`].
     pub fn record_end(&mut self, id: DescriptorId) -> bool {
         self.ended_ids[0].insert(id);
+        if let Some(copy) = self.predecessor_copies.get_mut(&id) {
+            copy.has_ended = true;
+        }
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.has_ended = true;
         }
@@ -245,6 +260,7 @@ impl DescriptorTable {
         }
         state.scanned_at = Some(now);
         state.ended_ids[1] = std::mem::take(&mut state.ended_ids[0]);
+        (state.predecessor_copies).retain(|_, copy| now < copy.idle_deadline + SCAN_INTERVAL);
         let (mut renewed_ids, mut expired_ids) = (Vec::new(), Vec::new());
         for (&id, entry) in &mut state.entries {
             if now >= entry.expires_at || entry.use_count == 0 && now >= entry.idle_deadline {
