@@ -8,18 +8,7 @@
 
 **Fix:** The queue counts bytes. The writer truncates a partial line.
 
-**Still open:** A crash loses the last 2 s of the invoice counter, as the manual states.
-
-No fix is exact. An origin must go on serving while its disk is full or stalled. Two runs that release different amounts meanwhile, and then crash,
-leave the same disk, and only the untrusted edge knows the difference. So no restored value bounds every run. These designs narrow the gap, and none was built:
-
-| Design | Why not |
-|---|---|
-| Sync an allowance before each release of bytes | A sync of 1.2 s makes a link silent, which closes its clients |
-| Sync each response's length before it starts | Each crash overcharges by the rest of every running download, which the next origin counts again: 50 TB for 25,000 downloads with 2 GB left |
-| Add a margin after a crash, without waiting | Any edge may get all of 2 s of the origin's tags, so each needs that margin: 62 GB at 250 Gbit/s. Digest responses have no such limit |
-
-Each loosens the bound or harms downloads by far more than the loss, which is under a millionth of a month for each crash.
+The counter for invoices has [its own entry](bug-b18-invoice-counter.md).
 
 **Cost:** None.
 

@@ -12,11 +12,17 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use splitkey_admin_api::evidence::ByteKind;
 
-use super::Evidence;
+use super::{
+    Evidence,
+    allowance::{AllowanceFiles, Allowances, PeakIncrease},
+};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// An edge's first link causes an earlier save, for its allowance.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Indexed by [`ByteKind`].
 pub(super) type ByteCounts = [u64; ByteKind::LABELS.len()];
@@ -29,11 +35,25 @@ pub(super) struct LedgerEntry {
     /// Exceeds `saved` only while saves fail: after a crash, Prometheus would take a lower value for
     /// a reset and count all of it again.
     pub exported: ByteCounts,
+    /// The sum of the allowances of crashed processes.
+    pub crash_allowance: u64,
+    /// The links that may still add to the counts.
+    pub link_count: usize,
+    peak_increase: PeakIncrease,
 }
 
 impl LedgerEntry {
     pub fn add_counts(&mut self, counts: ByteCounts) {
         self.unsaved = add_counts(self.unsaved, counts);
+    }
+
+    /// Returns `None` if the edge has no link.
+    fn update_allowance(&mut self) -> Option<u64> {
+        let kinds = [ByteKind::Released, ByteKind::Digest, ByteKind::Probe];
+        let increases = kinds.map(|kind| self.unsaved[kind as usize]);
+        let increase = increases.into_iter().fold(0, u64::saturating_add);
+        let allowance = self.peak_increase.update_allowance(increase);
+        (self.link_count > 0).then_some(allowance)
     }
 }
 
@@ -44,18 +64,25 @@ fn add_counts(left: ByteCounts, right: ByteCounts) -> ByteCounts {
 pub(crate) struct Ledger {
     evidence: Evidence,
     path: PathBuf,
+    allowance_files: Mutex<AllowanceFiles>,
 }
 
 impl Ledger {
     /// Restores the saved counts into `evidence`, and from then on saves them periodically.
     pub fn open(data_directory: &Path, evidence: Evidence) -> Arc<Self> {
         let path = data_directory.join("edge-bytes-1");
-        let ledger = Arc::new(Self { evidence, path });
+        let ledger = Arc::new(Self {
+            evidence,
+            path,
+            allowance_files: Mutex::new(AllowanceFiles::new(data_directory)),
+        });
         ledger.merge_counts();
         let saver = ledger.clone();
         splitkey_link::spawn_supervised(async move {
             loop {
-                tokio::time::sleep(SAVE_INTERVAL).await;
+                tokio::time::sleep(MIN_SAVE_INTERVAL).await;
+                let first_link = saver.evidence.first_link_signal.notified();
+                let _ = tokio::time::timeout(SAVE_INTERVAL - MIN_SAVE_INTERVAL, first_link).await;
                 saver.clone().save_counts().await;
             }
         });
@@ -81,12 +108,24 @@ impl Ledger {
         // Any user who can read it could lock it, and so block a handover.
         lock_file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
         lock_file.lock()?;
+        let mut allowance_files = self.allowance_files.lock();
+        let collection_result = allowance_files.collect_crashes(|(name, allowance)| {
+            let record = self.evidence.get_record(&name);
+            let entry = &mut record.lock().ledger_entry;
+            entry.crash_allowance = entry.crash_allowance.saturating_add(allowance);
+        });
         let mut totals = self.read_totals()?;
         let records = self.evidence.edges.lock().clone();
-        let additions: BTreeMap<_, _> = (records.into_iter())
-            .map(|(name, record)| (name, record.lock().ledger_entry.unsaved))
-            .filter(|(_, counts)| *counts != ByteCounts::default())
-            .collect();
+        let (mut additions, mut allowances) = (BTreeMap::new(), Allowances::new());
+        for (name, record) in records {
+            let entry = &mut record.lock().ledger_entry;
+            if let Some(allowance) = entry.update_allowance() {
+                allowances.insert(name.clone(), allowance);
+            }
+            if entry.unsaved != ByteCounts::default() {
+                additions.insert(name, entry.unsaved);
+            }
+        }
         for (name, counts) in &additions {
             let total = totals.entry(name.clone()).or_default();
             *total = add_counts(*total, *counts);
@@ -100,6 +139,12 @@ impl Ledger {
             let entry = &mut record.lock().ledger_entry;
             entry.add_counts(added.map(u64::wrapping_neg));
             (entry.saved, entry.exported) = (total, total);
+        }
+        if let Err(error) = collection_result.and(allowance_files.save_allowances(allowances)) {
+            tracing::warn!(
+                "cannot update the allowances beside {}: {error}",
+                self.path.display()
+            );
         }
         Ok(())
     }

@@ -13,6 +13,8 @@ use splitkey_link::fleet::EdgeStatus;
 
 use super::ledger::ByteCounts;
 
+const CRASH_ALLOWANCE_LABEL: &str = "crash_allowance";
+
 pub(crate) struct EvidenceMetrics {
     responses: IntCounterVec,
     bytes: IntCounterVec,
@@ -73,6 +75,7 @@ impl EvidenceMetrics {
         edge: &EdgeStatus,
         counts: Option<&Counts>,
         total_bytes: ByteCounts,
+        crash_allowance: u64,
         dns_state: Option<DnsState>,
     ) {
         let labels = [edge.name.as_str(), &edge.region];
@@ -84,7 +87,8 @@ impl EvidenceMetrics {
             self.add_counts(labels, &Counts::default());
         }
         counts.inspect(|counts| self.add_counts(labels, counts));
-        for (kind, total) in ByteKind::LABELS.into_iter().zip(total_bytes) {
+        let totals = ByteKind::LABELS.into_iter().zip(total_bytes);
+        for (kind, total) in totals.chain([(CRASH_ALLOWANCE_LABEL, crash_allowance)]) {
             let counter = self.bytes.with_label_values(&[labels[0], labels[1], kind]);
             if total < counter.get() {
                 counter.reset();
@@ -126,7 +130,7 @@ impl EvidenceMetrics {
         for outcome in Outcome::LABELS {
             let _ = self.responses.remove_label_values(&[name, region, outcome]);
         }
-        for kind in ByteKind::LABELS {
+        for kind in ByteKind::LABELS.into_iter().chain([CRASH_ALLOWANCE_LABEL]) {
             let _ = self.bytes.remove_label_values(&[name, region, kind]);
         }
         let _ = self.handshakes.remove_label_values(&[name, region]);

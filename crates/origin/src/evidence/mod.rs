@@ -1,5 +1,6 @@
 //! What this origin knows about the service that each edge gives.
 
+mod allowance;
 mod ledger;
 mod metrics;
 
@@ -100,12 +101,22 @@ pub struct Evidence {
     edges: Arc<Mutex<BTreeMap<String, Arc<Mutex<EdgeRecord>>>>>,
     /// Each token as a request carries it, and when it was last reported.
     probe_tokens: Arc<RwLock<BTreeMap<String, Instant>>>,
+    /// Notified when an edge without a link gets one.
+    first_link_signal: Arc<tokio::sync::Notify>,
 }
 
 impl Evidence {
     pub(crate) fn create_recorder(&self, edge_name: &str) -> Recorder {
+        let record = self.get_record(edge_name);
+        {
+            let entry = &mut record.lock().ledger_entry;
+            entry.link_count += 1;
+            if entry.link_count == 1 {
+                self.first_link_signal.notify_one();
+            }
+        }
         Recorder {
-            record: self.get_record(edge_name),
+            record,
             observations: None,
         }
     }
@@ -132,8 +143,15 @@ impl Evidence {
             let counts = record.advance_time(now);
             let dns_state = record.dns_states.values().map(|(state, _)| *state).max();
             let total_bytes = record.ledger_entry.exported;
+            let crash_allowance = record.ledger_entry.crash_allowance;
             drop(record);
-            metrics.update_edge(edge, counts.as_ref(), total_bytes, dns_state);
+            metrics.update_edge(
+                edge,
+                counts.as_ref(),
+                total_bytes,
+                crash_allowance,
+                dns_state,
+            );
             counts.inspect(|counts| sums += counts);
         }
         metrics.remove_other_edges(edges);
@@ -221,6 +239,13 @@ impl Recorder {
                 pending => *pending = Some(observations),
             }
         }
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        self.flush();
+        self.record.lock().ledger_entry.link_count -= 1;
     }
 }
 
