@@ -3,8 +3,10 @@
 - **Found** by reading. A directed run confirmed it: no retention, a publish, and a crash of the sole origin 2 s into the download.
 - **Cause.** A lease was saved only once an edge had renewed it. Renewals and saves were each 5 s apart.
 - **Fix.** The lease on a blob of more than one segment is saved within 250 ms of its manifest.
-- **What remains.** A crash within those 250 ms, or an origin that stays down, if the file also expires and is collected before the first
-  renewal. `minimum_retention` (48 h) prevents that, unless `max_generations` is exceeded.
-- **Not built.** Saving before the manifest would make responses wait for a slow or hung disk, and would not cover an origin that stays down.
-- **Cost.** Up to four small synced writes a second while such downloads start.
+  With a `minimum_retention` under 3 minutes, the manifest also waits for that save, for at most 7 s.
+- **What remains.** The file is lost to the download if it expires and is collected before the first renewal, and the origin stays down or cannot
+  write. `minimum_retention` (48 h) prevents that, unless `max_generations` is exceeded.
+- **Rejected.** Waiting with any retention, which would slow down responses that retention protects. Keeping all large blobs for 3 minutes
+  after a crash, which would miss one that expired before it.
+- **Cost.** Up to four small synced writes a second while such downloads start. With short retention, the first manifest of each file waits for one.
 - **Test.** `cases/u8.txt`.

@@ -17,8 +17,9 @@ use splitkey_link::{
     digest::RenewLeases,
     rpc::{Routes, estimate_wire_length},
 };
-use splitkey_store::{BlobRef, BlobStore, SEGMENT_SIZE, SavedLease};
+use splitkey_store::{BlobRef, BlobStore, LEASE_DURATION, SEGMENT_SIZE, SavedLease};
 use splitkey_tagging::DescriptorTable;
+use tokio::sync::Notify;
 
 use crate::{
     fill::PublishedBlobs,
@@ -55,6 +56,11 @@ pub fn create_routes(store: BlobStore, published: PublishedBlobs) -> Routes {
     })
 }
 
+/// An edge fills a blob of one segment when the read begins.
+pub(crate) fn needs_saved_lease(blob: BlobRef) -> bool {
+    blob.size > SEGMENT_SIZE
+}
+
 pub struct LeaseFile {
     store: BlobStore,
     descriptors: DescriptorTable,
@@ -79,7 +85,13 @@ impl LeaseFile {
         data_directory: &Path,
         store: BlobStore,
         descriptors: DescriptorTable,
+        minimum_retention: Duration,
     ) -> Arc<Self> {
+        let save_signal = Arc::new(Notify::new());
+        // Otherwise a blob stays retained until an edge has renewed a lease that a crash has lost.
+        if minimum_retention < LEASE_DURATION {
+            store.require_saved_leases(save_signal.clone());
+        }
         let file = Arc::new(Self {
             store,
             descriptors,
@@ -95,7 +107,7 @@ impl LeaseFile {
         splitkey_link::spawn_supervised(async move {
             let mut interval = MIN_SAVE_INTERVAL;
             loop {
-                tokio::time::sleep(interval).await;
+                let _ = tokio::time::timeout(interval, save_signal.notified()).await;
                 let started_at = Instant::now();
                 saver.clone().save_leases(false).await;
                 interval = MIN_SAVE_INTERVAL.max(started_at.elapsed() * SAVE_INTERVAL_FACTOR);
@@ -135,6 +147,9 @@ impl LeaseFile {
                     save_time: Some(Instant::now()),
                 };
             }
+            for lease in leases {
+                self.store.mark_lease_saved(lease.blob);
+            }
         };
         let _ = tokio::task::spawn_blocking(save).await;
     }
@@ -144,9 +159,8 @@ impl LeaseFile {
         // Of two leases on one blob, the later is restored.
         let mut leases = Vec::from_iter(pinned_blobs.map(SavedLease::without_renewal));
         leases.extend(self.store.list_leases());
-        // An edge fills a blob of one segment when the read begins.
         leases.retain(|lease| {
-            lease.is_renewed || includes_unrenewed || lease.blob.size > SEGMENT_SIZE
+            lease.is_renewed || includes_unrenewed || needs_saved_lease(lease.blob)
         });
         leases
     }
@@ -163,6 +177,7 @@ impl LeaseFile {
         let mut file = fs::File::create(&temporary_path)?;
         file.write_all(&postcard::to_vec(leases).expect("leases have a postcard encoding"))?;
         file.sync_data()?;
-        fs::rename(temporary_path, &self.path)
+        fs::rename(temporary_path, &self.path)?;
+        fs::File::open(self.path.with_file_name("."))?.sync_all()
     }
 }

@@ -87,12 +87,23 @@ impl OriginNode {
         let listener = NodeListener::new(listener, credentials.clone());
 
         // Another origin can replace a blob, but only a majority of others the catalog.
-        for (name, min_origin_count) in [("blobs", 2), ("catalog", 3)] {
-            let directory = config.data_directory.join(name);
-            create_private_directory(&directory).context("key `data_directory`")?;
+        let catalog_directory = config.data_directory.join("catalog");
+        let catalog_directory =
+            splitkey_store::select_usable_directory(&catalog_directory, config.origins.len() >= 3)
+                .with_context(|| {
+                    format!("cannot replace {catalog_directory:?} with its substitute")
+                })?;
+        if !catalog_directory.ends_with("catalog") {
+            tracing::error!(
+                "using {catalog_directory:?} because of a damaged inode; check the file system"
+            );
+        }
+        let blob_directory = config.data_directory.join("blobs");
+        for (directory, min_origin_count) in [(&blob_directory, 2), (&catalog_directory, 3)] {
+            create_private_directory(directory).context("key `data_directory`")?;
             // A predecessor still reads there.
             if config.origins.len() >= min_origin_count && !config.consensus.has_predecessor {
-                match splitkey_store::move_damaged_entries(&directory) {
+                match splitkey_store::move_damaged_entries(directory) {
                     Ok(None) => {}
                     Ok(Some(path)) => {
                         tracing::error!("{path:?} has damaged inodes; check the file system")
@@ -103,7 +114,6 @@ impl OriginNode {
                 }
             }
         }
-        let blob_directory = config.data_directory.join("blobs");
         if let Err(error) = splitkey_store::restore_repaired_blobs(&blob_directory) {
             tracing::error!("cannot move repaired files back to {blob_directory:?}: {error}");
         }
@@ -118,6 +128,7 @@ impl OriginNode {
             &config.data_directory,
             store.clone(),
             descriptor_exchange.table.clone(),
+            config.publishing.minimum_retention,
         );
         let saved_pins =
             SavedPins::open(&config.data_directory, store.clone(), config.drain_timeout);
@@ -128,7 +139,7 @@ impl OriginNode {
             },
             endpoint.clone(),
             config.origins.clone(),
-            &config.data_directory.join("catalog"),
+            &catalog_directory,
             credentials.clone(),
         )?;
         let replicator = Replicator::start(
@@ -143,7 +154,12 @@ impl OriginNode {
             let reader = reader.clone();
             let _context = runtime.enter();
             splitkey_link::spawn_supervised(async move {
-                send_result(reader.read_from_peers(segment).await)
+                send_result(
+                    reader
+                        .read_from_peers(segment)
+                        .await
+                        .map(|(_, content)| content),
+                )
             });
         })?;
         let admission = Admission::new(&config.admission);
@@ -207,11 +223,17 @@ impl OriginNode {
                 fill::prefetch(&client, &store, fleet.get_edges(), blobs, timeout).await
             }
         };
+        let reader = replicator.clone();
+        let peer_reader: fill::PeerReader = Arc::new(move |segment| {
+            let reader = reader.clone();
+            Box::pin(async move { reader.read_from_peers(segment).await })
+        });
         let edge_routes = fleet.create_routes(admission.clone()).merge(fill::router(
             store.clone(),
             admission.clone(),
             catalog.subscribe(),
             sent_blobs.clone(),
+            peer_reader,
         ));
         let drain_signal = CancellationToken::new();
         let admin_routes = operations::create_routes(catalog.clone(), replicator.clone()).merge(

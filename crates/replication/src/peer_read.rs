@@ -6,7 +6,7 @@ use anyhow::ensure;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use splitkey_link::Endpoint;
-use splitkey_store::{Segment, stream::Decoder};
+use splitkey_store::{Proof, Segment};
 use tokio::time::timeout;
 
 use super::Replicator;
@@ -17,8 +17,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(100);
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Replicator {
-    /// Returns the verified content of `segment`, or `None` if no other origin sends it in time.
-    pub async fn read_from_peers(&self, segment: Segment) -> Option<Bytes> {
+    /// Returns the verified proof and content of `segment`, or `None` if no other origin sends it in time.
+    pub async fn read_from_peers(&self, segment: Segment) -> Option<(Proof, Bytes)> {
         let peers = self.list_peers();
         let (mut unasked_peers, mut pending_peers) = (peers.iter(), Vec::<&Endpoint>::new());
         let (mut reads, mut progressed_at) = (FuturesUnordered::new(), Instant::now());
@@ -45,14 +45,21 @@ impl Replicator {
         }
     }
 
-    async fn read_from_peer(&self, peer: &Endpoint, segment: Segment) -> anyhow::Result<Bytes> {
+    async fn read_from_peer(
+        &self,
+        peer: &Endpoint,
+        segment: Segment,
+    ) -> anyhow::Result<(Proof, Bytes)> {
         let _guard = self.0.exchange.lock_peer_read(peer).await;
         let mut encoded = self.0.exchange.request_segment(peer, segment).await?;
-        let (mut decoder, mut content) = (Decoder::new(segment.blob, segment.range()), Vec::new());
-        while let Some(data) = decoder.decode(&mut encoded)? {
-            content.extend_from_slice(&data);
-        }
-        ensure!(decoder.is_finished(), "the segment is truncated");
-        Ok(content.into())
+        let (blob, range) = (segment.blob, segment.range());
+        let proof_size = Proof::get_encoded_size(blob, &range);
+        ensure!(
+            encoded.len() == proof_size + segment.size() as usize,
+            "the segment has a wrong length"
+        );
+        let proof = Proof::decode(blob, &range, &encoded.split_to(proof_size))?;
+        proof.verify_data(range.start, &encoded)?;
+        Ok((proof, encoded))
     }
 }

@@ -8,7 +8,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
     time::Instant,
@@ -22,7 +22,7 @@ use rustix::{
     fs::{AtFlags, Mode, mkdirat, statat},
     io::Errno,
 };
-use tokio::sync::broadcast;
+use tokio::sync::{Notify, broadcast};
 
 use crate::{
     BlobPin, BlobRef, BlobWriter, GROUP_SIZE, PartialBlob, Proof, SavedLease, Segment, StagedBlob,
@@ -92,6 +92,7 @@ struct StoreState {
     format_lock: Mutex<()>,
     packs: Packs,
     pins: PinTable,
+    lease_save_signal: OnceLock<Arc<Notify>>,
     open_files: quick_cache::sync::Cache<BlobRef, Arc<BlobFile>>,
     commit_count: AtomicU64,
     corrupt: CorruptBlobs,
@@ -130,6 +131,7 @@ impl BlobStore {
             directory_file,
             has_syncfs_failed: Mutex::new(false),
             pins: PinTable::new(),
+            lease_save_signal: OnceLock::new(),
             open_files: quick_cache::sync::Cache::new(MAX_OPEN_FILES),
             commit_count: AtomicU64::new(0),
             unsynced: RwLock::default(),
@@ -353,6 +355,29 @@ impl BlobStore {
             .pins
             .lock_leases(blob)
             .grant_lease(blob, Instant::now());
+    }
+
+    /// Makes [`Self::prepare_lease`] ask for saves through `signal`.
+    pub fn require_saved_leases(&self, signal: Arc<Notify>) {
+        let _ = self.0.lease_save_signal.set(signal);
+    }
+
+    /// After [`Self::require_saved_leases`], grants a lease on `blob` and returns false until
+    /// [`Self::mark_lease_saved`]. Does not block.
+    pub fn prepare_lease(&self, blob: BlobRef) -> bool {
+        let Some(signal) = self.0.lease_save_signal.get() else {
+            return true;
+        };
+        self.grant_lease(blob);
+        let is_saved = (self.0.pins.lock_leases(blob)).is_saved(blob, Instant::now());
+        if !is_saved {
+            signal.notify_one();
+        }
+        is_saved
+    }
+
+    pub fn mark_lease_saved(&self, blob: BlobRef) {
+        self.0.pins.lock_leases(blob).mark_saved(blob);
     }
 
     /// Extends a current lease, up to a limit, and returns whether it did. Does not block.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::BlobRef;
 
 /// Covers the 60 s in which a read may start, and an outage of the renewals.
-const LEASE_DURATION: Duration = Duration::from_mins(3);
+pub const LEASE_DURATION: Duration = Duration::from_mins(3);
 /// Renewals are untrusted, so they end after this time plus a read of the blob at the minimum rate.
 const MIN_RENEWAL_PERIOD: Duration = Duration::from_hours(1);
 const MIN_BYTES_PER_SECOND: u64 = 4000;
@@ -22,6 +22,8 @@ struct Lease {
     renewable_until: Instant,
     /// Whether an edge has reported a read in progress.
     is_renewed: bool,
+    /// Whether an attempt to save it has ended.
+    is_saved: bool,
 }
 
 /// A lease as it is carried over to the next process.
@@ -78,6 +80,7 @@ impl LeaseTable {
             expires_at: now + LEASE_DURATION,
             renewable_until: now + saved.renewal_period.min(get_max_renewal_period(saved.blob)),
             is_renewed: saved.is_renewed,
+            is_saved: self.is_saved(saved.blob, now),
         };
         self.0.insert(saved.blob, lease);
     }
@@ -108,6 +111,14 @@ impl LeaseTable {
                 is_renewed: lease.is_renewed,
                 renewal_period: lease.renewable_until.saturating_duration_since(now),
             })
+    }
+
+    pub fn mark_saved(&mut self, blob: BlobRef) {
+        self.0.entry(blob).and_modify(|lease| lease.is_saved = true);
+    }
+
+    pub fn is_saved(&self, blob: BlobRef, now: Instant) -> bool {
+        (self.0.get(&blob)).is_some_and(|lease| lease.is_saved && now < lease.expires_at)
     }
 
     pub fn is_leased(&self, blob: BlobRef, now: Instant) -> bool {

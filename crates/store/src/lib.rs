@@ -25,9 +25,11 @@ pub use batch::BatchWriter;
 pub use blob::{BlobHash, BlobRef};
 pub use blob_file::{BlobWriter, StagedBlob};
 pub use blob_store::{BlobStore, ProofCache, ReadError};
-pub use damaged_directory::{move_damaged_entries, restore_repaired_blobs};
+pub use damaged_directory::{
+    get_substitute_path, move_damaged_entries, restore_repaired_blobs, select_usable_directory,
+};
 pub use format_version::check_format_version;
-pub use lease::SavedLease;
+pub use lease::{LEASE_DURATION, SavedLease};
 pub use ownership::create_private_directory;
 pub use partial_blob::PartialBlob;
 pub use pin::BlobPin;

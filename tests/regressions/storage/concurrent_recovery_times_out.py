@@ -15,7 +15,8 @@ from consensus_helpers import IS_CONTROL, ConsensusCluster, wait_until
 from harness import MIB, create_content, report_result, require_condition
 from storage_helpers import fetch_responses, flip_bit, get_blob_path, get_option
 
-files = {f"/{index}": create_content(index, 2 * MIB) for index in range(get_option("--file-count", 20))}
+file_size = get_option("--mebibytes", 2) * MIB
+files = {f"/{index}": create_content(index, file_size) for index in range(get_option("--file-count", 20))}
 
 
 def limit_send_rate(origins, megabits_per_second):

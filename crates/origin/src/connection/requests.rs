@@ -25,10 +25,15 @@ use super::{
     transport::Alert,
     unread::{HEAD_COST, SMALL_LISTING_LENGTH, estimate_cost},
 };
-use crate::admission::{BodyPermit, ColdBody, Queue, Refusal, Stage, Work};
+use crate::{
+    admission::{BodyPermit, ColdBody, Queue, Refusal, Stage, Work},
+    lease::needs_saved_lease,
+};
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
 const MAX_RESPONSES_PER_BARRIER: usize = 32;
+/// After this time, a manifest is sent although its lease is not saved. Clients wait for 8 s.
+const LEASE_SAVE_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// Unless its response has started, a request stays in the input.
 enum StartResult {
@@ -278,6 +283,14 @@ impl Established {
         } else {
             &response.body
         };
+        if let (Body::Blob(blob, _), Mode::Digest) = (body, self.transport.get_mode())
+            && needs_saved_lease(*blob)
+            && !context.environment.store.prepare_lease(*blob)
+            && !(self.deferred_since)
+                .is_some_and(|time| context.has_elapsed(time, LEASE_SAVE_TIMEOUT))
+        {
+            return Err(Refusal::DigestPending.into());
+        }
         let drained_length = self.transport.get_drained_length();
         if !self.unread.try_reserve(estimate_cost(body), drained_length) {
             return Err(if self.unread.try_wait_for_credit() {

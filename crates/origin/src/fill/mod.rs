@@ -3,6 +3,7 @@
 mod gateways;
 mod prefetch;
 mod published;
+mod recovery;
 mod sent;
 
 use std::{
@@ -16,6 +17,7 @@ use std::{
     time::Instant,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -25,10 +27,10 @@ use splitkey_link::{
     fill::{CHUNK_SIZE, FillUnit, HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
     rpc::{Rejection, Routes, hold_until_sent},
 };
-use splitkey_store::{BlobStore, ReadError};
+use splitkey_store::{BlobStore, Proof, ReadError, Segment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-pub use self::{prefetch::prefetch, sent::SentBlobs};
+pub use self::{prefetch::prefetch, recovery::PeerReader, sent::SentBlobs};
 pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
 use crate::{
     admission::{Admission, EdgeShare},
@@ -47,6 +49,8 @@ const RESPONSE_OVERHEAD: usize = 48;
 const MAX_DEFERRAL_LENGTH: u64 = 32 << 20;
 /// More than the fills that an edge runs at once by default.
 const MAX_DEFERRAL_COUNT: usize = 2048;
+/// Transfers that wait for another origin. Each holds a segment, and further ones fail.
+const MAX_RECOVERY_COUNT: usize = 64;
 
 /// Returns the handler of edges' segment requests and lease renewals. `states` may be stale.
 pub fn router(
@@ -54,8 +58,15 @@ pub fn router(
     admission: Admission,
     states: watch::Receiver<Arc<CatalogState>>,
     sent_blobs: SentBlobs,
+    peer_reader: PeerReader,
 ) -> Routes {
-    let server = Server::new(store.clone(), admission.clone(), states, sent_blobs);
+    let server = Server::new(
+        store.clone(),
+        admission.clone(),
+        states,
+        sent_blobs,
+        peer_reader,
+    );
     crate::lease::create_routes(store, server.published.clone())
         .set_write_limiter(admission.get_write_limiter())
         .merge(gateways::create_routes(admission))
@@ -67,6 +78,8 @@ struct Server {
     admission: Admission,
     published: PublishedBlobs,
     sent_blobs: SentBlobs,
+    peer_reader: PeerReader,
+    recovery_permits: Semaphore,
     edges: Mutex<HashMap<Arc<str>, Arc<Edge>>>,
     /// The receivers of each queued or running transfer.
     transfers: Mutex<HashMap<FillUnit, Vec<Arc<Edge>>>>,
@@ -102,12 +115,15 @@ impl Server {
         admission: Admission,
         states: watch::Receiver<Arc<CatalogState>>,
         sent_blobs: SentBlobs,
+        peer_reader: PeerReader,
     ) -> Arc<Self> {
         Arc::new(Self {
             store,
             admission,
             published: PublishedBlobs::new(states, sent_blobs.clone()),
             sent_blobs,
+            peer_reader,
+            recovery_permits: Semaphore::new(MAX_RECOVERY_COUNT),
             edges: Mutex::default(),
             transfers: Mutex::default(),
         })
@@ -168,7 +184,7 @@ struct Transfer {
     /// The segment has left the origins before.
     is_refill: bool,
     requested_at: Instant,
-    permit: Option<OwnedSemaphorePermit>,
+    permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// Bytes charged to `admission.connection_memory`.
     memory_charge: i64,
 }
@@ -193,10 +209,10 @@ impl Transfer {
             edge,
             unit,
             requested_at: Instant::now(),
-            permit: None,
+            permit: Mutex::default(),
             memory_charge: 0,
         };
-        transfer.permit = permits.clone().acquire_owned().await.ok();
+        *transfer.permit.get_mut() = permits.clone().acquire_owned().await.ok();
         // The first transfer of each size class is free, so that admitted downloads can always finish.
         if permits.available_permits() + 1 < TRANSFER_LIMITS[usize::from(unit.is_bulk())] {
             transfer.memory_charge = 2 * unit.size().min(MAX_BUFFERED_LENGTH) as i64;
@@ -206,6 +222,16 @@ impl Transfer {
             }
         }
         Ok(Arc::new(transfer))
+    }
+
+    /// Releases `permit` meanwhile, so that fills of intact content do not wait for another origin.
+    async fn read_from_peers(self: Arc<Self>, segment: Segment) -> Option<(Proof, Bytes)> {
+        let _recovery_permit = self.server.recovery_permits.try_acquire().ok()?;
+        let permits = self.permit.lock().take()?.semaphore().clone();
+        let content = (self.server.peer_reader)(segment).await?;
+        let permit = permits.acquire_owned().await.ok();
+        *self.permit.lock() = permit;
+        Some(content)
     }
 
     async fn charge_uplink(&self, length: usize) {
@@ -273,6 +299,13 @@ async fn serve_segment(
     let chunks = (server.store).stream_rotated_range(blob, unit.range(), first_offset);
     let mut chunks = chunks.boxed();
     let transfer = Transfer::start(server, &peer.name, unit).await?;
+    // Only a response of this origin may depend on this origin alone.
+    if transfer.server.store.is_pinned(blob) {
+        let transfer = transfer.clone();
+        let reader: PeerReader =
+            Arc::new(move |segment| Box::pin(transfer.clone().read_from_peers(segment)));
+        chunks = recovery::recover_chunks(chunks, &request, reader);
+    }
     let first_chunk = chunks.try_next().await.map_err(|error| match error {
         ReadError::Missing(_) | ReadError::Corrupt(_) => {
             (StatusCode::NOT_FOUND, "the blob is missing".into())
@@ -314,7 +347,7 @@ mod tests {
     use std::time::SystemTime;
 
     use splitkey_link::Role;
-    use splitkey_store::{BlobRef, Proof, Segment};
+    use splitkey_store::BlobRef;
 
     use super::*;
     use crate::admission::AdmissionConfig;
@@ -330,6 +363,7 @@ mod tests {
             Admission::new(&config),
             watch::channel(Arc::default()).1,
             SentBlobs::default(),
+            Arc::new(|_| Box::pin(async { None })),
         )
     }
 
@@ -399,6 +433,32 @@ mod tests {
             .1
             .encode(&(0..pin.blob().size));
         assert!(pieces.unwrap() == [&proof, second, first].concat());
+    }
+
+    #[tokio::test]
+    async fn recovered_stream_equals_that_of_an_intact_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let content = Bytes::from_iter((0..251).cycle().take(3 * CHUNK_SIZE as usize + 1000));
+        let blob = store.insert(&content).unwrap();
+        let reader: PeerReader = Arc::new(move |_| {
+            Box::pin(std::future::ready(Some((
+                Proof::prove_content(&content).1,
+                content.clone(),
+            ))))
+        });
+        for (first_chunk_index, intact_count) in [(0, 0), (0, 2), (2, 1), (2, 3)] {
+            let mut request = SegmentRequest::new(Segment { blob, index: 0 }, Purpose::Fill);
+            request.layout.first_chunk_index = first_chunk_index;
+            let read_chunks = || {
+                store.stream_rotated_range(blob, 0..blob.size, request.layout.get_first_offset())
+            };
+            let damaged = (read_chunks().take(intact_count))
+                .chain(stream::iter([Err(ReadError::Corrupt(blob))]));
+            let recovered = recovery::recover_chunks(damaged.boxed(), &request, reader.clone());
+            let expected = read_chunks().map_ok(Vec::from).try_concat().await.unwrap();
+            assert!(recovered.map_ok(Vec::from).try_concat().await.unwrap() == expected);
+        }
     }
 
     #[tokio::test]
