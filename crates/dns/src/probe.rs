@@ -33,6 +33,7 @@ use crate::{
 
 /// Allows for three round trips between the edge and a distant origin.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const X509_V_ERR_CERT_HAS_EXPIRED: i32 = 10;
 const MAX_BODY_LENGTH: u64 = 256 << 10;
 /// A test download that takes longer is inconclusive, unless it has stalled.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -165,7 +166,13 @@ impl Prober {
             self.connector.configure()?.into_ssl(&self.hostname)?,
             socket,
         )?;
-        Pin::new(&mut stream).connect().await?;
+        let handshake_result = Pin::new(&mut stream).connect().await;
+        // The library checks the dates last, so this is the site's certificate and no fault of the edge.
+        if stream.ssl().verify_result().as_raw() == X509_V_ERR_CERT_HAS_EXPIRED {
+            tracing::warn!(%address, "a probe got an expired certificate of the site");
+            return Ok(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        handshake_result?;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         let request = Request::get(download.path)
@@ -185,7 +192,8 @@ impl Prober {
         };
         // A body reports some errors without their cause, which the connection's result has.
         match tokio::join!(exchange, connection) {
-            (Err(_), Err(cause)) => Err(cause.into()),
+            // After a reset, the library fails the shutdown with the error code of a corrupt record.
+            (Err(_), Err(cause)) if !cause.is_shutdown() => Err(cause.into()),
             (result, _) => result,
         }
     }

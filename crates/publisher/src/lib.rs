@@ -69,7 +69,13 @@ pub fn create_progress_bar(activity: &'static str, byte_count: u64) -> ProgressB
 
 /// Parses a command-line argument, which need not be UTF-8, as a path of the site.
 pub fn build_path_parser() -> impl TypedValueParser<Value = CatalogPath> {
-    OsStringValueParser::new().try_map(|path| CatalogPath::parse(path.as_bytes()))
+    OsStringValueParser::new().try_map(|path| parse_path_argument(path.as_bytes()))
+}
+
+/// An empty argument is usually an unset variable, so it does not mean the whole site.
+pub fn parse_path_argument(path: &[u8]) -> anyhow::Result<CatalogPath> {
+    anyhow::ensure!(!path.is_empty(), "the path is empty; / is the whole site");
+    Ok(CatalogPath::parse(path)?)
 }
 
 pub fn format_unix_time(seconds: u64) -> impl std::fmt::Display {

@@ -250,7 +250,11 @@ impl Established {
             Err(AdmissionError::NeedsCredit) => return StartResult::Waiting(Phase::Backlogged),
             Err(AdmissionError::Refusal(refusal)) => {
                 let deferred_since = *self.deferred_since.get_or_insert(context.now);
-                if !context.has_elapsed(deferred_since, get_deferral_timeout(refusal)) {
+                // A probe that times out counts against its edge.
+                let is_probe = (request.probe_token)
+                    .is_some_and(|token| context.environment.evidence.is_probe_token(token));
+                if !is_probe && !context.has_elapsed(deferred_since, get_deferral_timeout(refusal))
+                {
                     return StartResult::Waiting(Phase::Deferred);
                 }
                 // Refusing the client's next connection takes a twentieth of the bytes of a 503.

@@ -3,7 +3,6 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use splitkey_catalog::state::CatalogPath;
 use splitkey_link::{Endpoint, Grant, Role, read_pem};
 use splitkey_origin::config::OriginConfig;
 
@@ -48,7 +47,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "--prefix needs --role publisher"
     );
     for prefix in &arguments.prefix {
-        CatalogPath::parse(prefix.as_bytes()).with_context(|| format!("--prefix {prefix:?}"))?;
+        splitkey_publisher::parse_path_argument(prefix.as_bytes())
+            .with_context(|| format!("--prefix {prefix:?}"))?;
     }
     let site_directory = get_site_directory(&arguments.config);
     let role = Role::from(arguments.role);

@@ -1,5 +1,7 @@
 //! `splitkey hold`
 
+use std::io::{self, Write};
+
 use splitkey_admin_api::publishing::GetHolds;
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{CommitOptions, Plan, PublishRequest, build_path_parser, publish_plan};
@@ -31,7 +33,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             .await?
             .unwrap_or_default()
         {
-            print_outcome!("{prefix}");
+            writeln!(io::stdout(), "{prefix}")?;
         }
         return Ok(());
     };

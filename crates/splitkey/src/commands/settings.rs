@@ -50,6 +50,7 @@ pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
             })
             .await?;
         std::io::stdout().write_all(text.as_bytes())?;
+        std::io::stdout().flush()?;
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! `splitkey takedown`
 
+use std::io::{self, Write};
+
 use splitkey_admin_api::publishing::GetTakedowns;
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{
@@ -36,7 +38,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
     if arguments.list {
         for blob in session.call(GetTakedowns {}).await? {
-            print_outcome!("{} {}", blob.hash, blob.size);
+            writeln!(io::stdout(), "{} {}", blob.hash, blob.size)?;
         }
         return Ok(());
     }

@@ -6,16 +6,19 @@ mod regions;
 
 use std::{
     collections::BTreeSet,
+    ffi::CString,
     io,
     net::SocketAddr,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use anyhow::Context;
 use futures::{StreamExt, future::join_all, stream};
+use nix::unistd::{User, geteuid, initgroups, setgid, setuid};
 use rustix::process::{Resource, getrlimit};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities, set_keep_capabilities};
 use splitkey_admin_api::{
     credentials::ProbeQuorum,
     evidence::DnsState,
@@ -72,8 +75,29 @@ impl ConfigFile for AnyConfig {
     }
 }
 
+/// Root can use files that the node cannot, so it becomes the package's user that owns `file`, if any.
+/// Like the package's unit, this thread keeps the right to bind ports below 1024.
+fn switch_to_node_user(file: &Path) -> anyhow::Result<()> {
+    if geteuid().is_root()
+        && let Ok(metadata) = file.metadata()
+        && let Ok(Some(user)) = User::from_uid(metadata.uid().into())
+        && user.name.starts_with("splitkey-")
+    {
+        let mut sets = capabilities(None)?;
+        sets.permitted &= CapabilitySet::NET_BIND_SERVICE;
+        sets.effective = sets.permitted;
+        set_keep_capabilities(true)?;
+        initgroups(&CString::new(user.name.as_str())?, user.gid)?;
+        setgid(user.gid)?;
+        setuid(user.uid)?;
+        set_capabilities(None, sets)?;
+    }
+    Ok(())
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let file = &arguments.config;
+    switch_to_node_user(file).with_context(|| format!("cannot become the owner of {file:?}"))?;
     let config: AnyConfig = load_config(file)?;
     let credentials =
         load_credentials(&config.credentials).with_context(|| file.display().to_string())?;

@@ -1,0 +1,8 @@
+# X44: an empty `--prefix` meant the whole site
+
+- **Found by:** the runbooks tester (a model).
+- **Symptom:** with an unset shell variable, `enroll` granted `/` and `rollback` reverted every archive.
+- **Cause:** the empty path parses as the root.
+- **Fix:** every argument that is a path of the site is refused if it is empty.
+- **Cost:** a script that passes an empty path on purpose needs `/`.
+- **Test:** `cases/x44.txt`, which fails without the fix.

@@ -1,0 +1,46 @@
+"""OPS-5: `doctor` fails if a key is unreadable or the data directory is not writable.
+
+docs/deployment.md runs `doctor` as root, and the node as the user that owns its configuration. `doctor` tests only
+root's access, so it passes a key that was copied without `--chown` (`--data`: a data directory that root has created),
+with which the node cannot start. `--control` leaves the owner unchanged.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import BINARY, Cluster, report_result
+from procedures import IS_CONTROL
+
+USER_ID = 65534
+
+with Cluster() as cluster:
+    (edge,) = cluster.edges
+    cluster.kill_node(edge)
+    users = cluster.directory / "passwd"
+    users.write_text(f"splitkey-edge:x:{USER_ID}:{USER_ID}::/:/bin/false\n" + Path("/etc/passwd").read_text())
+    subprocess.run(["mount", "--bind", users, "/etc/passwd"], check=True)
+    cluster.edit_config(edge, f':{edge["port"]}"', ':443"')
+    program = shutil.copy(BINARY, cluster.directory / "program")
+    subprocess.run(["chown", "-hR", f"{USER_ID}:{USER_ID}", cluster.directory], check=True)
+    if not IS_CONTROL:
+        path = edge["data_directory"] if "--data" in sys.argv else Path(edge["config"]).with_name("edge.key")
+        if "--data" in sys.argv:
+            shutil.rmtree(path)
+            os.mkdir(path)
+        os.chown(path, 0, 0)
+    doctor = cluster.run_command("doctor", config=edge["config"])
+    # The package's unit grants CAP_NET_BIND_SERVICE instead.
+    Path("/proc/sys/net/ipv4/ip_unprivileged_port_start").write_text("0")
+    try:
+        command = [program, "edge", "--config", edge["config"]]
+        result = subprocess.run(command, user=USER_ID, capture_output=True, text=True, timeout=5, check=False)
+        start_error = result.stderr.strip()[-100:]
+    except subprocess.TimeoutExpired:
+        start_error = None
+    report_result(
+        (doctor.returncode == 0) == (start_error is None),
+        f"`doctor` exits with {doctor.returncode}, and the start's error is {start_error!r}",
+    )
