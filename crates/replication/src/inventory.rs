@@ -6,7 +6,7 @@ use std::{io, path::PathBuf, time::Instant};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use splitkey_catalog::CatalogState;
-use splitkey_store::{BlobRef, BlobStore};
+use splitkey_store::{BlobRef, BlobStore, is_small};
 
 /// Work on millions of blobs holds the names of one of this many parts at a time.
 pub(super) const PART_COUNT: u8 = 64;
@@ -224,15 +224,15 @@ impl Inventory {
         let Some(example) = unreadable_packs.first() else {
             return Ok(());
         };
-        if self.list_missing(state)?.is_empty()
-            && iter_reserved_blobs(state).all(|blob| self.store.contains(blob))
+        if !(self.list_missing(state)?.iter()).any(is_small)
+            && (iter_reserved_blobs(state).filter(is_small)).all(|blob| self.store.contains(blob))
         {
             self.store.remove_unreadable_packs(unreadable_packs);
         } else {
             tracing::error!(
                 pack_count = unreadable_packs.len(),
                 ?example,
-                "unreadable packs stay on disk, with any taken-down content, until no blob is missing"
+                "unreadable packs stay on disk, with any taken-down content, until no small blob is missing"
             );
         }
         Ok(())
@@ -466,7 +466,8 @@ mod tests {
         }
         batch.commit().unwrap();
         let mut state = CatalogState::default();
-        publish_blobs(&mut state, &blobs[..1]);
+        let large_missing_blob = BlobRef::from_content(&vec![0; 1 << 20]);
+        publish_blobs(&mut state, &[blobs[0], large_missing_blob]);
 
         // The store treats ENOENT like EIO.
         let pack_path = directory.path().join("packs/1-40");

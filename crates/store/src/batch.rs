@@ -14,7 +14,8 @@ pub struct BatchWriter<'a> {
     files: Vec<StagedBlob>,
 }
 
-fn is_small(blob: &BlobRef) -> bool {
+/// Tells whether a pack can hold `blob`.
+pub fn is_small(blob: &BlobRef) -> bool {
     (1..=READ_SIZE).contains(&blob.size)
 }
 

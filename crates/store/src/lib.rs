@@ -21,7 +21,7 @@ mod segment;
 pub mod stream;
 mod tree;
 
-pub use batch::BatchWriter;
+pub use batch::{BatchWriter, is_small};
 pub use blob::{BlobHash, BlobRef};
 pub use blob_file::{BlobWriter, StagedBlob};
 pub use blob_store::{BlobStore, ProofCache, ReadError};
