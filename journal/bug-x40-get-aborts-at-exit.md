@@ -1,6 +1,6 @@
 # X40: `get` aborted after it had printed its result
 
-- **Found by:** the fault suite's seed 1, once. The ledger tester (a model) saw it in `publish` and `hold`, about once in 1,000 commands (X43).
+- **Found by:** the fault suite's seed 1, once. The ledger tester (a model) saw it once each in `publish` and `hold` (X43).
 - **Symptom:** `get` printed its message for a 404, and then ended with SIGABRT instead of exit code 7. Release 0.3.0 does the same.
 - **Cause:** the content connection's handshake still ran on another thread while `exit` ran AWS-LC's destructor. After that, a thread's first
   request for random bytes takes one lock for writing and then for reading; glibc reports the deadlock, and AWS-LC aborts.

@@ -42,6 +42,7 @@ pub fn check_history(history: &[Event]) -> Report {
             | Event::Expiry { .. }
             | Event::ImmutablePrefix(_)
             | Event::PreviousRelease
+            | Event::UnrecordedRedirects
             | Event::Upgrade(_)
             | Event::HealthyRestarts { .. }
             | Event::SettingsWrite(_)

@@ -21,7 +21,7 @@ use splitkey_checker::{
     check_history,
     history::{Event, read_history},
 };
-use splitkey_harness::{TIMEOUT, find_binary};
+use splitkey_harness::{RunCommand, TIMEOUT, find_binary};
 use tokio::signal::unix::{SignalKind, signal};
 use workload::{Site, Workload, WorkloadOptions};
 
@@ -57,6 +57,15 @@ fn main() -> Result<()> {
                 .map_or_else(|| find_binary("splitkey"), Ok)?;
             let is_upgrade = faults.previous_binary.is_some() && !faults.no_upgrade;
             record_and_check(&options, is_upgrade, |recorder| {
+                if let Some(previous_binary) =
+                    faults.previous_binary.as_ref().filter(|_| is_upgrade)
+                    && Command::new(previous_binary)
+                        .arg("--version")
+                        .run_checked()?
+                        .contains(" 0.2.")
+                {
+                    recorder.record_event(Event::UnrecordedRedirects);
+                }
                 let machines = Machines::start(
                     faults.origins,
                     faults.edges + 1,
