@@ -1,7 +1,7 @@
 """PUB-1, PUB-2 (X40): a command that has printed its result ends with SIGABRT instead of its exit code.
 
 Trigger: a runtime thread is in the TLS handshake with another origin while `exit` runs aws-lc's destructors, which
-destroy the lock of its random generator. Unaided, that hits about 1 command in 1,000 on a busy machine with 8 origins;
+lock its random generator. Unaided, that hits one command in several thousand on a busy machine with 8 origins;
 `--unaided` runs commands until then, for at most 3 minutes. By default a preloaded library, which only sleeps as
 preempted threads would, makes it near certain. `--control` keeps the library, and has one origin and so one handshake.
 """
