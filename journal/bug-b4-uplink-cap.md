@@ -21,3 +21,4 @@
 - **Fix.** A second bucket counts fill at the socket write, and a full socket's unsent bytes when it becomes writable. That second now has about 180 Mbit.
 - **What remains.** The kernel sends what a stalled socket already holds without asking: up to 320 KiB for each fill connection, which later writes make up for, and about 512 KiB for each relay link, which they do not. A second that ends with the resumption can exceed the cap by that much.
 - **Cost.** One more lock for each write of fill.
+- **Attempt on the remainder.** With 16 edges and a cap of 10 Mbit/s, that second has 27 Mbit (`--full-sockets`, expected to fail). With `TCP_NOTSENT_LOWAT` at 16 KiB it had 6, but each socket still held 50 kB, so enough connections exceed any cap. It was left out: it would wake every link's writer far more often, which was not measured. Subtracting all stalled bytes from the rate would let each edge withhold 168 Mbit/s with its 64 connections.

@@ -3,10 +3,11 @@
 Trigger: one address opens connections through 8 edges; admission.max_connections is 900.
 Expected: it gets at most 800 (8/9), which leaves about 88 to the next prefix.
 Got: 886 (64/65), which leaves it 6. The share of a prefix is counted per edge, so N edges give 8N/(8N+1).
---control uses one edge.
+--control uses one edge. --sequential first takes all that one edge allows.
 """
 
 import asyncio
+import sys
 
 from fleet_helpers import IS_CONTROL
 from harness import CONNECTION_ERRORS, Cluster, Connection, report_result
@@ -29,7 +30,8 @@ async def open_until_refused(cluster, edges, source_address):
 
 
 async def count_connections(cluster):
-    first = await open_until_refused(cluster, cluster.edges[:1] if IS_CONTROL else cluster.edges, "127.0.1.1")
+    first = await open_until_refused(cluster, cluster.edges[:1], "127.0.1.1") if "--sequential" in sys.argv else []
+    first += await open_until_refused(cluster, cluster.edges[:1] if IS_CONTROL else cluster.edges, "127.0.1.1")
     second = await open_until_refused(cluster, cluster.edges[-1:], "127.0.2.1")
     for connection in first + second:
         connection.close()

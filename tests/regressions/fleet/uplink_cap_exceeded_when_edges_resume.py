@@ -4,16 +4,21 @@ Trigger: 16 edges that are filling are paused for 3 s (SIGSTOP), as by a short n
 Expected: at most admission.uplink_megabits_per_second (200) in any second.
 Got: about 300. Bytes are charged before they enter a connection's queues, which hold about 1 MiB per edge
 and empty all at once. The rate is the kernel's `bytes_acked` of the link port (needs `ss`). --control omits the pause.
+--full-sockets has a cap of 10 and a pause of 6 s, after which the sockets' unsent bytes alone exceed a second of the cap.
 """
 
 import os
 import signal
+import socket
+import sys
 import time
+from pathlib import Path
 
 from fleet_helpers import IS_CONTROL, UplinkMeter
-from harness import MIB, Cluster, SlowDownload, create_content, report_result
+from harness import MIB, Cluster, SlowDownload, create_content, report_result, require_condition
 
-CAP_MEGABITS, EDGE_COUNT = 200, 16
+EDGE_COUNT = 16
+CAP_MEGABITS, PAUSE_SECONDS = (10, 6) if "--full-sockets" in sys.argv else (200, 3)
 files = {f"/{index}.iso": create_content(index, 20 * MIB) for index in range(EDGE_COUNT)}
 
 
@@ -24,6 +29,11 @@ def measure_rate(meter, action=lambda: None):
     time.sleep(max(0, start_time + 0.95 - time.monotonic()))
     return round((meter.get_sent_bytes() - start_bytes) * 8e-6 / max(1, time.monotonic() - start_time))
 
+
+if "--full-sockets" in sys.argv:
+    # Otherwise a paused edge's kernel accepts all the fill that the edge has requested.
+    require_condition([name for _, name in socket.if_nameindex()] == ["lo"], "the case needs its own network namespace")
+    Path("/proc/sys/net/ipv4/tcp_rmem").write_text("4096 131072 131072")
 
 with Cluster(
     edge_count=EDGE_COUNT,
@@ -39,7 +49,7 @@ with Cluster(
     meter = UplinkMeter(cluster.origins[0])
     rates = [measure_rate(meter)]
     signal_edges(signal.SIGSTOP)
-    time.sleep(3)
+    time.sleep(PAUSE_SECONDS)
     rates += [measure_rate(meter, lambda: signal_edges(signal.SIGCONT)), measure_rate(meter)]
 report_result(
     max(rates) <= CAP_MEGABITS,
