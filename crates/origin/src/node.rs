@@ -338,6 +338,11 @@ impl OriginNode {
             .context("key `tls.certificates`")
     }
 
+    /// See [`Catalog::update_addresses`].
+    pub fn update_addresses(&self, config: &OriginConfig) {
+        self.catalog.update_addresses(config.origins.clone());
+    }
+
     pub fn check_successor_certificates(&self, config: &OriginConfig) -> anyhow::Result<()> {
         (self.certificates.check_replacement(&config.tls)).context("key `tls.certificates`")
     }

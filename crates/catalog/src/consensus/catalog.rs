@@ -6,6 +6,7 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, select},
 };
+use parking_lot::Mutex;
 use splitkey_link::{Credentials, Endpoint, PeerIdentity, ServerStream, rpc::RequestId};
 use tokio::sync::watch;
 use tokio_util::{
@@ -59,6 +60,8 @@ pub struct Catalog {
     pub(super) node: Arc<Node>,
     pub(super) runtime: tokio::runtime::Handle,
     stop_request: Arc<DropGuard>,
+    /// Of the last [`Self::update_addresses`].
+    address_task: Arc<Mutex<Option<AbortOnDropHandle<()>>>>,
     /// Cancelled when the replica has released its directory.
     stopped: CancellationToken,
 }
@@ -84,6 +87,7 @@ impl Catalog {
             node: node.clone(),
             runtime: runtime.handle().clone(),
             stop_request: Arc::new(stop_request.clone().drop_guard()),
+            address_task: Arc::default(),
             stopped: stopped.clone(),
         };
         let barrier_task = {
@@ -104,6 +108,16 @@ impl Catalog {
                 node.close();
             })?;
         Ok(catalog)
+    }
+
+    /// Applies the other origins' addresses in `peers` in the background, each once it answers.
+    pub fn update_addresses(&self, mut peers: Vec<Endpoint>) {
+        peers.retain(|peer| peer.name != self.node.endpoint.name);
+        let transport = self.node.transport.clone();
+        let task = self.runtime.spawn(async move {
+            futures::future::join_all(peers.iter().map(|peer| transport.adopt_address(peer))).await;
+        });
+        *self.address_task.lock() = Some(AbortOnDropHandle::new(task));
     }
 
     /// Serves a `Protocol::Consensus` connection from another origin in the background.

@@ -92,7 +92,7 @@ impl Node {
             leadership_start: Mutex::default(),
             storage,
             awaited_origins: Mutex::new(transport.configured.clone()),
-            endpoint: transport.resolve_endpoint(&endpoint).clone(),
+            endpoint: transport.resolve_endpoint(&endpoint),
             transport,
             config,
             position,

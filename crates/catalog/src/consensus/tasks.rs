@@ -119,6 +119,7 @@ impl Node {
             tokio::select! {
                 _ = receiver.changed() => {}
                 () = wait_for_leader_change => {}
+                () = self.transport.move_signal.notified() => {}
             }
             if self.storage.state.is_snapshot_due()
                 && let Some(raft) = self.get_raft()

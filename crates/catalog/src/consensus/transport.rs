@@ -12,6 +12,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use splitkey_link::{ClientStream, Credentials, Endpoint, Protocol, Role};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    sync::Notify,
     time::Instant,
 };
 use tokio_util::codec::{Decoder, Encoder, Framed, LengthDelimitedCodec};
@@ -24,6 +25,7 @@ use super::{
 };
 
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const ADDRESS_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_MESSAGE_LENGTH: usize = 2 * MAX_COMMAND_LENGTH;
 const LENGTH_PREFIX_SIZE: usize = 4;
 /// A new leader needs one for heartbeats and one for entries.
@@ -132,6 +134,10 @@ pub struct Transport {
     pub credentials: Credentials,
     /// The origins in this origin's configuration file, itself included.
     pub configured: Vec<Endpoint>,
+    /// By name, the endpoints that have been edited in that file since the start, and have answered.
+    moved_endpoints: Mutex<HashMap<String, Endpoint>>,
+    /// Notified when `moved_endpoints` changes.
+    pub move_signal: Notify,
     /// Limits a connection attempt or a request that needs no disk write.
     pub request_timeout: Duration,
     idle_connections: Mutex<HashMap<Endpoint, Vec<Connection>>>,
@@ -146,21 +152,45 @@ impl Transport {
         Self {
             credentials,
             configured,
+            moved_endpoints: Mutex::default(),
+            move_signal: Notify::new(),
             request_timeout,
             idle_connections: Mutex::default(),
         }
     }
 
     /// An address in the configuration file overrides the one in the membership.
-    pub fn resolve_endpoint<'a>(&'a self, endpoint: &'a Endpoint) -> &'a Endpoint {
-        let mut configured = self.configured.iter();
-        configured
-            .find(|other| other.name == endpoint.name)
+    pub fn resolve_endpoint(&self, endpoint: &Endpoint) -> Endpoint {
+        (self.moved_endpoints.lock().get(&endpoint.name))
+            .or_else(|| {
+                self.configured
+                    .iter()
+                    .find(|other| other.name == endpoint.name)
+            })
             .unwrap_or(endpoint)
+            .clone()
+    }
+
+    /// Switches to the address of `endpoint` once that origin answers there, so a wrong one does no harm.
+    pub async fn adopt_address(&self, endpoint: &Endpoint) {
+        if self.resolve_endpoint(endpoint) == *endpoint {
+            return;
+        }
+        while self.open_connection(endpoint).await.is_err() {
+            tokio::time::sleep(ADDRESS_RETRY_INTERVAL).await;
+        }
+        tracing::info!(origin = %endpoint, "the origin has a new address");
+        self.moved_endpoints
+            .lock()
+            .insert(endpoint.name.clone(), endpoint.clone());
+        self.move_signal.notify_one();
     }
 
     pub async fn connect(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
-        let endpoint = self.resolve_endpoint(endpoint);
+        self.open_connection(&self.resolve_endpoint(endpoint)).await
+    }
+
+    async fn open_connection(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
         let connection = self
             .credentials
             .connect(endpoint, Role::Origin, Protocol::Consensus);

@@ -43,7 +43,7 @@ impl ClusterView {
             term: progress.log_id.map_or(0, |log_id| log_id.leader_id.term),
             members: members
                 .map(|(node_id, member)| OriginMember {
-                    endpoint: transport.resolve_endpoint(&member.endpoint).clone(),
+                    endpoint: transport.resolve_endpoint(&member.endpoint),
                     node_id,
                     is_voter: membership.voter_ids().any(|voter| voter == node_id),
                 })

@@ -189,10 +189,13 @@ impl Daemon for OriginNode {
     }
 
     fn reload(&self, config: &OriginConfig) -> anyhow::Result<()> {
+        self.update_addresses(config);
         self.reload_certificates(config)
     }
 
     fn check_successor(&self, config: &OriginConfig) -> anyhow::Result<()> {
+        // The quorum without this origin may need one that has moved.
+        self.update_addresses(config);
         self.check_successor_certificates(config)
     }
 
