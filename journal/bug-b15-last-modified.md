@@ -15,6 +15,7 @@
 - **A listing kept its date** when the upgrade from 0.2.0 changed its markup, which gave a wrong 304. Before format 3, while both releases serve
   one catalog, a listing now has no `Last-Modified` and matches no date. The entry that raises the format from there to 6 advances every listing's date. It
   has no `Prepare`, for which this design was first rejected, but a region that lacks it matches no date.
+- **That fix's own bug:** it aborted open drafts of format 1, which failed a simulation test now and then. Their commits now advance the date again.
 - **Not covered:** a catalog that reaches format 3 with an origin of release 0.3.0. It does not record its listings' dates at that time, and advancing
   them at format 6 would void the validators of every site of that release.
 - **No fix is possible** for the dates after a publish under a clock that was ahead on the publisher and on a majority of the origins.

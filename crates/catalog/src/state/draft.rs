@@ -454,8 +454,12 @@ impl Draft {
         format: FormatVersion,
     ) -> Site {
         if self.time.is_none() {
-            // Such a draft conflicts with every other change.
-            return self.site;
+            // Such a draft conflicts with every other change, but a new format may have advanced the listings' dates.
+            let mut site = self.site;
+            if format >= FormatVersion::SIXTH {
+                site.takedowns_changed_at = current.get_latest_date() + 1;
+            }
+            return site;
         }
         let date = (self.date.max(min_date)).max(current.get_latest_date() + 1);
         let mut merged = current.clone();

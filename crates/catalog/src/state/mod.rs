@@ -199,7 +199,8 @@ impl CatalogState {
             self.record_earlier_lifts();
         }
         if self.has_sixth_format() && !had_third_format && self.generation > 0 {
-            self.advance_listing_dates();
+            // Releases up to 0.2.0 served the listings' current dates with other markup.
+            Arc::make_mut(&mut self.site).takedowns_changed_at = self.get_latest_date() + 1;
         }
         match command {
             Command::Begin { id, time } => return self.begin_publication(id, time, None, None),
@@ -250,17 +251,6 @@ impl CatalogState {
             Command::Extension(command) => return self.apply_extension_command(command),
         }
         Ok(self.generation)
-    }
-
-    /// Releases up to 0.2.0 served the listings' current dates with other markup.
-    fn advance_listing_dates(&mut self) {
-        Arc::make_mut(&mut self.site).takedowns_changed_at = self.get_latest_date() + 1;
-        for (id, _) in Vec::from_iter(self.iter_publications()) {
-            // A draft of format 1 replaces the whole site, including that date.
-            if self.get_publication_provenance(id).is_none() {
-                self.abort_publication(id);
-            }
-        }
     }
 
     /// From now on, every request path counts as having held unknown content until `time`.

@@ -95,6 +95,25 @@ fn no_date_is_reused_after_a_loss_of_history() {
     }
 }
 
+#[test]
+fn draft_of_the_first_format_commits_after_the_listing_dates_advance() {
+    let mut state = build_state(&["a/x=1"]);
+    let id = state
+        .stage_at([Change::Remove(parse_path("a/x"))].into(), NOW)
+        .unwrap();
+    for command in [
+        Command::RaiseFormat(FormatVersion::SIXTH),
+        state.build_commit(id),
+    ] {
+        let (mut replica, previous_date) =
+            (state.reload_snapshot(), state.get_response("a").unwrap().1);
+        state.apply(command.clone()).unwrap();
+        replica.apply(command).unwrap();
+        assert!(state.get_response("a").unwrap().1 > previous_date);
+        assert_eq!(state.encode_snapshot(), replica.encode_snapshot());
+    }
+}
+
 /// Returns a prefix, and changes below it with modification times around the clock's.
 fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>) {
     let prefix = *["", "a", "b", "c", "a/a", "a/b"].choose(random).unwrap();
