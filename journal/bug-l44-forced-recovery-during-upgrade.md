@@ -1,6 +1,6 @@
 # L44: A forced recovery during the upgrade reused generation numbers
 
-- **Found by:** a model that read [L17's fix](bug-l17-generation-numbers-repeat.md); another reproduced it.
+- **Found by:** a model that read [L17's fix](bug-l17-generation-numbers-repeat.md); another reproduced it. The runbooks tester (a model) found it too, as L47.
 - **Symptom:** after `recover --without ... --accept-data-loss` in catalog format 3, a publish got the number of a lost one. A job with that
   `--if-generation` then undid it.
 - **Cause:** numbers are skipped only from format 4. The lost origins stay members, so the leader could not raise the format until they were removed.

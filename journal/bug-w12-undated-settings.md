@@ -6,9 +6,14 @@
 - **Cost.** Such a site refuses ranges without a validator everywhere, unless `resume_guard` limits that.
 - **Test.** `tests/regressions/clients/known_k8_redirect_removed_before_upgrade.py`; `settings_from_the_second_format_guard_every_url_after_later_updates`.
 
+## Dates
+
+`curl -z` kept such a redirect's file, because it discards a response with an earlier date than its copy's. Advancing the dates would void every validator of
+the site, which an upgrade must keep. So on such a site, a request whose `If-Modified-Since` lies between the file's date and the first commit in catalog
+format 6 gets no `Last-Modified`. A client that dates its copies by their download fetches each once more, and repeatedly until that commit.
+`tests/regressions/clients/redirect_removed_before_upgrade_keeps_date.py` fails without this.
+
 ## Open
 
-Dates do not advance, so `curl -z` can keep such a redirect's file. Advancing them would void every validator of the site, which an upgrade must
-keep (`data_directories_and_credentials_of_the_second_release_open_whole`). If release 0.3.0 has replaced the settings, no record of the earlier ones exists.
-
-`tests/regressions/clients/redirect_removed_before_upgrade_keeps_date.py` shows it, and is expected to fail.
+If release 0.3.0 has replaced the settings, no record of the earlier ones exists; that script's `--through-0.3` is expected to fail. If both files have the same date,
+nothing tells their copies apart.

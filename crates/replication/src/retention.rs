@@ -137,7 +137,10 @@ fn list_expiries(
             let mut previous = generation;
             let successors = later.clone().filter(|(later, prefix)| {
                 prefix.is_some_and(|prefix| {
-                    if !prefix.overlaps(archive) {
+                    if !prefix.overlaps(archive)
+                        || !(state.iter_retained_prefixes(later.generation))
+                            .any(|retained| retained.overlaps(archive))
+                    {
                         return false;
                     }
                     let previous = std::mem::replace(&mut previous, later.generation);
@@ -154,12 +157,36 @@ fn list_expiries(
         };
         let is_whole = state.get_retained_prefix(generation) == Some(&root);
         if !is_retained(later.clone().map(|(summary, _)| *summary), config, now) {
-            let Some(archive) = archive.filter(is_retained_for_archive) else {
-                expiries.insert(generation, Expiry::Whole);
-                continue;
-            };
-            if is_whole && !archive.is_root() {
-                expiries.insert(generation, Expiry::Outside(archive.clone()));
+            if let Some(archive) = archive.filter(is_retained_for_archive) {
+                if is_whole && !archive.is_root() {
+                    expiries.insert(generation, Expiry::Outside(archive.clone()));
+                }
+            } else {
+                let is_changed = |inner: &&CatalogPath| {
+                    let mut earlier = history[..index]
+                        .iter()
+                        .map(|(summary, _)| summary.generation);
+                    let previous = earlier.rfind(|earlier| state.is_retained_at(*earlier, inner));
+                    previous.and_then(|previous| state.get_change_date(previous, inner))
+                        != state.get_change_date(generation, inner)
+                };
+                let inner_archives = (archives.0.iter())
+                    .filter(|inner| prefix.is_some_and(|prefix| prefix.contains(inner)))
+                    .filter(|inner| state.is_retained_at(generation, inner))
+                    .filter(is_changed)
+                    .filter(is_retained_for_archive);
+                match &Vec::from_iter(inner_archives.cloned())[..] {
+                    [] => {
+                        expiries.insert(generation, Expiry::Whole);
+                        continue;
+                    }
+                    prefixes if prefixes.iter().eq(state.iter_retained_prefixes(generation)) => {
+                        None
+                    }
+                    [prefix] => expiries.insert(generation, Expiry::Outside(prefix.clone())),
+                    _ if !state.has_sixth_format() => None,
+                    prefixes => expiries.insert(generation, Expiry::OutsideAll(prefixes.into())),
+                };
             }
         }
         if generation != state.generation() && later.clone().next().is_some() {

@@ -2,10 +2,12 @@
 
 Trigger: under 0.2.0, /latest is a redirect to a file, and is then replaced by an older file of its own. The site upgrades.
 Expected: `curl -z` fetches the other content. Got: 304, so it keeps the file that the redirect led to.
+`--through-0.3` replaces the settings once more under release 0.3.0.
 `--control` removes the redirect after the upgrade. Needs `$SPLITKEY_0_2`.
 """
 
 import os
+import sys
 import time
 
 from client_support import IS_CONTROL, apply_settings, run_program
@@ -23,10 +25,13 @@ with Cluster(binary=os.path.abspath(os.environ["SPLITKEY_0_2"])) as cluster:
 
     def remove_redirect():
         apply_settings(cluster, "# no settings\n")
+        if "--through-0.3" in sys.argv and not IS_CONTROL:
+            upgrade_cluster(os.path.abspath(os.environ["SPLITKEY_0_3"]))
+            apply_settings(cluster, "# still no settings\n")
 
-    def upgrade_cluster():
+    def upgrade_cluster(binary=BINARY):
         cluster.program.unlink()
-        cluster.program.symlink_to(BINARY)
+        cluster.program.symlink_to(binary)
         for node in cluster.origins + cluster.edges:
             cluster.kill_node(node)
             cluster.start_node(node)

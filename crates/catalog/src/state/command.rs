@@ -231,6 +231,11 @@ impl Command {
                 (changes.iter().map(Change::get_format_version).max()).unwrap_or_default()
             }
             Self::RaiseFormat(version) => *version,
+            Self::ExpireListedGenerations(expiries)
+                if (expiries.iter()).any(|(_, expiry)| matches!(expiry, Expiry::OutsideAll(_))) =>
+            {
+                FormatVersion::SIXTH
+            }
             Self::CommitWithLimits(_) | Self::ExpireListedGenerations(_) => FormatVersion::THIRD,
             Self::RecordHistoryLoss { .. } | Self::BeginScoped { .. } | Self::Abandon { .. } => {
                 FormatVersion::SECOND

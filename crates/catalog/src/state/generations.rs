@@ -47,7 +47,7 @@ pub(super) struct Generation {
     pub provenance: Option<Provenance>,
     #[serde(skip)]
     pub tree: Tree,
-    /// `tree` is this generation's own only at and below this path.
+    /// `tree` is this generation's own only at and below this path and its further retained prefixes.
     #[serde(skip)]
     pub retained_prefix: CatalogPath,
 }
@@ -57,6 +57,8 @@ pub enum Expiry {
     Whole,
     /// Narrows the generation to this prefix, unless it is outside the retained one.
     Outside(CatalogPath),
+    /// Like `Outside`, for several prefixes. It needs catalog format 6.
+    OutsideAll(Vec<CatalogPath>),
 }
 
 impl CatalogState {
@@ -77,10 +79,7 @@ impl CatalogState {
         }
         let retained = self.generations.get(&resolved);
         let retained = retained.ok_or(Rejection::GenerationNotRetained(generation))?;
-        if paths
-            .iter()
-            .all(|path| retained.retained_prefix.contains(path))
-        {
+        if paths.iter().all(|path| self.is_retained_at(resolved, path)) {
             Ok(&retained.tree)
         } else {
             Err(Rejection::GenerationNotRetained(generation))
@@ -117,7 +116,20 @@ impl CatalogState {
         generations.chain(confirmations)
     }
 
-    /// Returns the part of the site for which `generation` is retained.
+    /// Iterates over the parts of the site for which `generation` is retained.
+    pub fn iter_retained_prefixes(&self, generation: u64) -> impl Iterator<Item = &CatalogPath> {
+        let further = self
+            .extensions_v6
+            .further_retained_prefixes
+            .get(&generation);
+        (self.get_retained_prefix(generation).into_iter()).chain(further.into_iter().flatten())
+    }
+
+    pub fn is_retained_at(&self, generation: u64, path: &CatalogPath) -> bool {
+        (self.iter_retained_prefixes(generation)).any(|prefix| prefix.contains(path))
+    }
+
+    /// Returns the first of [`Self::iter_retained_prefixes`].
     pub fn get_retained_prefix(&self, generation: u64) -> Option<&CatalogPath> {
         Some(&self.generations.get(&generation)?.retained_prefix)
     }
@@ -135,11 +147,16 @@ impl CatalogState {
         prefixes.flatten().chain(recorded).cloned().collect()
     }
 
-    /// Records those of `archives` that contain the prefix of a retained generation.
+    /// Records those of `archives` that contain the prefix of a retained generation or, from catalog
+    /// format 6, for which one is retained.
     fn record_archives(&mut self, mut archives: BTreeSet<CatalogPath>) {
         let prefixes = (self.generations.iter())
             .filter_map(|(_, retained)| retained.provenance.as_ref()?.prefix.clone());
         let paths = prefixes.flat_map(|prefix| prefix.iter_ancestors().chain([prefix]));
+        let retained_prefixes = (self.generations.iter().filter(|_| self.has_sixth_format()))
+            .flat_map(|(generation, _)| self.iter_retained_prefixes(*generation).cloned())
+            .filter(|prefix| !prefix.is_root());
+        let paths = paths.chain(retained_prefixes);
         self.extensions_v4.archives =
             Arc::new(paths.filter_map(|path| archives.take(&path)).collect());
     }
@@ -195,29 +212,51 @@ impl CatalogState {
         self.extensions_v3.expiry_count += 1;
         let archives = self.has_fourth_format().then(|| self.list_archives());
         let (current, mut last_expired) = (self.resolve_generation(self.generation), 0);
-        let generations = Arc::make_mut(&mut self.generations);
         for (generation, expiry) in expiries {
-            match (expiry, generations.get_mut(&generation)) {
-                _ if generation == current => {}
-                (Expiry::Whole, Some(_)) => {
-                    generations.remove(&generation);
-                    last_expired = last_expired.max(generation);
-                }
-                (Expiry::Outside(prefix), Some(retained))
-                    if retained.retained_prefix.contains(&prefix) =>
-                {
-                    Arc::make_mut(retained).retained_prefix = prefix;
-                }
-                _ => {}
+            if generation == current || self.generations.get(&generation).is_none() {
+                continue;
+            }
+            let is_whole = expiry == Expiry::Whole;
+            let mut prefixes = match expiry {
+                Expiry::Whole => Vec::new(),
+                Expiry::Outside(prefix) => vec![prefix],
+                Expiry::OutsideAll(prefixes) => prefixes,
+            };
+            prefixes.retain(|prefix| self.is_retained_at(generation, prefix));
+            let generations = Arc::make_mut(&mut self.generations);
+            let further_prefixes = Arc::make_mut(&mut self.extensions_v6.further_retained_prefixes);
+            if is_whole {
+                generations.remove(&generation);
+                further_prefixes.remove(&generation);
+                last_expired = last_expired.max(generation);
+            } else if let Some((first, further)) = prefixes.split_first()
+                && let Some(retained) = generations.get_mut(&generation)
+            {
+                Arc::make_mut(retained).retained_prefix = first.clone();
+                match further {
+                    [] => further_prefixes.remove(&generation),
+                    _ => further_prefixes.insert(generation, further.into()),
+                };
             }
         }
+        let generations = Arc::make_mut(&mut self.generations);
         let mut next_tree = self.site.tree.clone();
         let oldest_first = Vec::from_iter(generations.iter().cloned());
         for (generation, mut retained) in oldest_first.into_iter().rev() {
             if retained.retained_prefix.is_root() {
                 next_tree = retained.tree.clone();
             } else {
-                next_tree.copy_subtree(&retained.retained_prefix, &retained.tree);
+                let further = self
+                    .extensions_v6
+                    .further_retained_prefixes
+                    .get(&generation);
+                for prefix in further
+                    .into_iter()
+                    .flatten()
+                    .chain([&retained.retained_prefix])
+                {
+                    next_tree.copy_subtree(prefix, &retained.tree);
+                }
                 Arc::make_mut(&mut retained).tree = next_tree.clone();
                 generations.insert(generation, retained);
             }

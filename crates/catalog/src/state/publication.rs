@@ -401,6 +401,10 @@ impl CatalogState {
             self.store_publication(id, publication)?;
             return Err(self.describe_conflict(id));
         }
+        if self.has_sixth_format() && self.extensions_v6.first_commit_date.is_none() {
+            self.extensions_v6.first_commit_date =
+                Some(time.min(MAX_CLOCK_TIME).max(self.get_latest_date()));
+        }
         if self.has_third_format() {
             if !draft.differs_from(&self.site, prefix) {
                 let confirmation = (self.has_fifth_format()).then(|| {

@@ -155,10 +155,12 @@ impl Selection<'_> {
                 && self.get_resume_offset() != Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
             // A client that repeats an earlier `Last-Modified` of the URL never sends a later date.
-            omits_date: has_copy_before(request, file.changed_at + COMMIT_MARGIN)
-                && !has_copy_before(request, file.last_modified + 1)
-                && (representation.history_path)
-                    .is_none_or(|path| self.state.has_held_other_content(path)),
+            omits_date: !has_copy_before(request, file.last_modified + 1)
+                && (has_copy_before(request, file.changed_at + COMMIT_MARGIN)
+                    && (representation.history_path)
+                        .is_none_or(|path| self.state.has_held_other_content(path))
+                    || (self.state.get_undated_settings_end())
+                        .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
         };
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
         let mut response = self.respond_conditionally(&validators, |range_version| {

@@ -91,6 +91,10 @@ pub(super) struct ExtensionsV6 {
     repeated_uploads: Arc<BTreeSet<BlobRef>>,
     /// The numbers of the confirmations that name an immutable or mutable prefix among their uncompared paths.
     immutability_confirmations: Arc<BTreeSet<u64>>,
+    /// By generation, the prefixes for which it is retained besides its `retained_prefix`.
+    pub further_retained_prefixes: Arc<BTreeMap<u64, Vec<CatalogPath>>>,
+    /// The time of the first commit in this format, or the latest date before it if that is later.
+    pub first_commit_date: Option<u64>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.

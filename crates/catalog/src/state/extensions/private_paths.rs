@@ -32,12 +32,15 @@ impl CatalogState {
 
     /// Discards the withdrawals that no retained generation precedes.
     pub(in crate::state) fn expire_private_paths(&mut self) {
-        Arc::make_mut(&mut self.extensions_v5.withdrawals).retain(|number, (prefix, _)| {
+        let mut withdrawals = std::mem::take(&mut self.extensions_v5.withdrawals);
+        Arc::make_mut(&mut withdrawals).retain(|number, (prefix, _)| {
             (self
                 .generations
                 .iter()
                 .take_while(|(generation, _)| generation < number))
-            .any(|(_, earlier)| earlier.retained_prefix.overlaps(prefix))
+            .flat_map(|(generation, _)| self.iter_retained_prefixes(*generation))
+            .any(|retained_prefix| retained_prefix.overlaps(prefix))
         });
+        self.extensions_v5.withdrawals = withdrawals;
     }
 }

@@ -92,6 +92,15 @@ impl CatalogState {
             || (self.get_settings_date() == 0 && !self.extensions.site_settings.is_empty())
     }
 
+    /// Returns a date after every response under settings of catalog format 2, if the site has had any.
+    pub fn get_undated_settings_end(&self) -> Option<u64> {
+        let date = self
+            .extensions_v6
+            .first_commit_date
+            .unwrap_or(MAX_CLOCK_TIME);
+        self.has_had_undated_settings().then_some(date)
+    }
+
     /// Iterates over the roots that `host` has had, while [`Self::get_settings_date`] is zero.
     pub fn iterate_undated_roots(&self, host: &str) -> impl Iterator<Item = &str> {
         let roots = self.extensions.root_history.get(host);
