@@ -7,6 +7,10 @@
   same ones were refused each time. Each also kept three connections, so at the limit of 64 they evicted each other's long polls, and repeated them.
 - **Fix:** `/edge/takedown-changes` allows 16 polls a second, and shares the connection of the other polls. Its reply has at most 256 blobs, so that
   an edge cannot use that rate for long lists. With 45 processes, each deletion took under 5 s and none of these polls was refused.
+- **A second fix:** From about 55 processes they evicted each other again, and with 60 the origin refused 2,796 polls for members and revocations. Those routes
+  now allow 50 polls a second, and a failed poll is repeated after 500 ms instead of at once. With 60 and with 90 processes, none was refused.
+  A rate of 128 alone worked too, but the test of the routes' limits allows at most 50.
 - **Rejected:** Ending a replaced process's polls. It still has content in memory, and peers that may be revoked.
-- **Cost:** A change of over 256 blobs makes each edge fetch the whole list once. Beyond about 55 processes of one edge, the limits apply again.
+- **Cost:** A change of over 256 blobs makes each edge fetch the whole list once. An edge may send five times as many of those polls.
+  Its processes still share 64 connections, so beyond that their polls take turns; that delay was not measured.
 - **Test:** tests/regressions/cases/x35.txt, which fails without the fix.

@@ -138,10 +138,13 @@ impl OriginMembership {
         let mut version = None;
         loop {
             let next_poll = sleep(MIN_POLL_INTERVAL);
-            // The caller's other requests report an unreachable origin.
-            if let Ok((new_version, report)) = client.invoke(PollOrigins, origin, &version).await {
-                version = Some(new_version);
-                self.apply_report(origin, report, &list_trusted());
+            match client.invoke(PollOrigins, origin, &version).await {
+                Ok((new_version, report)) => {
+                    version = Some(new_version);
+                    self.apply_report(origin, report, &list_trusted());
+                }
+                // The caller's other requests report an unreachable origin.
+                Err(_) => sleep(MIN_POLL_INTERVAL).await,
             }
             next_poll.await;
         }

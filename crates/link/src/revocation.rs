@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Endpoint, Role,
+    Endpoint, Rate, Role,
     rpc::{Client, Limits, Route, Rpc},
 };
 
@@ -27,8 +27,10 @@ impl Rpc for PollRevocations {
     const ROUTE: Route = Route {
         path: "/{role}/revocations",
         roles: &[Role::Edge, Role::Steering],
-        // Each replaced process of an edge has a poll open too.
+        // Each replaced process of an edge has a poll open too. Past the limit of 64 connections they evict
+        // each other's, and repeat them.
         limits: Limits {
+            rate: Rate::new(50, 100),
             max_concurrency: 64,
             ..Limits::CONTROL
         },
@@ -49,10 +51,14 @@ pub async fn follow_revocations(client: &Client, origin: &Endpoint) {
     let mut version = None;
     loop {
         let next_poll = tokio::time::sleep(MIN_POLL_INTERVAL);
-        // The caller's other requests report an unreachable origin.
-        if let Ok(Some(list)) = client.invoke(PollRevocations, origin, &version).await {
-            version = Some(list.version);
-            client.credentials().add_revocations(list.keys);
+        match client.invoke(PollRevocations, origin, &version).await {
+            Ok(Some(list)) => {
+                version = Some(list.version);
+                client.credentials().add_revocations(list.keys);
+            }
+            Ok(None) => {}
+            // The caller's other requests report an unreachable origin.
+            Err(_) => tokio::time::sleep(MIN_POLL_INTERVAL).await,
         }
         next_poll.await;
     }

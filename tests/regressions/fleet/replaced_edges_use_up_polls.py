@@ -4,7 +4,7 @@ Trigger: default settings; the edge restarts in place 20 times (the first argume
 keeps one slow download. Then three cached files are taken down, one after another.
 Expected: the origin answers every poll, so each file leaves the edge's disk within about 5 s.
 Got: it refuses most polls, and each refusal delays a deletion by 5 s.
---control starts no slow download.
+--small lowers each process's memory. --control starts no slow download.
 """
 
 import asyncio
@@ -17,7 +17,8 @@ RESTART_COUNT = int(sys.argv[1]) if sys.argv[1:] and not IS_CONTROL else 20
 files = {f"/{index}.deb": create_content(index, 3 * MIB) for index in range(3)}
 image = create_content("image", 30 * MIB)
 
-with Cluster() as cluster:
+edge_settings = ["relay.workers=1", "cache.memory_size=4MiB"] if "--small" in sys.argv else []
+with Cluster(edge_settings=edge_settings) as cluster:
     origin, edge, delays = cluster.origins[0], cluster.edges[0], []
     cluster.publish_files({**files, "/live.iso": image})
     for _ in range(RESTART_COUNT):
