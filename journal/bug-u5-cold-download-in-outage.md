@@ -6,7 +6,17 @@
 had filled, and continued when the origin did. With the image filled first, it never stalled.
 
 **Not fixed.** No node that the edge can reach has those bytes. They would have to be filled before the outage, as far as the reserve reaches, which is up to 32 times
-what the client has read. Aborted downloads would then break the limit on the origins' share, so that was not built. `publish --prefetch` fills the content first.
+what the client has read. `publish --prefetch` fills the content first.
+
+**An attempt.** experiments/reserve-fill fills up to the last tag, one segment at a time and at the lowest priority.
+
+| | Without it | With it |
+|---|---|---|
+| A pause of 40 s | The download stalls | It continues |
+| Fill for a cold download that is aborted after 9 MiB (three runs) | 16, 12 and 14 MiB | 120, 120 and 122 MiB |
+
+It was not kept. Any client could make the origins send 13 times what it reads, from an uplink that admission shares among all cold files. That would cause refusals
+in normal use, to avoid a wait in an outage of all origins.
 
 The 9 old downloads of release day whose tag reserve was short (journal/release-day.md) were not traced.
 
