@@ -31,8 +31,6 @@ const MIN_PACING_DELAY: Duration = Duration::from_millis(200);
 pub(crate) struct EvidenceExchange {
     state: Arc<SteeringState>,
     client: rpc::Client,
-    /// The cluster's members, which the configuration need not list in full.
-    pub origins: Mutex<Vec<Endpoint>>,
     pub membership: OriginMembership,
     pub verdicts: Mutex<Verdicts>,
 }
@@ -42,7 +40,6 @@ impl EvidenceExchange {
         Arc::new(Self {
             state,
             client,
-            origins: Mutex::default(),
             membership: OriginMembership::default(),
             verdicts: Mutex::default(),
         })
@@ -75,7 +72,7 @@ impl EvidenceExchange {
     /// A configured address takes precedence.
     pub fn list_origins(&self) -> Vec<Endpoint> {
         let mut origins = self.state.settings.load().origins.clone();
-        for member in &*self.origins.lock() {
+        for member in &*self.state.members.lock() {
             if origins.iter().all(|origin| origin.name != member.name) {
                 origins.push(member.clone());
             }

@@ -123,7 +123,7 @@ impl Monitor {
 
     /// An origin's configured address can differ from the one that it has as a member.
     fn list_origin_endpoints(&self) -> Vec<Endpoint> {
-        let members = self.exchange.origins.lock().clone();
+        let members = self.state.members.lock().clone();
         [self.state.settings.load().origins.clone(), members].concat()
     }
 
@@ -162,7 +162,7 @@ impl Monitor {
         let members = BTreeMap::from_iter(members.map(|member| (&member.name, member)));
         let members = Vec::from_iter(members.into_values().cloned());
         !members.is_empty()
-            && std::mem::replace(&mut *self.exchange.origins.lock(), members).is_empty()
+            && std::mem::replace(&mut *self.state.members.lock(), members).is_empty()
     }
 
     /// Returns each edge as the origin with its newest heartbeat lists it.

@@ -51,6 +51,8 @@ pub struct DnsServer(Arc<SteeringState>);
 pub(crate) struct SteeringState {
     pub settings: ArcSwap<Settings>,
     pub table: ArcSwap<EdgeTable>,
+    /// The cluster's members, which the configuration need not list in full.
+    pub members: parking_lot::Mutex<Vec<Endpoint>>,
 }
 
 /// What a reload replaces.
@@ -87,6 +89,7 @@ impl DnsServer {
         let handler = Self(Arc::new(SteeringState {
             settings: ArcSwap::new(Settings::load(config)?),
             table: ArcSwap::default(),
+            members: Default::default(),
         }));
         let mut server = Server::new(handler.clone());
         for address in &config.listen_addresses {
@@ -119,6 +122,10 @@ impl DnsServer {
     pub fn reload(&self, config: &DnsConfig) -> anyhow::Result<()> {
         self.0.settings.store(Settings::load(config)?);
         Ok(())
+    }
+
+    pub fn list_members(&self) -> Vec<Endpoint> {
+        self.0.members.lock().clone()
     }
 
     /// Returns whether answers hold addresses.

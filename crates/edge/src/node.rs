@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use splitkey_link::{Credentials, Listeners, NodeListener, fleet::EdgeLoad};
+use splitkey_link::{Credentials, Endpoint, Listeners, NodeListener, fleet::EdgeLoad};
 use tokio::{runtime, sync::mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -168,6 +168,10 @@ impl EdgeNode {
             load.connection_limit
         );
         Ok(())
+    }
+
+    pub fn list_members(&self) -> Vec<Endpoint> {
+        self.control.subscribe_origins().borrow().clone()
     }
 
     pub fn check_capacity(&self) -> anyhow::Result<()> {

@@ -323,6 +323,11 @@ impl OriginNode {
         Ok(self.catalog.check_ready().await?)
     }
 
+    pub fn list_members(&self) -> Vec<Endpoint> {
+        let members = self.catalog.subscribe_cluster().borrow().members.clone();
+        Vec::from_iter(members.into_iter().map(|member| member.endpoint))
+    }
+
     pub fn check_capacity(&self) -> anyhow::Result<()> {
         anyhow::ensure!(
             !self.admission.is_full(),

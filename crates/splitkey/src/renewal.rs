@@ -28,11 +28,11 @@ pub fn load_credentials(files: &CredentialFiles) -> anyhow::Result<Credentials> 
 /// Keeps `credentials` and their certificate file renewed until the future is dropped.
 pub async fn renew_periodically(
     files: &CredentialFiles,
-    origins: &[Endpoint],
+    list_origins: impl Fn() -> Vec<Endpoint>,
     credentials: &Credentials,
 ) -> ! {
     loop {
-        renew_if_due(files, origins, credentials).await;
+        renew_if_due(files, &list_origins(), credentials).await;
         let interval = credentials.identity().get_lifetime() / 20;
         tokio::time::sleep(interval.clamp(Duration::from_millis(100), MAX_CHECK_INTERVAL)).await;
     }

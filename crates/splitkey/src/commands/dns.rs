@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use splitkey_dns::{DnsConfig, DnsServer};
-use splitkey_link::{Credentials, Listeners, Role};
+use splitkey_link::{Credentials, Endpoint, Listeners, Role};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, validate_origins},
@@ -57,6 +57,10 @@ impl Daemon for DnsServer {
 
     fn create_monitoring_router(&self) -> axum::Router {
         self.router()
+    }
+
+    fn list_members(&self) -> Vec<Endpoint> {
+        self.list_members()
     }
 
     async fn check_ready(&self) -> anyhow::Result<()> {

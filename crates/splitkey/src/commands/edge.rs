@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Context;
 use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
-use splitkey_link::{Credentials, Listeners, Placement, Role, validate_name};
+use splitkey_link::{Credentials, Endpoint, Listeners, Placement, Role, validate_name};
 
 use crate::{
     config::{
@@ -100,6 +100,10 @@ impl Daemon for EdgeNode {
 
     fn check_capacity(&self) -> anyhow::Result<()> {
         self.check_capacity()
+    }
+
+    fn list_members(&self) -> Vec<Endpoint> {
+        self.list_members()
     }
 
     async fn check_ready(&self) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::Context;
 use bytesize::ByteSize;
 use splitkey_catalog::ConsensusConfig;
-use splitkey_link::{Authority, Credentials, Listeners, Role, read_pem};
+use splitkey_link::{Authority, Credentials, Endpoint, Listeners, Role, read_pem};
 use splitkey_origin::{config::OriginConfig, node::OriginNode};
 use splitkey_tls::SiteCertificates;
 
@@ -178,6 +178,10 @@ impl Daemon for OriginNode {
 
     fn check_capacity(&self) -> anyhow::Result<()> {
         self.check_capacity()
+    }
+
+    fn list_members(&self) -> Vec<Endpoint> {
+        self.list_members()
     }
 
     async fn check_ready(&self) -> anyhow::Result<()> {

@@ -110,6 +110,9 @@ pub trait Daemon: Sized + Send + Sync + 'static {
         listeners: &Listeners,
     ) -> anyhow::Result<Self>;
 
+    /// Returns the cluster's origins, as far as the node knows them.
+    fn list_members(&self) -> Vec<Endpoint>;
+
     /// Returns a lock that keeps the files of an earlier process's responses after a takedown.
     fn lock_pin_file(&self) -> Option<std::fs::File> {
         None

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use sd_notify::NotifyState;
-use splitkey_link::{CredentialFiles, Credentials, Listeners, Role};
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, Listeners, Role};
 use tokio::{
     signal::unix::Signal,
     time::{Instant, sleep, timeout},
@@ -159,6 +159,19 @@ impl<D: Daemon> Process<D> {
         }
     }
 
+    /// Returns the origins to ask for a renewal. The members can change without a reload.
+    fn list_issuers(&self, configured: &[Endpoint]) -> Vec<Endpoint> {
+        let (members, mut issuers) = (self.node.list_members(), configured.to_vec());
+        // An origin needs another of these to accept its own certificate, which a removed one cannot.
+        if D::ROLE == Role::Origin && !members.is_empty() {
+            issuers.retain(|issuer| members.iter().any(|member| member.name == issuer.name));
+        }
+        issuers.extend(members);
+        issuers.sort();
+        issuers.dedup();
+        issuers
+    }
+
     /// Renews the credential and handles SIGHUP and the control socket, until a successor has taken
     /// over. Returns the connection to it, and whether it [needs a replacement](handover::needs_replacement).
     pub async fn serve_commands(
@@ -170,7 +183,7 @@ impl<D: Daemon> Process<D> {
         loop {
             let keys = D::get_common_keys(&config);
             let (stream, request) = tokio::select! {
-                _ = renewal::renew_periodically(keys.credentials, keys.origins, &self.credentials) => continue,
+                _ = renewal::renew_periodically(keys.credentials, || self.list_issuers(keys.origins), &self.credentials) => continue,
                 _ = hangups.recv() => (None, Request::Reload),
                 (stream, request) = control.receive_request() => (Some(stream), request),
             };
