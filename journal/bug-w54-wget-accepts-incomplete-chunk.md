@@ -5,7 +5,7 @@
 - **Cause:** since W17, W41 and W46, those requests count as urllib's or Java's. Without a length, wget takes the end of its input inside a
   chunk for the end of the body. No test showed it, because GnuTLS in Debian's build reports the missing `close_notify`.
 - **Fix:** a chunked 200 states its length in `Content-Range`. wget reads that field with any status. RFC 9110, section 14.4, gives it
-  no meaning in a 200, so other clients ignore it. No recognition of wget is needed.
+  no meaning in a 200, so other clients ignore it. Since [W56](bug-w56-wget-saves-last-chunk.md), the connection must close.
 - **Rejected:** `Content-Length` for wget's fields, since W46's urllib sends the same bytes; both framing fields (see [truncation](truncation.md)).
 - **Cost:** about 40 bytes in each such head. A client other than wget that asked for a range does not get it, as it might append the body.
 - **Tests:** `cases/w54.txt`, which fails without the fix; `whole_chunked_body_states_its_length`. conda-forge's wget 1.20.3 and 1.25.0

@@ -203,6 +203,8 @@ impl<'a> Request<'a> {
         if !is_http_1_0 {
             let user_agent = request.user_agent.unwrap_or_default();
             request.framing = select_framing(head.headers, user_agent, request.is_proxied);
+            // wget leaves the last chunk of a body with `Content-Range` unread, and would take it for the next response.
+            request.keep_alive &= !(request.is_from_wget && request.framing == Framing::Chunked);
         }
         Ok(request)
     }

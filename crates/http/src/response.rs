@@ -145,7 +145,11 @@ impl Response {
             self.add_field("Transfer-Encoding", &[b"chunked"]);
             // wget can send the same request as urllib, and accepts an incomplete chunk unless it knows
             // the length. Another client that asked for a range could take this field for its answer.
-            if self.status == StatusCode::OK && (request.range.is_none() || request.is_from_wget) {
+            // wget then leaves the last chunk unread, so the connection must close.
+            if self.status == StatusCode::OK
+                && !request.keep_alive
+                && (request.range.is_none() || request.is_from_wget)
+            {
                 let length = self.body.get_length();
                 self.add_formatted_field(
                     "Content-Range",

@@ -446,6 +446,12 @@ fn whole_chunked_body_states_its_length() {
     for target in ["/file", "/pool/"] {
         let length = get(target, &[]).body.len();
         let reply = get(target, &["Accept-Encoding: identity"]);
+        assert_eq!(reply.get_field("Content-Range"), None);
+        let reply = get(
+            target,
+            &["Accept-Encoding: identity", "Connection: Keep-Alive"],
+        );
+        assert_eq!(reply.get_field("Connection"), Some("close"));
         assert_eq!(
             reply.get_field("Content-Range"),
             Some(&*format!("bytes 0-{}/{length}", length - 1))
@@ -455,6 +461,7 @@ fn whole_chunked_body_states_its_length() {
         "/file",
         &[
             "Accept-Encoding: identity",
+            "Connection: close",
             "Range: bytes=1-",
             "If-Range: \"other\"",
         ],
