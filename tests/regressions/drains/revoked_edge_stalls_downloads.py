@@ -2,10 +2,13 @@
 
 Trigger: the edge is revoked during a long download of a cached file, and a download of a file that it has not filled.
 Expected: both end, so that the clients resume at another edge. Got: they stall for 5 minutes.
---control revokes nothing.
+--pause makes the edge miss its revocation. --control revokes nothing.
 """
 
 import asyncio
+import os
+import signal
+import sys
 import time
 
 from harness import MIB, Cluster, SlowDownload, create_content, fetch_paths, report_result, require_condition
@@ -20,9 +23,14 @@ with Cluster(3, 1) as cluster:
     require_condition(outcomes == {"ok": 1}, f"the first download gave {outcomes}")
     downloads = {path: SlowDownload(cluster, edge, path, content) for path, content in files.items()}
     time.sleep(5)
+    (pid,) = cluster.list_pids(edge)
+    if "--pause" in sys.argv:
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(10)  # Its poll for revocations ends after 8 s.
     if not IS_CONTROL:
         result = cluster.run_command("revoke", edge["name"])
         require_condition(result.returncode == 0, result.output)
+    os.kill(pid, signal.SIGCONT)
     for download in downloads.values():
         download.bytes_per_second = 0
     start_time = time.monotonic()

@@ -4,9 +4,11 @@ Trigger: the only origin restarts in place, and the replaced process starts a `p
 and started again, and the file is replaced without retention.
 Expected: the blob stays, and the download finishes. Got: an audit deletes the blob.
 With --refusal, the request arrives after the kill. Expected: 503 in about `barrier_timeout`. Got: it takes 15 s.
---control kills nothing.
+--pause then pauses the new process instead. --control kills nothing.
 """
 
+import os
+import signal
 import sys
 import time
 
@@ -32,7 +34,10 @@ with Cluster(origin_settings=SETTINGS) as cluster:
     result = cluster.restart_node(origin)
     require_condition(result.returncode == 0, result.output)
     if "--refusal" in sys.argv and not IS_CONTROL:
-        kill_successor(cluster, origin, replaced_pids)
+        if "--pause" in sys.argv:
+            os.kill(max(cluster.list_pids(origin)), signal.SIGSTOP)
+        else:
+            kill_successor(cluster, origin, replaced_pids)
         start_time = time.monotonic()
         download.finish_request(expected_status=503)
         delay = time.monotonic() - start_time
