@@ -25,7 +25,7 @@ use tokio::{
 };
 use url::Url;
 
-use self::pipeline::{MAX_PIPELINE_DEPTH, StartedRequest, read_requests};
+use self::pipeline::{MAX_PIPELINE_DEPTH, PipelineSlot, StartedRequest, read_requests};
 use crate::{Client, Error, client::parse_server_name, session::SiteRequest};
 
 const FORWARDED_HEADERS: [HeaderName; 11] = [
@@ -93,9 +93,11 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
     let (head_writer, head_reader) = tokio::io::duplex(HEAD_BUFFER_SIZE);
     let (sender, started_requests) = mpsc::channel(MAX_PIPELINE_DEPTH);
     let mut started_user_agent = None;
+    let mut next_slot = PipelineSlot::default();
     let reading = read_requests(input, head_writer, sender, |head| {
         let (request, _) = create_site_request(head, &sites, &mut started_user_agent).ok()?;
-        Some(StartedRequest::start(&client, request))
+        let slot = next_slot.take_and_advance();
+        Some(StartedRequest::start(&client, request, slot))
     });
     let started_requests = Mutex::new(started_requests);
     let user_agent = Mutex::new(None);

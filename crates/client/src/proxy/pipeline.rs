@@ -3,15 +3,21 @@
 
 use std::{
     io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, StreamExt, stream};
 use http::{HeaderMap, Method, Request, Response, StatusCode, header, request::Parts};
+use splitkey_link::digest::TOKEN_LIFETIME;
+use splitkey_store::GROUP_SIZE;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::mpsc,
+    sync::{mpsc, watch},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,24 +31,93 @@ pub(super) const MAX_PIPELINE_DEPTH: usize = 16;
 /// A response that arrived before its turn, or whose request is older than this at its turn, is sent
 /// only if its version is still current.
 const MAX_UNVALIDATED_AGE: Duration = Duration::from_secs(2);
+/// Leaves half of a read token's lifetime for the revalidation and the request to the edge.
+const MAX_TOKEN_AGE: Duration = Duration::from_secs(TOKEN_LIFETIME.as_secs() / 2);
+/// An edge closes a connection that is not read for 120 s, and a resumption may find another version.
+const MAX_READ_AHEAD_AGE: Duration = Duration::from_secs(90);
+/// Bodies share the link, and release nothing before a whole group. So only as many are read ahead
+/// as a connection receives groups in this time. apt's timeout is 30 s.
+const READ_AHEAD_DURATION: Duration = Duration::from_secs(8);
+/// The transfer time of a shorter body is mostly latency. Such a body is always read ahead.
+const MIN_SAMPLE_LENGTH: u64 = GROUP_SIZE / 4;
 const MAX_HEAD_LENGTH: usize = 64 << 10;
 const MAX_FIELD_COUNT: usize = 100;
 
-/// A request that is in progress, and whose body has been asked for too.
+/// The requests of one connection whose bodies may be read from the edge.
+#[derive(Default)]
+struct ReadWindow {
+    current_index: usize,
+    /// Bodies after the current one. At least one is read ahead.
+    read_ahead_count: usize,
+}
+
+/// A request's position in its connection's [`ReadWindow`]. The default is the current one.
+#[derive(Clone, Default)]
+pub(super) struct PipelineSlot {
+    window: watch::Sender<ReadWindow>,
+    index: usize,
+    is_reading: Arc<AtomicBool>,
+}
+
+impl PipelineSlot {
+    /// Returns this slot, and replaces it with the following one.
+    pub fn take_and_advance(&mut self) -> Self {
+        let next = Self {
+            window: self.window.clone(),
+            index: self.index + 1,
+            is_reading: Arc::default(),
+        };
+        std::mem::replace(self, next)
+    }
+
+    async fn wait_until_readable(&self, body_length: u64, start_time: Instant) {
+        let is_readable = |window: &ReadWindow| {
+            let distance = self.index.saturating_sub(window.current_index);
+            let is_in_window =
+                body_length < MIN_SAMPLE_LENGTH || distance <= window.read_ahead_count.max(1);
+            distance == 0 || (is_in_window && start_time.elapsed() < MAX_TOKEN_AGE)
+        };
+        (self.window.subscribe().wait_for(is_readable).await).expect("the slot holds a sender");
+        self.is_reading.store(true, Ordering::Relaxed);
+    }
+
+    fn record_first_chunk(&self, length: u64, duration: Duration) {
+        if length >= MIN_SAMPLE_LENGTH {
+            let byte_count = length as f64 * READ_AHEAD_DURATION.div_duration_f64(duration);
+            let group_count = (byte_count / GROUP_SIZE as f64) as usize;
+            (self.window).send_modify(|window| window.read_ahead_count = group_count);
+        }
+    }
+}
+
+/// A request that is in progress. Its body is asked for when its slot is in the window.
 pub(super) struct StartedRequest {
     request: SiteRequest,
     response: AbortOnDropHandle<Result<Response<ByteStream>, Error>>,
     start_time: Instant,
+    slot: PipelineSlot,
 }
 
 impl StartedRequest {
-    pub fn start(client: &Client, request: SiteRequest) -> Self {
-        let response = send_request(client.clone(), request.clone());
+    pub fn start(client: &Client, request: SiteRequest, slot: PipelineSlot) -> Self {
+        let response = send_request(client.clone(), request.clone(), slot.clone());
         Self {
             request,
             response: AbortOnDropHandle::new(tokio::spawn(response)),
             start_time: Instant::now(),
+            slot,
         }
+    }
+
+    /// Whether the edge may refuse the body's token, or may have closed its connection.
+    fn is_expired(&self) -> bool {
+        let is_reading = self.slot.is_reading.load(Ordering::Relaxed);
+        self.start_time.elapsed()
+            >= if is_reading {
+                MAX_READ_AHEAD_AGE
+            } else {
+                MAX_TOKEN_AGE
+            }
     }
 
     /// Returns the response to `request`, whose turn has come.
@@ -51,6 +126,10 @@ impl StartedRequest {
         client: &Client,
         request: SiteRequest,
     ) -> Result<Response<ByteStream>, Error> {
+        let is_expired = started.as_ref().is_some_and(Self::is_expired);
+        let slot =
+            (started.as_ref()).map_or_else(PipelineSlot::default, |started| started.slot.clone());
+        (slot.window).send_modify(|window| window.current_index = slot.index);
         match started.filter(|started| started.request == request) {
             Some(started)
                 if !started.response.is_finished()
@@ -60,6 +139,7 @@ impl StartedRequest {
             }
             Some(started) => {
                 if let Ok(response) = join_task(started.response).await
+                    && !is_expired
                     && is_current(client, &request, response.status(), response.headers()).await
                 {
                     return Ok(response);
@@ -67,7 +147,7 @@ impl StartedRequest {
             }
             None => {}
         }
-        send_request(client.clone(), request).await
+        send_request(client.clone(), request, slot).await
     }
 }
 
@@ -99,13 +179,30 @@ async fn is_current(
     })
 }
 
-async fn send_request(client: Client, request: SiteRequest) -> Result<Response<ByteStream>, Error> {
-    Ok(client.send_site_request(request).await?.map(start_reading))
+async fn send_request(
+    client: Client,
+    request: SiteRequest,
+    slot: PipelineSlot,
+) -> Result<Response<ByteStream>, Error> {
+    let start_time = Instant::now();
+    let response = client.send_site_request(request).await?;
+    let length = (response.headers().get(header::CONTENT_LENGTH))
+        .and_then(|value| value.to_str().ok()?.parse().ok())
+        .unwrap_or_default();
+    Ok(response.map(|body| start_reading(body, length, start_time, slot)))
 }
 
 /// Reads the first chunk in the background, so that the edge fills and sends the content meanwhile.
-fn start_reading(body: Body) -> ByteStream {
-    let first_read = AbortOnDropHandle::new(tokio::spawn(body.into_stream().boxed().into_future()));
+fn start_reading(body: Body, length: u64, start_time: Instant, slot: PipelineSlot) -> ByteStream {
+    let first_read = AbortOnDropHandle::new(tokio::spawn(async move {
+        slot.wait_until_readable(length, start_time).await;
+        let read_time = Instant::now();
+        let (first_chunk, rest) = body.into_stream().boxed().into_future().await;
+        if let Some(Ok(chunk)) = &first_chunk {
+            slot.record_first_chunk(chunk.len() as u64, read_time.elapsed());
+        }
+        (first_chunk, rest)
+    }));
     let chunks = join_task(first_read).map(|(first_chunk, rest)| match first_chunk {
         Some(chunk) => stream::iter([chunk]).chain(rest).left_stream(),
         None => stream::empty().right_stream(),
