@@ -296,17 +296,16 @@ impl Monitor {
                     let verdict = self.exchange.verdicts.lock().get_verdict(&target.edge.name);
                     let mut health = target.health.lock().clone();
                     let mut edge = target.edge.clone();
-                    if outage.is_some_and(|outage| outage.explains_failures(&health)) {
-                        health.is_refusing = true;
-                        // An origin that resumes can reply before it has read the heartbeats. A probe
-                        // from during the silence may have failed because this server was cut off.
-                        edge.is_live |= silence_time.elapsed() < REPORT_DELAY
-                            && health
-                                .unreachable_time
-                                .is_none_or(|time| time <= silence_time + TABLE_INTERVAL);
-                    }
-                    let is_refused =
+                    let mut is_refused =
                         self.is_refused_by_origins(&target.edge.name, &health, silence_time);
+                    if let Some(outage) = outage.filter(|outage| outage.explains_failures(&health))
+                    {
+                        (health.is_refusing, is_refused) = (true, true);
+                        // Heartbeats resume one edge after another. A probe from during the outage may
+                        // have failed because this server was cut off.
+                        edge.is_live |= (health.unreachable_time)
+                            .is_none_or(|time| time <= outage.end_time + TABLE_INTERVAL);
+                    }
                     Candidate::new(&edge, *address, &health, verdict, is_refused)
                 })
                 .collect();

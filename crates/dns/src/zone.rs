@@ -14,6 +14,8 @@ pub(crate) struct Zone {
     pub soa: Record,
     /// Includes `soa`.
     pub records: Vec<Record>,
+    /// The apexes of all zones. Their ancestors in this zone exist without records.
+    hostnames: Vec<Name>,
 }
 
 pub(crate) enum Answer {
@@ -113,7 +115,14 @@ impl Zone {
                 );
             }
         }
-        Ok(Self { soa, records })
+        let hostnames = (config.hostnames.iter().map(|name| parse_name(name)))
+            .collect::<anyhow::Result<_>>()
+            .context("key `zone.hostnames`")?;
+        Ok(Self {
+            soa,
+            records,
+            hostnames,
+        })
     }
 
     pub fn find_answer(&self, name: &Name, record_type: RecordType) -> Answer {
@@ -162,7 +171,11 @@ impl Zone {
     /// Returns `name` if it or a name below it has a record, and otherwise the wildcard that
     /// stands for it (RFC 4592, section 3.3.1). `name` must be in the zone.
     fn find_owner(&self, name: &Name) -> Option<Name> {
-        let exists = |name: &Name| self.records.iter().any(|record| name.zone_of(&record.name));
+        let exists = |name: &Name| {
+            (self.records.iter().map(|record| &record.name))
+                .chain(&self.hostnames)
+                .any(|owner| name.zone_of(owner))
+        };
         let mut ancestors =
             std::iter::successors(Some(name.clone()), |name| Some(name.base_name()));
         let closest_encloser = ancestors.find(exists)?;
