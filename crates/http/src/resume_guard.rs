@@ -53,6 +53,8 @@ impl Hazard {
         let is_libalpm = request.has_user_agent("pacman") || request.has_user_agent("Pamac");
         match self {
             Self::EarlierVersion if is_libalpm => StatusCode::RANGE_NOT_SATISFIABLE,
+            // wget2 exits with 0 after a 412.
+            _ if is_wget2(request) => StatusCode::NOT_FOUND,
             _ => StatusCode::PRECONDITION_FAILED,
         }
     }
@@ -83,6 +85,10 @@ fn has_exempt_agent(request: &Request, config: &HttpConfig) -> bool {
 /// one that it did not ask for.
 pub(super) fn is_aria2(request: &Request) -> bool {
     request.has_user_agent("aria2/") || request.want_digest == Some(ARIA2_WANT_DIGEST)
+}
+
+pub(super) fn is_wget2(request: &Request) -> bool {
+    request.has_user_agent("wget2/") || request.has_user_agent("Wget/2.")
 }
 
 /// Whether `If-None-Match` or `If-Modified-Since` may describe a shared cache's copy, while `Range` is

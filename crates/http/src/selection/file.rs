@@ -9,10 +9,10 @@ use splitkey_store::BlobRef;
 
 use super::Selection;
 use crate::{
-    Response,
+    Body, Response,
     conditions::{RangeVersion, Validators, has_copy_before, to_http_date},
     file::{create_blob_response, create_range_response, get_content_type},
-    resume_guard::{Hazard, find_hazard, is_aria2},
+    resume_guard::{Hazard, find_hazard, is_aria2, is_wget2},
     url_history::{Source, UrlHistory},
 };
 
@@ -208,6 +208,15 @@ impl Selection<'_> {
                 self.request.has_user_agent("uv/") || self.request.has_user_agent("pip/");
             if !(is_installer && is_guarded && has_changed()) {
                 response.add_field("Accept-Ranges", &[b"bytes"]);
+            }
+            // With a length, `wget2 --chunk-size` requests ranges, and repeats refused ones without limit.
+            if self.request.method == "HEAD"
+                && is_wget2(self.request)
+                && is_guarded
+                && version == RangeVersion::Unknown
+                && has_changed()
+            {
+                response.body = Body::None;
             }
             return response;
         };

@@ -1,0 +1,8 @@
+# W55: `wget2 -c` exited with 0 after the resume guard's 412
+
+- **Found by:** the downloads tester (a model). Release 0.3.0 fails too.
+- **Symptom:** it kept a prefix of the old version on every run.
+- **Cause:** wget2 1.99.1 sets no exit status for that code. A test server tried ten; only 401 and 404 made it fail, and after a 200 it also kept the prefix.
+- **Fix:** wget2 gets the guard's message with 404.
+- **Cost:** that status misdescribes the URL. wget2 with another `User-Agent` is not recognized, and still exits with 0.
+- **Test:** `cases/w55.txt`, which fails without the fix.
