@@ -88,16 +88,6 @@ impl OriginNode {
 
         // Another origin can replace a blob, but only a majority of others the catalog.
         let catalog_directory = config.data_directory.join("catalog");
-        let catalog_directory =
-            splitkey_store::select_usable_directory(&catalog_directory, config.origins.len() >= 3)
-                .with_context(|| {
-                    format!("cannot replace {catalog_directory:?} with its substitute")
-                })?;
-        if !catalog_directory.ends_with("catalog") {
-            tracing::error!(
-                "using {catalog_directory:?} because of a damaged inode; check the file system"
-            );
-        }
         let blob_directory = config.data_directory.join("blobs");
         for (directory, min_origin_count) in [(&blob_directory, 2), (&catalog_directory, 3)] {
             create_private_directory(directory).context("key `data_directory`")?;

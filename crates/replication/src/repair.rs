@@ -95,21 +95,12 @@ pub(super) async fn repair_reported_blobs(replicator: Replicator) {
         .await;
 }
 
-fn set_lost_blobs(inner: &ReplicatorState, mut blobs: Vec<BlobRef>) {
-    blobs.sort_unstable();
-    let previous = std::mem::replace(&mut *inner.lost_blobs.lock(), blobs.clone());
-    for blob in blobs {
-        if previous.binary_search(&blob).is_err() {
-            inner.store.report_loss(blob);
-        }
-    }
-}
-
 pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     let mut states = replicator.0.catalog.subscribe();
     let mut views = replicator.0.catalog.subscribe_cluster();
 
     let mut retry_delays = REPAIR_BACKOFF.build();
+    let mut reported_losses = FxHashSet::default();
     loop {
         let generation = states.borrow().generation();
         let missing = list_missing(&replicator).await.unwrap_or_else(|error| {
@@ -134,13 +125,19 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         }
         drop(missing);
         progress.set_missing(&remaining, Instant::now());
-        let lost = remaining.clone();
-        replicator
-            .run_blocking(|inner| set_lost_blobs(inner, lost))
-            .await;
+        replicator.0.lost_blobs.lock().clone_from(&remaining);
         if remaining.is_empty() || !can_any_member_serve(&replicator, &remaining, generation).await
         {
             replicator.0.complete_generation.send_replace(generation);
+        }
+        if remaining.is_empty() {
+            reported_losses.clear();
+        } else if let Ok(lost) = find_lost_blobs(&replicator, generation).await {
+            let lost = FxHashSet::from_iter(lost);
+            for blob in lost.difference(&reported_losses) {
+                replicator.0.store.report_loss(*blob);
+            }
+            reported_losses = lost;
         }
         if remaining.is_empty() || remaining.len() < missing_count {
             retry_delays = REPAIR_BACKOFF.build();

@@ -76,7 +76,7 @@ pub(super) struct ReplicatorState {
     pub steady_clock: SavedClock,
     pub exchange: Arc<Exchange>,
     pub free_space: Arc<FreeSpace>,
-    /// The blobs that the last round of repair could not fetch, in order.
+    /// The blobs that the last round of repair could not fetch.
     pub lost_blobs: Mutex<Vec<BlobRef>>,
     /// The node ID of each member whose disk an operator has declared lost, and the ID of that request,
     /// until the member answers again.

@@ -640,7 +640,7 @@ impl BlobStore {
         self.0.loss_sender.subscribe()
     }
 
-    /// Tells the subscribers that `blob` is missing or corrupt, and that its repair has failed.
+    /// Tells the subscribers that `blob` is missing or corrupt, and that no other origin can supply it.
     pub fn report_loss(&self, blob: BlobRef) {
         let _ = self.0.loss_sender.send(blob);
     }

@@ -10,7 +10,6 @@ use std::{
 use rustix::io::Errno;
 
 use crate::{
-    blob_store::ignore_not_found,
     create_private_directory,
     format_version::MARKER_PREFIX,
     pack::{PACK_DIRECTORY, PackId},
@@ -39,7 +38,13 @@ pub fn move_damaged_entries(directory: &Path) -> io::Result<Option<PathBuf>> {
     }
     let lock = File::open(directory)?;
     lock.try_lock()?;
-    let old_directory = move_directory_away(directory)?;
+    let suffix = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs();
+    let old_directory =
+        directory.with_file_name(format!("{}{suffix}", format_old_name_prefix(directory)));
+    fs::rename(directory, &old_directory)?;
     create_private_directory(directory)?;
     // The format marker comes first, or a start after an interruption would create an older one.
     intact.sort_by_key(|entry| {
@@ -55,39 +60,6 @@ pub fn move_damaged_entries(directory: &Path) -> io::Result<Option<PathBuf>> {
         File::open(path)?.sync_all()?;
     }
     Ok(Some(old_directory))
-}
-
-/// Returns the new path of `directory`.
-fn move_directory_away(directory: &Path) -> io::Result<PathBuf> {
-    let suffix = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs();
-    let old_directory =
-        directory.with_file_name(format!("{}{suffix}", format_old_name_prefix(directory)));
-    fs::rename(directory, &old_directory).map(|()| old_directory)
-}
-
-pub fn get_substitute_path(directory: &Path) -> PathBuf {
-    directory.with_extension("substitute")
-}
-
-/// Returns `directory`, or its substitute while its own inode is damaged. Once `fsck` has run, the
-/// substitute, which is newer, replaces it.
-pub fn select_usable_directory(
-    directory: &Path,
-    may_create_substitute: bool,
-) -> io::Result<PathBuf> {
-    let substitute = get_substitute_path(directory);
-    match (has_damaged_inode(directory), substitute.try_exists()?) {
-        (true, has_substitute) if has_substitute || may_create_substitute => return Ok(substitute),
-        (false, true) => {
-            ignore_not_found(move_directory_away(directory).map(drop))?;
-            fs::rename(substitute, directory)?;
-        }
-        _ => {}
-    }
-    Ok(directory.into())
 }
 
 fn format_old_name_prefix(directory: &Path) -> String {

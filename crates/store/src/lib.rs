@@ -25,9 +25,7 @@ pub use batch::{BatchWriter, is_small};
 pub use blob::{BlobHash, BlobRef};
 pub use blob_file::{BlobWriter, StagedBlob};
 pub use blob_store::{BlobStore, ProofCache, ReadError};
-pub use damaged_directory::{
-    get_substitute_path, move_damaged_entries, restore_repaired_blobs, select_usable_directory,
-};
+pub use damaged_directory::{move_damaged_entries, restore_repaired_blobs};
 pub use format_version::check_format_version;
 pub use lease::{LEASE_DURATION, SavedLease};
 pub use ownership::create_private_directory;

@@ -21,7 +21,7 @@ use splitkey_admin_api::{
 };
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_client::pending_file::{PendingFile, close_file, sync_directory};
-use splitkey_publisher::{build_path_parser, print_diagnostic};
+use splitkey_publisher::{PublishError, build_path_parser, print_diagnostic};
 use splitkey_store::BlobRef;
 
 use crate::admin::ConnectionOptions;
@@ -98,10 +98,6 @@ pub async fn run(
             SystemTime::UNIX_EPOCH + Duration::from_secs(attributes.modified.unwrap_or_default());
         (files_by_blob.entry(blob).or_default()).push(ExportedFile { path, modified });
     }
-    // An origin refuses a whole pack for one blob that no origin has, so those come last.
-    let lost = BTreeSet::from_iter(session.call(GetLostBlobs {}).await.unwrap_or_default());
-    let (lost, intact): (Vec<_>, Vec<_>) =
-        files_by_blob.keys().partition(|blob| lost.contains(blob));
     let files_by_blob = Arc::new(files_by_blob);
     let pack_files = files_by_blob.clone();
     let write_pack = move |body| {
@@ -110,7 +106,25 @@ pub async fn run(
         })
     };
     let describe_failure = || format!("the export in {directory:?} is incomplete");
-    (session.download_blobs(&intact, write_pack.clone()).await).with_context(describe_failure)?;
+    // An origin refuses a whole pack for one blob that no origin has, so those come last.
+    let partition_unwritten_blobs = async || -> (Vec<BlobRef>, Vec<BlobRef>) {
+        let lost = BTreeSet::from_iter(session.call(GetLostBlobs {}).await.unwrap_or_default());
+        (files_by_blob.iter())
+            .filter(|(_, files)| !files.iter().all(|file| file.path.exists()))
+            .map(|(blob, _)| *blob)
+            .partition(|blob| lost.contains(blob))
+    };
+    let (mut lost, mut intact) = partition_unwritten_blobs().await;
+    while let Err(error) = session.download_blobs(&intact, write_pack.clone()).await {
+        let lost_count = lost.len();
+        // The download may have been the first to read a corrupt blob.
+        if matches!(error, PublishError::Unavailable { .. }) {
+            (lost, intact) = partition_unwritten_blobs().await;
+        }
+        if lost.len() <= lost_count {
+            return Err(error).with_context(describe_failure);
+        }
+    }
     let result = session.download_blobs(&lost, write_pack).await;
     for ExportedFile { path, .. } in lost.iter().flat_map(|blob| &files_by_blob[blob]) {
         if !path.exists() {

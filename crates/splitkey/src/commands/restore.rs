@@ -64,15 +64,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         "key `origins`: no entry has the name {name:?}"
     );
     let catalog_directory = config.data_directory.join("catalog");
-    for path in [
-        &catalog_directory,
-        &splitkey_store::get_substitute_path(&catalog_directory),
-    ] {
-        ensure!(
-            !fs::exists(path)?,
-            "{path:?} exists; stop all origins and move their catalog directories away"
-        );
-    }
+    ensure!(
+        !fs::exists(&catalog_directory)?,
+        "{catalog_directory:?} exists; stop all origins and move their catalog directories away"
+    );
     if let Ok(metadata) = fs::metadata(&config.data_directory) {
         // The origin could not open the files of another user.
         let probe = tempfile::tempfile_in(&config.data_directory)
