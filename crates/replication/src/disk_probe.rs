@@ -25,6 +25,8 @@ pub(super) struct DiskProbe {
     started_at: Arc<Mutex<Option<Instant>>>,
     /// The last probe's [`BlobStore::is_detached`].
     is_detached: Arc<AtomicBool>,
+    /// The last probe failed with `EIO`.
+    has_failed: Arc<AtomicBool>,
 }
 
 impl DiskProbe {
@@ -33,14 +35,21 @@ impl DiskProbe {
             store,
             started_at: Arc::default(),
             is_detached: Arc::default(),
+            has_failed: Arc::default(),
         }
     }
 
-    /// Fails while a probe has timed out or found the store detached.
+    /// Fails while a probe has timed out, or found the store detached or failing.
     pub fn check_store(&self) -> io::Result<()> {
         if self.is_detached.load(Relaxed) {
             return Err(io::Error::other(format!(
                 "{:?} has been deleted, moved or unmounted; restore it and restart this origin",
+                self.store.get_directory()
+            )));
+        }
+        if self.has_failed.load(Relaxed) {
+            return Err(io::Error::other(format!(
+                "a write to {:?} has failed with an I/O error",
                 self.store.get_directory()
             )));
         }
@@ -85,11 +94,18 @@ impl DiskProbe {
         let mut own_start = self.started_at.lock();
         if own_start.is_none() {
             let (store, started_at) = (self.store.clone(), self.started_at.clone());
-            let is_detached = self.is_detached.clone();
+            let (is_detached, has_failed) = (self.is_detached.clone(), self.has_failed.clone());
             tokio::task::spawn_blocking(move || {
                 is_detached.store(store.is_detached(), Relaxed);
-                // An error is an answer too, and the request's own write will report it.
-                let _ = store.probe_disk();
+                // A full or read-only disk still serves what it has.
+                let error_code = store
+                    .probe_disk()
+                    .err()
+                    .and_then(|error| error.raw_os_error());
+                has_failed.store(
+                    error_code == Some(rustix::io::Errno::IO.raw_os_error()),
+                    Relaxed,
+                );
                 started_at.lock().take();
             });
             *own_start = Some(Instant::now());

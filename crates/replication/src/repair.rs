@@ -430,7 +430,11 @@ pub(super) async fn find_unrepairable_blobs(
     generation: u64,
 ) -> Vec<BlobRef> {
     let missing = match report_missing(replicator, generation).await {
-        Some(blobs) => Vec::from_iter(blobs),
+        Some(known) => {
+            let mut blobs = find_unnoticed_losses(replicator, generation, &known).await;
+            blobs.extend(known);
+            blobs
+        }
         None => replicator.0.lost_blobs.lock().clone(),
     };
     futures::stream::iter(Vec::from_iter(missing.chunks(BATCH_LENGTH).map(Vec::from)))
@@ -440,7 +444,34 @@ pub(super) async fn find_unrepairable_blobs(
         .await
 }
 
-async fn select_missing_at_peers(replicator: &Replicator, batch: Vec<BlobRef>) -> Vec<BlobRef> {
+/// Reports and returns the blobs that are missing here and in any report of a majority, except `known`.
+async fn find_unnoticed_losses(
+    replicator: &Replicator,
+    generation: u64,
+    known: &FxHashSet<BlobRef>,
+) -> Vec<BlobRef> {
+    let mut replies = request_reports(replicator, generation, false).filter_map(std::future::ready);
+    let (view, mut candidates) = (replicator.get_cluster_view(), FxHashSet::default());
+    let mut reporter_names = BTreeSet::new();
+    while !view.is_quorum(|name| reporter_names.contains(name))
+        && let Some((name, report)) = replies.next().await
+    {
+        reporter_names.insert(name);
+        candidates.extend(report.into_iter().flatten());
+    }
+    let missing = replicator
+        .find_missing(Vec::from_iter(&candidates - known))
+        .await;
+    for blob in &missing {
+        replicator.0.store.report_damage(*blob);
+    }
+    missing
+}
+
+pub(super) async fn select_missing_at_peers(
+    replicator: &Replicator,
+    batch: Vec<BlobRef>,
+) -> Vec<BlobRef> {
     let (peers, batch) = (replicator.list_peers(), &batch);
     let mut replies = FuturesUnordered::from_iter(peers.iter().map(|peer| async move {
         Some((

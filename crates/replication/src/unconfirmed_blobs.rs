@@ -10,14 +10,16 @@ use splitkey_admin_api::publishing::BATCH_LENGTH;
 use splitkey_catalog::{CatalogState, Command, state::ExtensionCommand};
 use splitkey_store::BlobRef;
 
-use super::{Replicator, admin::RequestError, inventory::select_retained};
+use super::{
+    Replicator, admin::RequestError, inventory::select_retained, repair::select_missing_at_peers,
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A check waits this many times as long as the previous search for retained blobs took.
 const SEARCH_PAUSE_FACTOR: u32 = 20;
 
 impl Replicator {
-    /// Must succeed before an upload of `blobs` is stored. Makes the retained ones that are missing here
+    /// Must succeed before an upload of `blobs` is stored. Makes the retained ones that no origin has
     /// unconfirmed, so that no publish relies on the copy that a failed upload leaves.
     pub(super) async fn record_upload(&self, mut blobs: Vec<BlobRef>) -> Result<(), RequestError> {
         let state = self.0.catalog.read_barrier().await?;
@@ -26,7 +28,7 @@ impl Replicator {
         }
         blobs.retain(|blob| !state.is_unconfirmed(blob));
         let selection = self.run_blocking(move |inner| inner.inventory.select_lost(blobs, &state));
-        match selection.await {
+        match select_missing_at_peers(self, selection.await).await {
             blobs if blobs.is_empty() => Ok(()),
             blobs => (self.propose_extension(ExtensionCommand::RecordRepeatedUploads(blobs))).await,
         }
