@@ -108,6 +108,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A site certificate on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}." }
 
+      # Lower the 30 days if a credential's lifetime is under 45 days.
       - alert: SplitkeyCredentialExpires
         expr: splitkey_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -32,7 +32,7 @@ pub enum Event {
     /// Some nodes run release 0.2.0, which neither orders settings nor guards a redirect's URL.
     PreviousRelease,
     /// The cluster began with release 0.2.0, whose settings put every URL under the resume guard.
-    UnrecordedRedirects,
+    UpgradeFromSecondRelease,
     /// From this time on, no node runs the previous release.
     Upgrade(u64),
     SettingsWrite(SettingsWrite),

@@ -42,7 +42,7 @@ pub fn check_history(history: &[Event]) -> Report {
             | Event::Expiry { .. }
             | Event::ImmutablePrefix(_)
             | Event::PreviousRelease
-            | Event::UnrecordedRedirects
+            | Event::UpgradeFromSecondRelease
             | Event::Upgrade(_)
             | Event::HealthyRestarts { .. }
             | Event::SettingsWrite(_)
@@ -187,9 +187,13 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     } else {
         "no-cache, max-age=0, must-revalidate"
     };
+    // While an origin of release 0.2.0 may serve other markup, no date identifies a listing.
+    let may_lack_date = model.began_with_second_release
+        && exchange.request_time < model.upgrade_time
+        && exchange.request.path.ends_with('/');
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
-        && (response.last_modified.is_none()
+        && (response.last_modified.is_none() && !may_lack_date
             || response.cache_control.as_deref() != Some(cache_control))
     {
         add_violation(

@@ -16,7 +16,7 @@ pub struct Model<'a> {
     pub revocation_times: HashMap<SocketAddr, u64>,
     /// Before this time, some nodes ran release 0.2.0.
     pub upgrade_time: u64,
-    has_unrecorded_redirects: bool,
+    pub began_with_second_release: bool,
     immutable_prefix: Option<&'a str>,
     /// For each request path, the generations that changed it.
     changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
@@ -35,7 +35,7 @@ impl<'a> Model<'a> {
                 }
                 Event::Upgrade(time) => model.upgrade_time = time,
                 Event::PreviousRelease if model.upgrade_time == 0 => model.upgrade_time = u64::MAX,
-                Event::UnrecordedRedirects => model.has_unrecorded_redirects = true,
+                Event::UpgradeFromSecondRelease => model.began_with_second_release = true,
                 Event::ImmutablePrefix(ref prefix) => model.immutable_prefix = Some(prefix),
                 Event::Revocation { time, edge } => model.revocation_times.extend([(edge, time)]),
                 _ => {}
@@ -134,7 +134,7 @@ impl<'a> Model<'a> {
             if earlier_files
                 .any(|(_, earlier_file)| earlier_file.is_some_and(|other| other != file))
                 // An origin of release 0.2.0 lacks this guard.
-                || self.has_unrecorded_redirects && (exchange.request_time >= self.upgrade_time || response.status == 412)
+                || self.began_with_second_release && (exchange.request_time >= self.upgrade_time || response.status == 412)
             {
                 expected_status = 412;
             }

@@ -64,7 +64,7 @@ fn main() -> Result<()> {
                         .run_checked()?
                         .contains(" 0.2.")
                 {
-                    recorder.record_event(Event::UnrecordedRedirects);
+                    recorder.record_event(Event::UpgradeFromSecondRelease);
                 }
                 let machines = Machines::start(
                     faults.origins,

@@ -98,6 +98,7 @@ impl Site<'_> {
                 PreviousEnrollment::load(self.config_file, identity.role, &identity.name)?;
             if let Some(record) = previous.find_record() {
                 identity.grant = record.grant.clone();
+                (identity.not_before, identity.not_after) = (record.not_before, record.not_after);
             }
         }
         for (path, mut identity) in credentials {

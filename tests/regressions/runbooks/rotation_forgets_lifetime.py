@@ -1,0 +1,25 @@
+"""CRED-3: a name keeps its lifetime.
+
+Trigger: a publisher is enrolled again with a shorter lifetime and `--output`, before a rotation of the CA.
+Got: its new certificate has the first lifetime. --control enrolls it again in the same directory.
+"""
+
+from pathlib import Path
+
+from clients import run_program
+from harness import Cluster, report_result
+from procedures import IS_CONTROL, run_checked
+
+with Cluster() as cluster:
+    enrollment = ("enroll", "job", "--role", "publisher", "--prefix", "/")
+    run_checked(cluster, *enrollment)
+    options = [] if IS_CONTROL else ["--output", cluster.directory / "job"]
+    run_checked(cluster, *enrollment, "--lifetime", "2days", *options)
+    for step in ("trust", "reissue"):
+        run_checked(cluster, "rotate-ca", step)
+    certificate = Path(cluster.admin_config).parent / "job/publisher.pem"
+    is_valid = [
+        run_program("openssl", "x509", "-in", certificate, "-checkend", str(days * 86400)).returncode == 0
+        for days in (1, 3)
+    ]
+report_result(is_valid == [True, False], f"validity after 1 and 3 days: {is_valid}")
