@@ -226,6 +226,7 @@ impl OriginNode {
             peer_reader,
         ));
         let drain_signal = CancellationToken::new();
+        let has_caught_up = Arc::<AtomicBool>::default();
         let admin_routes = operations::create_routes(catalog.clone(), replicator.clone()).merge(
             splitkey_replication::create_routes(replicator.clone(), prefetch),
         );
@@ -233,6 +234,7 @@ impl OriginNode {
             edge_routes,
             &[Role::Edge, Role::Admin],
             catalog.clone(),
+            has_caught_up.clone(),
         )
         .merge(catalog.router())
         .merge(descriptor_exchange.start(&catalog))
@@ -258,6 +260,7 @@ impl OriginNode {
             admin_routes,
             &[Role::Admin, Role::Publisher],
             catalog.clone(),
+            has_caught_up.clone(),
         ));
         let revocations =
             Revocations::start(&config.data_directory, credentials.clone(), &catalog)?;
@@ -434,7 +437,7 @@ async fn watch_certificate_expiry(certificates: SiteCertificates, admission: Adm
         if let Err(error) = certificates.update_selection() {
             tracing::warn!("cannot select the site's certificates: {error:#}");
         }
-        (admission.tag_demand).set_lacks_valid_certificate(certificates.are_all_expired());
+        (admission.tag_demand).set_lacks_valid_certificate(certificates.has_expired_host());
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }

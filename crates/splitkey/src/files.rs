@@ -34,16 +34,17 @@ fn replace_file(
         let directory = path.parent().unwrap_or(Path::new("/"));
         std::fs::create_dir_all(directory)?;
         let replaced = path.symlink_metadata().ok().filter(Metadata::is_file);
-        let mode = replaced
-            .as_ref()
-            .map_or(mode, |replaced| replaced.mode() & mode);
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(directory)?;
         // Only root may give a file away, and some file systems have neither owners nor modes.
         if let Some(replaced) = replaced
-            && fchown(&file, Some(replaced.uid()), Some(replaced.gid())).is_ok()
+            && fchown(&file, None, Some(replaced.gid())).is_ok()
         {
+            let mode = match fchown(&file, Some(replaced.uid()), None) {
+                Ok(()) => mode & replaced.mode(),
+                Err(_) => mode,
+            };
             let permissions = Permissions::from_mode(mode | (replaced.mode() & 0o060));
             let _ = file.as_file().set_permissions(permissions);
         }

@@ -98,7 +98,10 @@ fn replace_certificate(files: &CredentialFiles, certificate: &str) -> anyhow::Re
         true => SECRET_MODE,
         false => PUBLIC_MODE,
     };
-    write_file_durably(&path, [before, certificate, after].concat(), mode)
+    let text = [before, certificate, after].concat();
+    // A symlink's target may be read-only, as in a store of secrets.
+    write_file_durably(&path, &text, mode)
+        .or_else(|_| write_file_durably(&files.certificate, &text, mode))
 }
 
 /// Whether `files` hold another valid certificate of this node, such as one from `rotate-ca reissue`.

@@ -122,9 +122,10 @@ impl SiteCertificates {
         self.0.load().summaries.clone()
     }
 
-    pub fn are_all_expired(&self) -> bool {
-        let acceptor = self.0.load();
-        count_expired(&acceptor.certificates, SystemTime::now()) == acceptor.certificates.len()
+    /// Returns whether some host had only expired certificates at the last selection.
+    pub fn has_expired_host(&self) -> bool {
+        let hosts = &self.0.load().hosts;
+        (hosts.by_name.values().chain([&hosts.default_host])).any(|host| host.is_expired)
     }
 
     /// Selects each host's certificates again if one has expired, or a corrected clock makes it valid.
@@ -252,6 +253,7 @@ struct Host {
     /// For the ECDSA certificate, if rustls supports its curve.
     rustls_config: Option<rustls::ServerConfig>,
     keys: Vec<HostKey>,
+    is_expired: bool,
 }
 
 impl Host {
@@ -274,7 +276,8 @@ impl Host {
                 .collect(),
         };
         let is_valid = |certificate: &&Certificate| certificate.summary.expires_at > now;
-        if candidates.iter().any(is_valid) {
+        let is_expired = !candidates.iter().any(is_valid);
+        if !is_expired {
             candidates.retain(is_valid);
         }
         let mut builder = create_context_builder()?;
@@ -321,6 +324,7 @@ impl Host {
             context: builder.build(),
             rustls_config,
             keys,
+            is_expired,
         })
     }
 }

@@ -2,7 +2,8 @@
 
 docs/deployment.md runs `doctor` as root, and the node as the user that owns its configuration. `doctor` tests only
 root's access, so it passes a key that was copied without `--chown` (`--data`: a data directory that root has created),
-with which the node cannot start. `--control` leaves the owner unchanged.
+with which the node cannot start. With `--config`, root owns the configuration too.
+`--control` leaves the owner unchanged.
 """
 
 import os
@@ -31,7 +32,12 @@ with Cluster() as cluster:
             shutil.rmtree(path)
             os.mkdir(path)
         os.chown(path, 0, 0)
-    doctor = cluster.run_command("doctor", config=edge["config"])
+        if "--config" in sys.argv:
+            os.chown(edge["config"], 0, 0)
+    config = cluster.directory / "etc/splitkey/edge" / Path(edge["config"]).name
+    config.parents[1].mkdir(parents=True)
+    config.parent.symlink_to(Path(edge["config"]).parent)
+    doctor = cluster.run_command("doctor", config=config)
     # The package's unit grants CAP_NET_BIND_SERVICE instead.
     Path("/proc/sys/net/ipv4/ip_unprivileged_port_start").write_text("0")
     try:

@@ -1,7 +1,7 @@
 """CRED-3: a name keeps its lifetime.
 
 Trigger: a publisher is enrolled again with a shorter lifetime and `--output`, before a rotation of the CA.
-Got: its new certificate has the first lifetime. --control enrolls it again in the same directory.
+Got: its new certificate has the first lifetime. --control gives both enrolments the shorter one.
 """
 
 from pathlib import Path
@@ -12,9 +12,8 @@ from procedures import IS_CONTROL, run_checked
 
 with Cluster() as cluster:
     enrollment = ("enroll", "job", "--role", "publisher", "--prefix", "/")
-    run_checked(cluster, *enrollment)
-    options = [] if IS_CONTROL else ["--output", cluster.directory / "job"]
-    run_checked(cluster, *enrollment, "--lifetime", "2days", *options)
+    run_checked(cluster, *enrollment, "--lifetime", "2days" if IS_CONTROL else "100days")
+    run_checked(cluster, *enrollment, "--lifetime", "2days", "--output", cluster.directory / "job")
     for step in ("trust", "reissue"):
         run_checked(cluster, "rotate-ca", step)
     certificate = Path(cluster.admin_config).parent / "job/publisher.pem"

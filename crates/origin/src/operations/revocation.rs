@@ -199,8 +199,12 @@ async fn revoke_credential(
 /// Makes `routes` refuse peers with one of `roles` until a read barrier has succeeded, because a
 /// restarted origin's list may be old. A later loss of the quorum refuses nothing, so that responses
 /// can finish.
-pub fn require_revocation_list(routes: Routes, roles: &'static [Role], catalog: Catalog) -> Routes {
-    let has_caught_up = Arc::<AtomicBool>::default();
+pub fn require_revocation_list(
+    routes: Routes,
+    roles: &'static [Role],
+    catalog: Catalog,
+    has_caught_up: Arc<AtomicBool>,
+) -> Routes {
     routes.require_authorization(move |peer| {
         authorize_peer(catalog.clone(), has_caught_up.clone(), roles, peer)
     })

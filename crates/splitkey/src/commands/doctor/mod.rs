@@ -9,7 +9,7 @@ use std::{
     ffi::CString,
     io,
     net::SocketAddr,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -75,13 +75,14 @@ impl ConfigFile for AnyConfig {
     }
 }
 
-/// Root can use files that the node cannot, so it becomes the package's user that owns `file`, if any.
+/// Root can use files that the node cannot, so for `splitkey/ROLE/FILE` it becomes the user `splitkey-ROLE`.
 /// Like the package's unit, this thread keeps the right to bind ports below 1024.
 fn switch_to_node_user(file: &Path) -> anyhow::Result<()> {
     if geteuid().is_root()
-        && let Ok(metadata) = file.metadata()
-        && let Ok(Some(user)) = User::from_uid(metadata.uid().into())
-        && user.name.starts_with("splitkey-")
+        && let Some(directory) = std::path::absolute(file)?.parent()
+        && let Some(role) = directory.file_name()
+        && directory.ends_with(Path::new("splitkey").join(role))
+        && let Ok(Some(user)) = User::from_name(&format!("splitkey-{}", role.display()))
     {
         let mut sets = capabilities(None)?;
         sets.permitted &= CapabilitySet::NET_BIND_SERVICE;
@@ -97,7 +98,8 @@ fn switch_to_node_user(file: &Path) -> anyhow::Result<()> {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let file = &arguments.config;
-    switch_to_node_user(file).with_context(|| format!("cannot become the owner of {file:?}"))?;
+    switch_to_node_user(file)
+        .with_context(|| format!("cannot become the user of the node of {file:?}"))?;
     let config: AnyConfig = load_config(file)?;
     let credentials =
         load_credentials(&config.credentials).with_context(|| file.display().to_string())?;

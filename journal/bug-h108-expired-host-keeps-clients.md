@@ -1,0 +1,8 @@
+# H108: H98 remained beside another name's valid certificate
+
+- **Found by:** the fields tester (a model).
+- **Symptom:** a third of one host name's connections failed.
+- **Cause:** edges avoided an origin only if all of its certificates had expired.
+- **Fix:** they avoid it if any name has only expired ones.
+- **Cost:** while that holds on every origin, edges cannot tell which is catching up.
+- **Test:** `cases/h108.txt`, which fails without the fix.

@@ -1,0 +1,29 @@
+"""AVL-7, OPS-3 (H98): edges keep using an origin whose certificates for one host name have expired.
+
+Trigger: as in H98, but the origin also has a valid certificate for another host name.
+Expected: connections go to the two origins that can serve both names. Got: a third fail verification.
+With --control, the origin has no other host name.
+"""
+
+import time
+
+from client_support import IS_CONTROL, run_program
+from harness import Cluster, report_result, require_condition
+from steering import get_readiness, replace_site_certificates, run_curl
+
+with Cluster(origin_count=3) as cluster:
+    origin, edge = cluster.origins[2], cluster.edges[0]
+    if not IS_CONTROL:
+        chain_path, key_path = cluster.directory / "other.pem", cluster.directory / "other.key"
+        command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=other -addext subjectAltName=DNS:other.example"
+        run_program(*command.split(), "-out", chain_path, "-keyout", key_path)
+        table = f'\n[[tls.certificates]]\ncertificate_chain = "{chain_path}"\nprivate_key = "{key_path}"\n'
+        cluster.edit_config(origin, r"\Z", table)
+    replace_site_certificates(cluster, leaf_lifetime=8, intermediate_lifetime=10**8)
+    result = cluster.run_command("reload", config=origin["config"])
+    require_condition(result.returncode == 0, result.output)
+    require_condition(all(run_curl(cluster, edge)[0] == 0 for _ in range(6)), "curl fails before the expiry")
+    time.sleep(14)
+    failure_count = sum(run_curl(cluster, edge)[0] != 0 for _ in range(30))
+    readiness = get_readiness(cluster, origin)[0]
+report_result(failure_count == 0, f"{failure_count} of 30 connections failed; the origin's /ready is {readiness}")
