@@ -106,6 +106,12 @@ pub(super) fn has_copy_before(request: &Request, date: u64) -> bool {
     request.if_none_match.is_empty() && copy_date.is_some_and(|copy| copy < to_http_date(date))
 }
 
+/// Whether an entity tag decides on a 304, and `If-Modified-Since` is after the Unix time `date`.
+pub(super) fn has_tagged_copy_after(request: &Request, date: u64) -> bool {
+    let copy_date = request.if_modified_since.and_then(parse_date);
+    !request.if_none_match.is_empty() && copy_date > Some(to_http_date(date))
+}
+
 fn parse_date(value: &[u8]) -> Option<HttpDate> {
     str::from_utf8(value).ok()?.parse().ok()
 }

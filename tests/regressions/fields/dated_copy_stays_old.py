@@ -1,0 +1,34 @@
+"""P3 (W49, W51): after a confirmed publish, `curl -z FILE` exits 0 with the old version on every run.
+
+`etag`: curl also has `--etag-compare`. With `If-None-Match` the origin sends the date, so curl discards the 200 and
+saves the new tag. --control leaves out those options.
+`same-second`: the new version was modified in the second in which curl downloaded the old one, so the origin answers 304.
+--control modifies it a second earlier.
+Expected: the new version.
+"""
+
+import os
+import sys
+import time
+
+from client_support import IS_CONTROL, run_program
+from harness import Cluster, report_result, require_condition, write_files
+from procedures import run_checked
+
+HAS_ETAG = sys.argv[1] == "etag"
+
+with Cluster() as cluster:
+    source, output = cluster.directory / "source", cluster.directory / "SHA256SUMS"
+    command = ["curl", "--noproxy", "*", "-fsO", "--cacert", cluster.ca_certificate, "-z", output]
+    command += ["--etag-compare", "etag", "--etag-save", "etag"] * (HAS_ETAG and not IS_CONTROL)
+    url, modification_time = f"https://localhost:{cluster.edges[0]['port']}/SHA256SUMS", time.time() - 86_400
+    for content in b"old", b"new":
+        write_files(source, {"SHA256SUMS": content})
+        os.utime(source / "SHA256SUMS", (modification_time,) * 2)
+        run_checked(cluster, "publish", source)
+        for _ in range(2):
+            require_condition(run_program(*command, url, cwd=cluster.directory).returncode == 0, "curl failed")
+            time.sleep(1)
+        modification_time = output.stat().st_mtime - (600 if HAS_ETAG else IS_CONTROL)
+    content = output.read_bytes()
+report_result(content == b"new", f"curl exited 0 twice with {content!r}")

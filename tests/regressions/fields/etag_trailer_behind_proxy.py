@@ -1,0 +1,36 @@
+"""HTTP-4, DIG-1, P4 (W48): `curl --etag-compare --etag-save` through a proxy. The first run is cut, and two more follow.
+
+Expected, as at the site itself: 200 with the whole file, and then 304.
+`nginx`: a reverse proxy that uses HTTP/1.1 and adds no field drops the trailer, so every run downloads the file.
+This case has no cut, and --control adds `X-Forwarded-For`.
+`splitkey`: `splitkey proxy` sends the tag in the head, so later runs get 304 and keep the prefix. --control has no cut.
+"""
+
+import contextlib
+import sys
+
+from client_support import IS_CONTROL, TruncatingProxy, run_program, start_splitkey_proxy
+from clients import run_nginx
+from harness import MIB, Cluster, create_content, report_result, require_condition
+
+CONTENT = create_content(0, 2 * MIB)
+
+with Cluster() as cluster, contextlib.ExitStack() as stack:
+    cluster.publish_files({"image": CONTENT})
+    address = cluster.edges[0]["https_address"]
+    if sys.argv[1] == "nginx":
+        field = "proxy_set_header X-Forwarded-For $remote_addr;" if IS_CONTROL else ""
+        directives = f"location / {{ proxy_pass https://{address}; proxy_http_version 1.1; {field} }}"
+        url = f"https://localhost:{stack.enter_context(run_nginx(cluster, directives))[0]}/image"
+        is_cut = False
+    else:
+        proxy, is_cut = TruncatingProxy(start_splitkey_proxy(cluster, "--edge", address, "localhost")), not IS_CONTROL
+        proxy.schedule_cuts(MIB, cut_count=int(is_cut))
+        url = f"http://127.0.0.1:{proxy.port}/image"
+    command = ["curl", "--noproxy", "*", "-fsO", "--cacert", cluster.ca_certificate, "-w", "%{http_code}", url]
+    command += ["--etag-compare", "etag", "--etag-save", "etag"]
+    results = [run_program(*command, cwd=cluster.directory) for _ in range(3)]
+    require_condition([bool(result.returncode) for result in results] == [is_cut, False, False], results)
+    saved = (cluster.directory / "image").read_bytes()
+statuses = [result.output for result in results]
+report_result(saved == CONTENT and statuses[-1] == "304", f"statuses {statuses}; {len(saved)} of {len(CONTENT)} bytes")
