@@ -108,6 +108,7 @@ pub fn create_crypto_provider() -> Arc<CryptoProvider> {
 pub struct Credentials {
     configs: watch::Sender<Arc<TlsConfigs>>,
     revoked_keys: watch::Sender<BTreeSet<String>>,
+    pub(crate) is_own_name_revoked: watch::Sender<bool>,
 }
 
 struct TlsConfigs {
@@ -183,6 +184,7 @@ impl Credentials {
         Ok(Self {
             configs: watch::Sender::new(Arc::new(configs)),
             revoked_keys: watch::Sender::default(),
+            is_own_name_revoked: watch::Sender::default(),
         })
     }
 
@@ -221,6 +223,12 @@ impl Credentials {
 
     pub fn is_revoked(&self, role: Role, name: &str) -> bool {
         (self.revoked_keys.borrow()).contains(&role.format_revocation_key(name))
+    }
+
+    /// Tells whether the latest revocation list from any origin names this node. Unlike
+    /// [`Self::is_revoked`], it becomes false again if a restore loses the revocation.
+    pub fn is_own_name_revoked(&self) -> bool {
+        *self.is_own_name_revoked.borrow()
     }
 
     pub fn subscribe_revocations(&self) -> watch::Receiver<BTreeSet<String>> {

@@ -48,13 +48,19 @@ pub struct RevocationList {
 
 /// Adds the revocations that `origin` knows to the credentials of `client`, until the future is dropped.
 pub async fn follow_revocations(client: &Client, origin: &Endpoint) {
+    let credentials = client.credentials();
+    let identity = credentials.identity();
+    let own_key = identity.role.format_revocation_key(&identity.name);
     let mut version = None;
     loop {
         let next_poll = tokio::time::sleep(MIN_POLL_INTERVAL);
         match client.invoke(PollRevocations, origin, &version).await {
             Ok(Some(list)) => {
-                version = Some(list.version);
-                client.credentials().add_revocations(list.keys);
+                let is_revoked = list.keys.contains(&own_key);
+                // An origin that answers this node again has another list, whatever its version.
+                version = (!is_revoked).then_some(list.version);
+                credentials.is_own_name_revoked.send_replace(is_revoked);
+                credentials.add_revocations(list.keys);
             }
             Ok(None) => {}
             // The caller's other requests report an unreachable origin.

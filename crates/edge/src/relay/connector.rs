@@ -78,9 +78,8 @@ pub(super) async fn maintain_links(
         limits.tracker.is_closed() && workers[worker_index].client_count.load(Relaxed) == 0
     };
     loop {
-        if credentials.is_revoked(Role::Edge, &credentials.identity().name) {
-            (workers.iter()).for_each(|worker| worker.is_edge_revoked.store(true, Relaxed));
-        }
+        let is_revoked = credentials.is_own_name_revoked();
+        (workers.iter()).for_each(|worker| worker.is_edge_revoked.store(is_revoked, Relaxed));
         let mut endpoints = origins.borrow_and_update().clone();
         endpoints.sort();
         let measure_origin = |endpoint: &Endpoint| {
