@@ -124,6 +124,11 @@ fn list_expiries(
             provenance.map_or(Some(&root), |own| own.prefix.as_ref()),
         )
     }));
+    let mut command_counts = BTreeMap::<_, usize>::new();
+    for (_, prefix) in &history {
+        let archive = prefix.map(|prefix| archives.find_containing(prefix).unwrap_or(prefix));
+        *command_counts.entry(archive).or_default() += 1;
+    }
     let mut expiries = BTreeMap::new();
     // The generations without changes of catalog format 4 have a limit of their own, so that they
     // displace no others.
@@ -155,6 +160,18 @@ fn list_expiries(
                 && has_changes
                 && is_retained(successors.map(|(summary, _)| *summary), config, now)
         };
+        let is_changed = |inner: &&CatalogPath| {
+            let mut earlier = history[..index]
+                .iter()
+                .map(|(summary, _)| summary.generation);
+            let previous = earlier.rfind(|earlier| state.is_retained_at(*earlier, inner));
+            previous.and_then(|previous| state.get_change_date(previous, inner))
+                != state.get_change_date(generation, inner)
+        };
+        let changed_archives = (archives.0.iter())
+            .filter(|inner| prefix.is_some_and(|prefix| prefix.contains(inner)))
+            .filter(|inner| state.is_retained_at(generation, inner))
+            .filter(is_changed);
         let is_whole = state.get_retained_prefix(generation) == Some(&root);
         if !is_retained(later.clone().map(|(summary, _)| *summary), config, now) {
             if let Some(archive) = archive.filter(is_retained_for_archive) {
@@ -162,19 +179,7 @@ fn list_expiries(
                     expiries.insert(generation, Expiry::Outside(archive.clone()));
                 }
             } else {
-                let is_changed = |inner: &&CatalogPath| {
-                    let mut earlier = history[..index]
-                        .iter()
-                        .map(|(summary, _)| summary.generation);
-                    let previous = earlier.rfind(|earlier| state.is_retained_at(*earlier, inner));
-                    previous.and_then(|previous| state.get_change_date(previous, inner))
-                        != state.get_change_date(generation, inner)
-                };
-                let inner_archives = (archives.0.iter())
-                    .filter(|inner| prefix.is_some_and(|prefix| prefix.contains(inner)))
-                    .filter(|inner| state.is_retained_at(generation, inner))
-                    .filter(is_changed)
-                    .filter(is_retained_for_archive);
+                let inner_archives = changed_archives.clone().filter(is_retained_for_archive);
                 match &Vec::from_iter(inner_archives.cloned())[..] {
                     [] => {
                         expiries.insert(generation, Expiry::Whole);
@@ -195,7 +200,13 @@ fn list_expiries(
             } else {
                 &mut unchanged
             };
-            (queue.entry(archive.or(prefix)).or_default()).push_back(generation);
+            let mut owner = archive.or(prefix);
+            // A generation of several archives counts for the one with the fewest commands.
+            if has_changes && history.len() as u64 > config.max_generations {
+                let candidates = std::iter::once(owner).chain(changed_archives.map(Some));
+                owner = (candidates.min_by_key(|archive| command_counts.get(archive))).flatten();
+            }
+            queue.entry(owner).or_default().push_back(generation);
         }
     }
     let excess = ([changed, unchanged].into_iter())
