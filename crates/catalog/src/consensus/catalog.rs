@@ -114,8 +114,11 @@ impl Catalog {
     pub fn update_addresses(&self, mut peers: Vec<Endpoint>) {
         peers.retain(|peer| peer.name != self.node.endpoint.name);
         let transport = self.node.transport.clone();
+        let members = self.subscribe_cluster().borrow().members.clone();
+        let members = Vec::from_iter(members.into_iter().map(|member| member.endpoint));
         let task = self.runtime.spawn(async move {
-            futures::future::join_all(peers.iter().map(|peer| transport.adopt_address(peer))).await;
+            let adoptions = (peers.iter()).map(|peer| transport.adopt_address(peer, &members));
+            futures::future::join_all(adoptions).await;
         });
         *self.address_task.lock() = Some(AbortOnDropHandle::new(task));
     }

@@ -172,8 +172,10 @@ impl Transport {
     }
 
     /// Switches to the address of `endpoint` once that origin answers there, so a wrong one does no harm.
-    pub async fn adopt_address(&self, endpoint: &Endpoint) {
-        if self.resolve_endpoint(endpoint) == *endpoint {
+    /// `members` supplies the current address of an origin that is not in `configured`.
+    pub async fn adopt_address(&self, endpoint: &Endpoint, members: &[Endpoint]) {
+        let member = members.iter().find(|member| member.name == endpoint.name);
+        if self.resolve_endpoint(member.unwrap_or(endpoint)) == *endpoint {
             return;
         }
         while self.open_connection(endpoint).await.is_err() {
