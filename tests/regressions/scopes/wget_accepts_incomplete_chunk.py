@@ -4,7 +4,7 @@ Trigger: `wget --header 'Connection: close'` is taken for urllib, gets chunks, a
 an ordinary end of input. Debian's build uses GnuTLS, so a TLS tunnel gives it the same view.
 Expected, as in release 0.3.0: a failure. Got: exit 0 with a prefix.
 
---control leaves out the header.
+--keep-alive has it taken for Java instead, as wget 1.20 is with any other agent. --control leaves out the header.
 """
 
 import asyncio
@@ -31,6 +31,8 @@ async def run_wget(cluster, port):
     server, output = await asyncio.start_server(forward_exchange, "127.0.0.1"), cluster.directory / "image.iso"
     url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/image.iso"
     options = [] if "--control" in sys.argv else ["--header=Connection: close"]
+    if options and "--keep-alive" in sys.argv:
+        options = ["--user-agent=Java/17", "--header=Connection: keep-alive"]
     result = await asyncio.to_thread(run_program, "wget", "--no-proxy", "--tries=1", *options, "-O", output, url)
     server.close()
     return result.returncode, output.read_bytes()

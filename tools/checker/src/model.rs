@@ -133,8 +133,8 @@ impl<'a> Model<'a> {
             let mut earlier_files = self.changes[request.path.as_str()].range(..=generation);
             if earlier_files
                 .any(|(_, earlier_file)| earlier_file.is_some_and(|other| other != file))
-                // An origin of release 0.2.0 lacks this guard.
-                || self.began_with_second_release && (exchange.request_time >= self.upgrade_time || response.status == 412)
+                // An origin of release 0.2.0, which has another `Cache-Control`, lacks this guard.
+                || self.began_with_second_release && (exchange.request_time >= self.upgrade_time || response.status == 412 && response.cache_control.as_deref() != Some(crate::PREVIOUS_CACHE_CONTROL))
             {
                 expected_status = 412;
             }
