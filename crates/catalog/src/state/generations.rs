@@ -148,7 +148,7 @@ impl CatalogState {
     }
 
     /// Records those of `archives` that contain the prefix of a retained generation or, from catalog
-    /// format 6, for which one is retained.
+    /// format 6, for which one is retained or that one has changed.
     fn record_archives(&mut self, mut archives: BTreeSet<CatalogPath>) {
         let prefixes = (self.generations.iter())
             .filter_map(|(_, retained)| retained.provenance.as_ref()?.prefix.clone());
@@ -157,8 +157,17 @@ impl CatalogState {
             .flat_map(|(generation, _)| self.iter_retained_prefixes(*generation).cloned())
             .filter(|prefix| !prefix.is_root());
         let paths = paths.chain(retained_prefixes);
-        self.extensions_v4.archives =
-            Arc::new(paths.filter_map(|path| archives.take(&path)).collect());
+        let mut recorded = BTreeSet::from_iter(paths.filter_map(|path| archives.take(&path)));
+        if self.has_sixth_format()
+            && let Some(&(oldest, _)) = self.generations.iter().next()
+        {
+            let current = self.resolve_generation(self.generation);
+            recorded.extend(archives.into_iter().filter(|archive| {
+                let date = self.get_change_date(current, archive);
+                date.is_some() && date != self.get_change_date(oldest, archive)
+            }));
+        }
+        self.extensions_v4.archives = Arc::new(recorded);
     }
 
     /// Returns the date of the last change at or below `path` up to `generation`, or `None` if
