@@ -187,7 +187,7 @@ impl Planner<'_> {
             .collect())
     }
 
-    /// Fails if `prefix` is an archive, and `plan` would undo a command of another one inside it.
+    /// Fails if `prefix` belongs to an archive, and `plan` would undo a command of another one below `prefix`.
     async fn check_nested_archives(
         self,
         target_generation: u64,
@@ -195,7 +195,7 @@ impl Planner<'_> {
         plan: &Plan,
     ) -> Result<()> {
         let archives = self.list_archives().await?;
-        if archives.find_containing(prefix) != Some(prefix) {
+        if archives.find_containing(prefix).is_none() {
             return Ok(());
         }
         let nested = self
