@@ -84,6 +84,22 @@ impl Node {
         Ok(Command::RecordHistoryLoss { time })
     }
 
+    /// Returns the command that raises the format for a loss, if all `running_origins` support it. Fails if
+    /// the format would stay below the fourth, in which the next commit takes the number of a lost generation.
+    async fn create_format_command(
+        &self,
+        running_origins: Vec<&Endpoint>,
+    ) -> anyhow::Result<Option<Command>> {
+        let version = FormatVersion::LATEST;
+        match self.check_format_support(running_origins, version).await {
+            Ok(()) => Ok(Some(Command::RaiseFormat(version))),
+            Err(_) if self.storage.get_format_version() >= FormatVersion::FOURTH => Ok(None),
+            Err(error) => {
+                Err(error.context("a forced recovery needs this release on every running origin"))
+            }
+        }
+    }
+
     /// Attempts a recovery whenever there is no leader.
     pub async fn run_recovery(&self) {
         let earliest_recovery_time = Instant::now() + self.get_discovery_delay();
@@ -180,6 +196,18 @@ impl Node {
             let command = self
                 .order_command(id, "the site's history", command)
                 .await?;
+            // The format comes first, so that no commit after the record takes a lost number.
+            let version = self.wait_for_barrier().await?.catalog.get_format_version();
+            let running_origins = (survey.endpoints.values())
+                .filter(|origin| survey.reports.contains_key(&origin.name))
+                .collect();
+            if version < FormatVersion::LATEST
+                && let Some(command) = self.create_format_command(running_origins).await?
+            {
+                let proposal = Proposal::new(&command, None);
+                let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
+                outcome.context("the catalog format was not raised")??;
+            }
             let proposal = Proposal::new(&command, None);
             let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
             self.wait_for_read_groups().await?;
@@ -273,19 +301,10 @@ impl Node {
                 self.create_history_loss_command(&endpoints, &reports)
                     .await?,
             );
-            // In an earlier format, the next commit would take the number of a lost generation.
-            let version = FormatVersion::LATEST;
-            let participants =
-                Vec::from_iter(plan.participants.iter().map(|name| &endpoints[name]));
-            match self.check_format_support(participants, version).await {
-                Ok(()) => commands.push(Command::RaiseFormat(version)),
-                Err(_)
-                    if is_bootstrap
-                        || self.storage.get_format_version() >= FormatVersion::FOURTH => {}
-                Err(error) => {
-                    return Err(error
-                        .context("a forced recovery needs this release on every running origin"));
-                }
+            let participants = plan.participants.iter().map(|name| &endpoints[name]);
+            match self.create_format_command(participants.collect()).await {
+                Err(_) if is_bootstrap => {}
+                command => commands.extend(command?),
             }
         }
         let old_node_id = reports[&plan.coordinator].node_id;
