@@ -3,7 +3,7 @@
 Expected, as at the site itself: 200 with the whole file, and then 304.
 `nginx`: a reverse proxy that uses HTTP/1.1 and adds no field drops the trailer, so every run downloads the file.
 This case has no cut, and --control adds `X-Forwarded-For`.
-`splitkey`: `splitkey proxy` sends the tag in the head, so later runs get 304 and keep the prefix. --control has no cut.
+`splitkey`: `splitkey proxy` must not send the tag in the head, or later runs keep the prefix. --control has no cut.
 """
 
 import contextlib

@@ -12,8 +12,10 @@ use axum::{
 };
 use futures::TryStreamExt;
 use http::{
-    HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header, request::Parts, uri::Authority,
+    HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Version, header, request::Parts,
+    uri::Authority,
 };
+use http_body_util::BodyExt;
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -103,9 +105,19 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
     let user_agent = Mutex::new(None);
     let service = service_fn(|request: http::Request<_>| {
         let started = started_requests.lock().try_recv().ok().flatten();
-        let request = create_site_request(&request.into_parts().0, &sites, &mut user_agent.lock());
+        let (head, _) = request.into_parts();
+        // `read_requests` adds `TE`, except after a request with a body.
+        let has_etag_trailer = needs_etag_trailer(&head)
+            && head.version == Version::HTTP_11
+            && head.headers.contains_key(header::TE);
+        let request = create_site_request(&head, &sites, &mut user_agent.lock());
         let response = handle_request(request, started, &client);
-        async { Ok::<_, Infallible>(response.await) }
+        async move {
+            Ok::<_, Infallible>(match has_etag_trailer {
+                true => move_etag_to_trailer(response.await),
+                false => response.await,
+            })
+        }
     });
     let stream = TokioIo::new(tokio::io::join(head_reader, output));
     let is_failed = tokio::select! {
@@ -115,6 +127,28 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
     if !is_failed && let Err(error) = SockRef::from(&socket).set_linger(None) {
         tracing::warn!("cannot clear SO_LINGER: {error}");
     }
+}
+
+/// Whether this is `curl --etag-compare` without a saved tag, and without an intermediary that may drop a trailer.
+fn needs_etag_trailer(head: &Parts) -> bool {
+    head.method == Method::GET
+        && (head.headers.get(header::IF_NONE_MATCH)).is_some_and(|value| value == "\"\"")
+        && !head.headers.contains_key(header::VIA)
+}
+
+/// curl saves the tag as soon as it arrives, so a truncated response must not have it.
+fn move_etag_to_trailer(mut response: Response) -> Response {
+    if !response.status().is_success() {
+        return response;
+    }
+    let headers = response.headers_mut();
+    let Some(etag) = headers.remove(header::ETAG) else {
+        return response;
+    };
+    headers.remove(header::CONTENT_LENGTH);
+    headers.insert(header::TRAILER, header::ETAG.into());
+    let trailer = HeaderMap::from_iter([(header::ETAG, etag)]);
+    response.map(|body| Body::new(body.with_trailers(async { Some(Ok(trailer)) })))
 }
 
 /// Also returns the prefix that was removed from the path. `user_agent` is that of the connection's

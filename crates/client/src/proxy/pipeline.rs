@@ -21,6 +21,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use super::needs_etag_trailer;
 use crate::{
     Body, Client, Error,
     session::{ByteStream, SiteRequest},
@@ -240,7 +241,7 @@ pub(super) async fn read_requests<T>(
     output.shutdown().await
 }
 
-/// Removes a complete head from `buffer`, and returns it with its bytes.
+/// Removes a complete head from `buffer`, and returns it with the bytes to pass to hyper.
 fn parse_head(buffer: &mut BytesMut) -> anyhow::Result<Option<(Parts, Bytes)>> {
     let mut fields = [httparse::EMPTY_HEADER; MAX_FIELD_COUNT];
     let mut parsed = httparse::Request::new(&mut fields);
@@ -259,7 +260,14 @@ fn parse_head(buffer: &mut BytesMut) -> anyhow::Result<Option<(Parts, Bytes)>> {
             && !head.headers.contains_key(header::TRANSFER_ENCODING),
         "the request may have a body"
     );
-    Ok(Some((head, buffer.split_to(length).freeze())))
+    let mut bytes = buffer.split_to(length);
+    if needs_etag_trailer(&head) {
+        // hyper drops the trailer of a response unless the request has this field.
+        let empty_line_length = if bytes.ends_with(b"\r\n") { 2 } else { 1 };
+        bytes.truncate(length - empty_line_length);
+        bytes.extend_from_slice(b"TE: trailers\r\n\r\n");
+    }
+    Ok(Some((head, bytes.freeze())))
 }
 
 #[cfg(test)]
