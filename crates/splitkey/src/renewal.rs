@@ -87,21 +87,28 @@ fn replace_certificate(files: &CredentialFiles, certificate: &str) -> anyhow::Re
     let [path, key_path] = [&files.certificate, &files.private_key]
         .map(|path| path.canonicalize().unwrap_or_else(|_| path.clone()));
     let text = read_pem(&path).unwrap_or_default();
-    let (before, after) = (text.split_once("-----BEGIN CERTIFICATE-----\n"))
-        .and_then(|(before, rest)| {
-            Some((before, rest.split_once("-----END CERTIFICATE-----\n")?.1))
-        })
+    let text = replace_first_certificate(&text, certificate)
         // A damaged file is overwritten, unless it may hold the key.
-        .or((path != key_path).then_some(("", "")))
+        .or_else(|| (path != key_path).then(|| certificate.into()))
         .with_context(|| format!("{} holds no PEM certificate", path.display()))?;
-    let mode = match text.contains("PRIVATE KEY-----") {
+    let mode = match has_private_key(&text) {
         true => SECRET_MODE,
         false => PUBLIC_MODE,
     };
-    let text = [before, certificate, after].concat();
     // A symlink's target may be read-only, as in a store of secrets.
     write_file_durably(&path, &text, mode)
         .or_else(|_| write_file_durably(&files.certificate, &text, mode))
+}
+
+/// Returns `None` if `pem`, which must come from [`read_pem`], has no certificate.
+pub fn replace_first_certificate(pem: &str, certificate: &str) -> Option<String> {
+    let (before, rest) = pem.split_once("-----BEGIN CERTIFICATE-----\n")?;
+    let (_, after) = rest.split_once("-----END CERTIFICATE-----\n")?;
+    Some([before, certificate, after].concat())
+}
+
+pub fn has_private_key(pem: &str) -> bool {
+    pem.contains("PRIVATE KEY-----")
 }
 
 /// Whether `files` hold another valid certificate of this node, such as one from `rotate-ca reissue`.

@@ -16,6 +16,7 @@ use crate::{
         CA_CERTIFICATE_FILE, CA_PRIVATE_KEY_FILE, get_site_directory, list_credentials,
         load_authority,
     },
+    renewal::{has_private_key, replace_first_certificate},
 };
 
 /// The new CA's key, from `trust` until `reissue`.
@@ -101,14 +102,8 @@ impl Site<'_> {
                 (identity.not_before, identity.not_after) = (record.not_before, record.not_after);
             }
         }
-        for (path, mut identity) in credentials {
-            // Digest clients expect the key that an edge's open links began with.
-            if identity.role != Role::Edge {
-                let (private_key, public_key) = Authority::generate_node_key()?;
-                write_file_durably(&path.with_extension("key"), private_key, SECRET_MODE)?;
-                identity.public_key = public_key;
-            }
-            write_file_durably(&path, next.reissue_certificate(&identity)?, PUBLIC_MODE)?;
+        for (path, identity) in credentials {
+            reissue_credential(&next, &path, identity)?;
         }
         for path in self.list_files(CA_PRIVATE_KEY_FILE) {
             write_file_durably(&path, next.private_key_pem(), SECRET_MODE)?;
@@ -148,4 +143,34 @@ impl Site<'_> {
         let paths = paths.chain([self.directory.join(name)]);
         paths.filter(|path| path.exists()).collect()
     }
+}
+
+/// Replaces the certificate at `path`. Its key is in the same file, in the `.key` file beside it, or in both.
+fn reissue_credential(
+    authority: &Authority,
+    path: &Path,
+    mut identity: PeerIdentity,
+) -> anyhow::Result<()> {
+    let old_text = read_pem(path)?;
+    let is_combined = has_private_key(&old_text);
+    let mut new_key = None;
+    // Digest clients expect the key that an edge's open links began with.
+    if identity.role != Role::Edge {
+        let (private_key, public_key) = Authority::generate_node_key()?;
+        let key_path = path.with_extension("key");
+        if !is_combined || key_path.exists() {
+            write_file_durably(&key_path, &private_key, SECRET_MODE)?;
+        }
+        (new_key, identity.public_key) = (Some(private_key), public_key);
+    }
+    let certificate = authority.reissue_certificate(&identity)?;
+    if !is_combined {
+        return write_file_durably(path, certificate, PUBLIC_MODE);
+    }
+    let text = match new_key {
+        Some(private_key) => certificate + &private_key,
+        None => replace_first_certificate(&old_text, &certificate)
+            .with_context(|| format!("{} holds no PEM certificate", path.display()))?,
+    };
+    write_file_durably(path, text, SECRET_MODE)
 }
