@@ -3,5 +3,6 @@
 - **Found by:** the fields tester (a model).
 - **Symptom:** wget with default options saved HTTP framing in its second file. No release has the bug.
 - **Cause:** the cache stored a chunked 200's `Content-Range`, and served it on persistent connections.
-- **Fix:** that of [W56](bug-w56-wget-saves-last-chunk.md): the cache's own connection is persistent, so it does not get the field.
+- **Wrong guess:** that [W56's fix](bug-w56-wget-saves-last-chunk.md) covers it. By default, nginx closes its upstream connections.
+- **Fix:** only a request with wget's order of fields, and no proxy's field, gets it. nginx moves or removes `Connection`.
 - **Test:** `cases/w57.txt`, which fails without the fix.

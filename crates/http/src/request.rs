@@ -69,6 +69,8 @@ pub struct Request<'a> {
     pub(super) is_proxied: bool,
     /// Whether the request has `Sec-Fetch-Mode`.
     pub(super) is_from_browser: bool,
+    /// Whether wget may have sent the request itself. A proxy names itself, or moves or removes `Connection`.
+    pub(super) may_be_direct_wget: bool,
     /// Whether the request has wget's `User-Agent`, its other default fields, or their order.
     pub(super) is_from_wget: bool,
     pub(super) framing: Framing,
@@ -202,6 +204,11 @@ impl<'a> Request<'a> {
         request.keep_alive &= !has_close_option && !has_body;
         if !is_http_1_0 {
             let user_agent = request.user_agent.unwrap_or_default();
+            let indexes = ["Accept", "Accept-Encoding", "Connection"].map(|name| {
+                (head.headers.iter()).position(|header| header.name.eq_ignore_ascii_case(name))
+            });
+            request.may_be_direct_wget =
+                !request.is_proxied && indexes[0].is_some() && indexes.is_sorted();
             request.framing = select_framing(head.headers, user_agent, request.is_proxied);
             // wget leaves the last chunk of a body with `Content-Range` unread, and would take it for the next response.
             request.keep_alive &= !(request.is_from_wget && request.framing == Framing::Chunked);

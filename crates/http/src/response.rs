@@ -145,8 +145,9 @@ impl Response {
             self.add_field("Transfer-Encoding", &[b"chunked"]);
             // wget can send the same request as urllib, and accepts an incomplete chunk unless it knows
             // the length. Another client that asked for a range could take this field for its answer.
-            // wget then leaves the last chunk unread, so the connection must close.
+            // wget then leaves the last chunk unread, so the connection must close, and no cache may get the field.
             if self.status == StatusCode::OK
+                && request.may_be_direct_wget
                 && !request.keep_alive
                 && (request.range.is_none() || request.is_from_wget)
             {

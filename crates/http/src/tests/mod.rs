@@ -447,9 +447,16 @@ fn whole_chunked_body_states_its_length() {
         let length = get(target, &[]).body.len();
         let reply = get(target, &["Accept-Encoding: identity"]);
         assert_eq!(reply.get_field("Content-Range"), None);
+        let reply = get(target, &["Accept-Encoding: identity", "Connection: close"]);
+        assert_eq!(reply.get_field("Content-Range"), None);
         let reply = get(
             target,
-            &["Accept-Encoding: identity", "Connection: Keep-Alive"],
+            &[
+                "User-Agent: Java/17",
+                "Accept: */*",
+                "Accept-Encoding: identity",
+                "Connection: Keep-Alive",
+            ],
         );
         assert_eq!(reply.get_field("Connection"), Some("close"));
         assert_eq!(
@@ -460,16 +467,19 @@ fn whole_chunked_body_states_its_length() {
     let reply = get(
         "/file",
         &[
+            "User-Agent: tool",
+            "Accept: */*",
             "Accept-Encoding: identity",
-            "Connection: close",
             "Range: bytes=1-",
             "If-Range: \"other\"",
+            "Connection: close",
         ],
     );
     assert_eq!(
         (reply.status, reply.get_field("Content-Range")),
         (200, None)
     );
+    assert_eq!(reply.get_field("Transfer-Encoding"), Some("chunked"));
 }
 
 #[test]
