@@ -72,6 +72,15 @@ impl Validators<'_> {
         }
     }
 
+    /// Whether the client's tag is of another version, although its copy is not older than this one. A
+    /// shared cache would pass a response without a date on to other clients.
+    pub fn has_outdated_tag(&self, request: &Request) -> bool {
+        !request.is_proxied
+            && !request.if_none_match.is_empty()
+            && !self.is_not_modified(request)
+            && request.if_modified_since.and_then(parse_date) >= Some(self.last_modified)
+    }
+
     /// Whether `If-Modified-Since` has the current version's date.
     pub fn matches_copy_date(&self, request: &Request) -> bool {
         (request.if_modified_since).is_some_and(|date| self.is_same_date(date) == Some(true))
@@ -104,12 +113,6 @@ pub(super) fn has_range_validator(request: &Request, earliest_date: u64) -> bool
 pub(super) fn has_copy_before(request: &Request, date: u64) -> bool {
     let copy_date = request.if_modified_since.and_then(parse_date);
     request.if_none_match.is_empty() && copy_date.is_some_and(|copy| copy < to_http_date(date))
-}
-
-/// Whether an entity tag decides on a 304, and `If-Modified-Since` is after the Unix time `date`.
-pub(super) fn has_tagged_copy_after(request: &Request, date: u64) -> bool {
-    let copy_date = request.if_modified_since.and_then(parse_date);
-    !request.if_none_match.is_empty() && copy_date > Some(to_http_date(date))
 }
 
 fn parse_date(value: &[u8]) -> Option<HttpDate> {

@@ -122,10 +122,10 @@ impl SiteCertificates {
         self.0.load().summaries.clone()
     }
 
-    /// Returns whether some host had only expired certificates at the last selection.
+    /// Returns whether the default host had only expired certificates at the last selection. Another
+    /// name may be a retired one.
     pub fn has_expired_host(&self) -> bool {
-        let hosts = &self.0.load().hosts;
-        (hosts.by_name.values().chain([&hosts.default_host])).any(|host| host.is_expired)
+        self.0.load().hosts.default_host.is_expired
     }
 
     /// Selects each host's certificates again if one has expired, or a corrected clock makes it valid.

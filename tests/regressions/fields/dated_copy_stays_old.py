@@ -1,7 +1,7 @@
 """P3 (W49, W51): after a confirmed publish, `curl -z FILE` exits 0 with the old version on every run.
 
 `etag`: curl also has `--etag-compare`. With `If-None-Match` the origin sends the date, so curl discards the 200 and
-saves the new tag. --control leaves out those options.
+saves the new tag. --via adds a proxy's field. --control leaves out those options.
 `same-second`: the new version was modified in the second in which curl downloaded the old one, so the origin answers 304.
 --control modifies it a second earlier.
 Expected: the new version.
@@ -21,6 +21,7 @@ with Cluster() as cluster:
     source, output = cluster.directory / "source", cluster.directory / "SHA256SUMS"
     command = ["curl", "--noproxy", "*", "-fsO", "--cacert", cluster.ca_certificate, "-z", output]
     command += ["--etag-compare", "etag", "--etag-save", "etag"] * (HAS_ETAG and not IS_CONTROL)
+    command += ["--header", "Via: 1.1 proxy"] * ("--via" in sys.argv)
     url, modification_time = f"https://localhost:{cluster.edges[0]['port']}/SHA256SUMS", time.time() - 86_400
     for content in b"old", b"new":
         write_files(source, {"SHA256SUMS": content})

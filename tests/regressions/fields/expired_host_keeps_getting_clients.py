@@ -2,9 +2,10 @@
 
 Trigger: as in H98, but the origin also has a valid certificate for another host name.
 Expected: connections go to the two origins that can serve both names. Got: a third fail verification.
-With --control, the origin has no other host name.
+With --other-first, that name is the default one. With --control, the origin has no other host name.
 """
 
+import sys
 import time
 
 from client_support import IS_CONTROL, run_program
@@ -18,7 +19,8 @@ with Cluster(origin_count=3) as cluster:
         command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=other -addext subjectAltName=DNS:other.example"
         run_program(*command.split(), "-out", chain_path, "-keyout", key_path)
         table = f'\n[[tls.certificates]]\ncertificate_chain = "{chain_path}"\nprivate_key = "{key_path}"\n'
-        cluster.edit_config(origin, r"\Z", table)
+        position = r"(?s)\A.*?(?=\[\[tls\.certificates)" if "--other-first" in sys.argv else r"\Z"
+        cluster.edit_config(origin, position, r"\g<0>" + table)
     replace_site_certificates(cluster, leaf_lifetime=8, intermediate_lifetime=10**8)
     result = cluster.run_command("reload", config=origin["config"])
     require_condition(result.returncode == 0, result.output)

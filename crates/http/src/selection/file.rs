@@ -10,7 +10,7 @@ use splitkey_store::BlobRef;
 use super::Selection;
 use crate::{
     Body, Response,
-    conditions::{RangeVersion, Validators, has_copy_before, has_tagged_copy_after, to_http_date},
+    conditions::{RangeVersion, Validators, has_copy_before, to_http_date},
     file::{create_blob_response, create_range_response, get_content_type},
     resume_guard::{Hazard, find_hazard, is_aria2, is_wget2},
     url_history::{Source, UrlHistory},
@@ -142,7 +142,7 @@ impl Selection<'_> {
     pub(super) fn serve_representation(&self, representation: Representation) -> Response {
         let (request, file) = (self.request, &representation.file);
         let mut etag_buffer = [0; 64];
-        let validators = Validators {
+        let mut validators = Validators {
             etag: &format_etag(
                 &file.blob,
                 representation.content_encoding,
@@ -155,14 +155,14 @@ impl Selection<'_> {
                 && self.get_resume_offset() != Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
             // A client that repeats an earlier `Last-Modified` of the URL never sends a later date.
-            omits_date: has_tagged_copy_after(request, file.last_modified)
-                || !has_copy_before(request, file.last_modified + 1)
-                    && (has_copy_before(request, file.changed_at + COMMIT_MARGIN)
-                        && (representation.history_path)
-                            .is_none_or(|path| self.state.has_held_other_content(path))
-                        || (self.state.get_undated_settings_end())
-                            .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
+            omits_date: !has_copy_before(request, file.last_modified + 1)
+                && (has_copy_before(request, file.changed_at + COMMIT_MARGIN)
+                    && (representation.history_path)
+                        .is_none_or(|path| self.state.has_held_other_content(path))
+                    || (self.state.get_undated_settings_end())
+                        .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
         };
+        validators.omits_date |= validators.has_outdated_tag(request);
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
         let mut response = self.respond_conditionally(&validators, |range_version| {
             let mut response = self.select_content(&representation, range_version);
