@@ -179,6 +179,8 @@ define_requests! {
 
     /// Returns the blobs that this origin lacks. With `should_repair`, it also schedules their repair.
     "absent": FindAbsent { blobs: Vec<BlobRef>, should_repair: bool } -> Vec<BlobRef>;
+    /// Returns the archives by which generations are retained.
+    "archives": GetArchives {} -> BTreeSet<CatalogPath>;
     "format": GetFormatVersion {} -> FormatVersion;
     /// Returns the Unix time that a commit would get now, by the clocks of a majority.
     "commit-time": GetCommitTime {} -> u64;

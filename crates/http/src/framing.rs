@@ -5,7 +5,7 @@
 //! incomplete chunked body. See journal/truncation.md.
 
 use httparse::Header;
-use splitkey_link::digest::Part;
+use splitkey_link::digest::{INTERMEDIARY_FIELDS, Part};
 
 /// Java parses a chunk size as a signed 32-bit integer.
 const MAX_CHUNK_LENGTH: u64 = 1 << 30;
@@ -30,17 +30,6 @@ const RESEMBLING_AGENTS: [&str; 13] = [
     "node",
     "Ruby",
     "bundler/",
-];
-/// Fields that only an intermediary adds.
-const INTERMEDIARY_FIELDS: [&str; 8] = [
-    "Via",
-    "Forwarded",
-    "X-Forwarded-For",
-    "X-Forwarded-Host",
-    "X-Forwarded-Proto",
-    "X-Real-IP",
-    "CDN-Loop",
-    "Surrogate-Capability",
 ];
 
 /// How the end of a file or a listing is marked. RFC 9112, section 6.2, forbids using both.

@@ -25,6 +25,18 @@ pub const WGET_HEADER: &str = "splitkey-wget";
 /// A read must start within this time of its manifest, and may then take any time.
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
+/// Fields that only an intermediary adds.
+pub const INTERMEDIARY_FIELDS: [&str; 8] = [
+    "Via",
+    "Forwarded",
+    "X-Forwarded-For",
+    "X-Forwarded-Host",
+    "X-Forwarded-Proto",
+    "X-Real-IP",
+    "CDN-Loop",
+    "Surrogate-Capability",
+];
+
 const TOKEN_CONTEXT: &[u8] = b"splitkey read token 1\0";
 
 /// Recognizes the check of a copy by `wget -N`, whose options replace the values of these fields but

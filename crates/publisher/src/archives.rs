@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use splitkey_admin_api::publishing::{GetProvenances, GetRetainedPrefixes};
+use splitkey_admin_api::publishing::{GetArchives, GetProvenances, GetRetainedPrefixes};
 use splitkey_catalog::state::CatalogPath;
 
 use super::{Planner, Result};
@@ -28,6 +28,9 @@ impl Archives {
 impl Planner<'_> {
     /// Returns the archives of all retained generations.
     pub(super) async fn list_archives(self) -> Result<Archives> {
+        if let Some(archives) = self.session.call_if_supported(GetArchives {}).await? {
+            return Ok(Archives(archives));
+        }
         let (provenances, retained_prefixes) = tokio::try_join!(
             self.session.call(GetProvenances {
                 first_generation: 0

@@ -124,11 +124,7 @@ fn list_expiries(
             provenance.map_or(Some(&root), |own| own.prefix.as_ref()),
         )
     }));
-    let mut command_counts = BTreeMap::<_, usize>::new();
-    for (_, prefix) in &history {
-        let archive = prefix.map(|prefix| archives.find_containing(prefix).unwrap_or(prefix));
-        *command_counts.entry(archive).or_default() += 1;
-    }
+    let mut generation_owners = Vec::new();
     let mut expiries = BTreeMap::new();
     // The generations without changes of catalog format 4 have a limit of their own, so that they
     // displace no others.
@@ -195,19 +191,30 @@ fn list_expiries(
             }
         }
         if generation != state.generation() && later.clone().next().is_some() {
-            let queue = if has_changes {
-                &mut changed
+            let owner = archive.or(prefix);
+            if !has_changes {
+                unchanged.entry(owner).or_default().push_back(generation);
+            } else if history.len() as u64 > config.max_generations {
+                let owners = std::iter::once(owner).chain(changed_archives.map(Some));
+                generation_owners.push((generation, BTreeSet::from_iter(owners)));
             } else {
-                &mut unchanged
-            };
-            let mut owner = archive.or(prefix);
-            // A generation of several archives counts for the one with the fewest commands.
-            if has_changes && history.len() as u64 > config.max_generations {
-                let candidates = std::iter::once(owner).chain(changed_archives.map(Some));
-                owner = (candidates.min_by_key(|archive| command_counts.get(archive))).flatten();
+                changed.entry(owner).or_default().push_back(generation);
             }
-            queue.entry(owner).or_default().push_back(generation);
         }
+    }
+    // A generation of several archives counts for the one that the fewest generations have changed.
+    let mut generation_counts = BTreeMap::<_, usize>::new();
+    for owner in generation_owners.iter().flat_map(|(_, owners)| owners) {
+        *generation_counts.entry(*owner).or_default() += 1;
+    }
+    for (generation, owners) in generation_owners {
+        let owner = owners
+            .into_iter()
+            .min_by_key(|owner| generation_counts[owner]);
+        changed
+            .entry(owner.flatten())
+            .or_default()
+            .push_back(generation);
     }
     let excess = ([changed, unchanged].into_iter())
         .flat_map(|superseded| list_excess_generations(superseded, config));

@@ -20,7 +20,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::SockRef;
-use splitkey_link::digest::{WGET_HEADER, is_wget_revalidation};
+use splitkey_link::digest::{INTERMEDIARY_FIELDS, WGET_HEADER, is_wget_revalidation};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -133,7 +133,9 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
 fn needs_etag_trailer(head: &Parts) -> bool {
     head.method == Method::GET
         && (head.headers.get(header::IF_NONE_MATCH)).is_some_and(|value| value == "\"\"")
-        && !head.headers.contains_key(header::VIA)
+        && !INTERMEDIARY_FIELDS
+            .iter()
+            .any(|name| head.headers.contains_key(*name))
 }
 
 /// curl saves the tag as soon as it arrives, so a truncated response must not have it.

@@ -144,6 +144,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::get_provenances)
         .add_handler(queries::count_skipped_generations)
         .add_handler(queries::get_retained_prefixes)
+        .add_handler(queries::get_archives)
         .add_handler(queries::get_holds)
         .add_handler(queries::get_private_paths)
         .add_handler(queries::get_takedowns)

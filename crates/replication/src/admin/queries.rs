@@ -92,6 +92,10 @@ pub(super) async fn get_retained_prefixes(
     Ok(prefixes.collect())
 }
 
+pub(super) async fn get_archives(context: Context, _: GetArchives) -> Reply<GetArchives> {
+    Ok(context.read_state().await?.list_archives())
+}
+
 pub(super) async fn get_holds(context: Context, _: GetHolds) -> Reply<GetHolds> {
     Ok(context.read_state().await?.get_holds().clone())
 }
