@@ -125,7 +125,7 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         }
         drop(missing);
         progress.set_missing(&remaining, Instant::now());
-        replicator.0.lost_blobs.lock().clone_from(&remaining);
+        let previous = std::mem::replace(&mut *replicator.0.lost_blobs.lock(), remaining.clone());
         if remaining.is_empty() || !can_any_member_serve(&replicator, &remaining, generation).await
         {
             replicator.0.complete_generation.send_replace(generation);
@@ -139,6 +139,7 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
             }
             reported_losses = lost;
         }
+        announce_unrepaired_blobs(&replicator, &remaining, previous).await;
         if remaining.is_empty() || remaining.len() < missing_count {
             retry_delays = REPAIR_BACKOFF.build();
         }
@@ -154,6 +155,29 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
             () = sleep(retry_delay), if !remaining.is_empty() => {}
         }
     }
+}
+
+/// Has each peer check its copies of the `unrepaired` blobs that are not in `previous`, since they may
+/// have vanished unnoticed. A request starts a round of repair at the peer, so repeating it would loop.
+async fn announce_unrepaired_blobs(
+    replicator: &Replicator,
+    unrepaired: &[BlobRef],
+    previous: Vec<BlobRef>,
+) {
+    if unrepaired.len() > MAX_REPORTED_BLOBS {
+        return;
+    }
+    let mut blobs = FxHashSet::from_iter(unrepaired.iter().copied());
+    for blob in previous {
+        blobs.remove(&blob);
+    }
+    let (peers, blobs) = (replicator.list_peers(), &Vec::from_iter(blobs));
+    let notifications = Vec::from_iter(peers.iter().map(|peer| async move {
+        for batch in blobs.chunks(BATCH_LENGTH) {
+            replicator.find_missing_at_peer(peer, batch, true).await;
+        }
+    }));
+    let _ = timeout(REPORT_TIMEOUT, futures::future::join_all(notifications)).await;
 }
 
 /// Releases the uploads that were kept for a retry, so that any origin's audit can delete them.
