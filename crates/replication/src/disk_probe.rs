@@ -49,7 +49,7 @@ impl DiskProbe {
         }
         if self.has_failed.load(Relaxed) {
             return Err(io::Error::other(format!(
-                "a write to {:?} has failed with an I/O error",
+                "a probe of {:?} has failed with an I/O error",
                 self.store.get_directory()
             )));
         }

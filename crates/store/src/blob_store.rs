@@ -19,7 +19,7 @@ use futures::Stream;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 use rustix::{
-    fs::{AtFlags, Mode, mkdirat, statat},
+    fs::{AtFlags, Mode, OFlags, mkdirat, statat},
     io::Errno,
 };
 use tokio::sync::{Notify, broadcast};
@@ -171,11 +171,38 @@ impl BlobStore {
         self.create_staged(|directory| PartialBlob::create(directory, blob))
     }
 
-    /// Writes and syncs a temporary file of one byte.
+    /// Writes and syncs a temporary file of one byte. On a read-only file system, which is what
+    /// ext4 becomes when its device fails, it reads a stored file instead.
     pub fn probe_disk(&self) -> io::Result<()> {
-        let mut file = self.create_staged(|directory| tempfile::tempfile_in(directory))?;
+        let mut file = match self.create_staged(|directory| tempfile::tempfile_in(directory)) {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                return self.read_uncached_block();
+            }
+            result => result?,
+        };
         file.write_all(&[0])?;
         file.sync_data()
+    }
+
+    /// Reads the first block of one blob file or pack, if any exists, with `O_DIRECT`.
+    fn read_uncached_block(&self) -> io::Result<()> {
+        #[repr(align(4096))]
+        struct AlignedBlock([u8; 4096]);
+
+        let shards = (0..=u8::MAX).map(|prefix| self.get_shard_directory(prefix));
+        for directory in shards.chain([self.0.directory.join(PACK_DIRECTORY)]) {
+            let entry = match fs::read_dir(directory) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                entries => entries?.next(),
+            };
+            if let Some(entry) = entry {
+                let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+                let file = rustix::fs::open(entry?.path(), flags, Mode::empty())?;
+                rustix::io::read(file, &mut AlignedBlock([0; 4096]).0)?;
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Calls `create` with the staging directory.
