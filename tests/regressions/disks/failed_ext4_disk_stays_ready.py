@@ -4,18 +4,23 @@ Trigger: the device under one origin's `blobs` fails every read and write. ext4 
 Expected: `/ready` is 503, and `status` has a `disk_fault` for that origin.
 Got: only the first probe gets EIO, and later ones EROFS. After 5 s the origin is ready again, and refuses its clients.
 `--origins N` sets the number of origins (default 3). `--control` leaves the fault out. Needs root.
+`--transient` restores the device, and expects the origin to be ready on the read-only file system.
 """
 
 import collections
 import json
 import os
 import subprocess
+import sys
 import time
 from pathlib import Path
 
-from consensus_helpers import IS_CONTROL, ConsensusCluster
-from harness import KIB, MIB, create_content, log_line, report_result
+from consensus_helpers import IS_CONTROL, ConsensusCluster, wait_until
+from harness import KIB, MIB, create_content, log_line, report_result, require_condition
 from storage_helpers import LoopDisk, enter_namespaces, fetch_responses, get_option
+
+IS_TRANSIENT = "--transient" in sys.argv
+IS_READABLE = IS_CONTROL or IS_TRANSIENT
 
 enter_namespaces("-m")
 files = {f"/{index}": create_content(index, 300 * KIB) for index in range(60)}
@@ -34,8 +39,13 @@ with ConsensusCluster(get_option("--origins", 3), 1) as cluster:
             for path in filter(Path.is_file, disk.path.rglob("*")):
                 with open(path, "rb") as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            image = Path(disk.image).read_bytes()
             os.truncate(disk.image, 0)
             subprocess.run(["losetup", "--set-capacity", device], check=True)
+            if IS_TRANSIENT:
+                require_condition(wait_until(lambda: not cluster.is_ready(origin), 30), "no probe has failed")
+                Path(disk.image).write_bytes(image)
+                subprocess.run(["losetup", "--set-capacity", device], check=True)
         samples = []
         for _ in range(22):
             time.sleep(1)
@@ -56,6 +66,6 @@ with ConsensusCluster(get_option("--origins", 3), 1) as cluster:
         cluster.kill_node(origin)
         subprocess.run(["umount", "-l", disk.path], check=False)
 report_result(
-    is_ready == IS_CONTROL and any(faults) != IS_CONTROL,
+    is_ready == IS_READABLE and any(faults) != IS_READABLE,
     f"ready: {is_ready}; disk_fault: {faults}; statuses of three rounds of requests: {rounds}",
 )
