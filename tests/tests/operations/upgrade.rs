@@ -152,6 +152,11 @@ fn assert_listing_has_later_validators(
     date: &str,
 ) -> Result<()> {
     let mut client = cluster.connect(0, Mode::Sha256)?;
+    assert_eq!(
+        client.get(path, &[("If-None-Match", etag)])?.status,
+        200,
+        "{path}"
+    );
     wait_until("the listing has another date", || {
         (client.get(path, &[])).is_ok_and(|response| {
             response

@@ -34,8 +34,6 @@ pub(super) const MAX_PIPELINE_DEPTH: usize = 16;
 const MAX_UNVALIDATED_AGE: Duration = Duration::from_secs(2);
 /// Leaves half of a read token's lifetime for the revalidation and the request to the edge.
 const MAX_TOKEN_AGE: Duration = Duration::from_secs(TOKEN_LIFETIME.as_secs() / 2);
-/// An edge closes a connection that is not read for 120 s, and a resumption may find another version.
-const MAX_READ_AHEAD_AGE: Duration = Duration::from_secs(90);
 /// Bodies share the link, and release nothing before a whole group. So only as many are read ahead
 /// as a connection receives groups in this time. apt's timeout is 30 s.
 const READ_AHEAD_DURATION: Duration = Duration::from_secs(8);
@@ -110,15 +108,9 @@ impl StartedRequest {
         }
     }
 
-    /// Whether the edge may refuse the body's token, or may have closed its connection.
+    /// Whether the edge may refuse the body's token.
     fn is_expired(&self) -> bool {
-        let is_reading = self.slot.is_reading.load(Ordering::Relaxed);
-        self.start_time.elapsed()
-            >= if is_reading {
-                MAX_READ_AHEAD_AGE
-            } else {
-                MAX_TOKEN_AGE
-            }
+        !self.slot.is_reading.load(Ordering::Relaxed) && self.start_time.elapsed() >= MAX_TOKEN_AGE
     }
 
     /// Returns the response to `request`, whose turn has come.

@@ -103,7 +103,7 @@ impl Selection<'_> {
         let etag = format_listing_etag(root, &listing);
         // Before format 3, an origin of release 0.2.0 may serve this date with other markup.
         let has_unique_markup = self.state.has_third_format();
-        let validators = Validators {
+        let mut validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),
             // In catalog format 2, a change of the settings advanced no date.
@@ -114,6 +114,7 @@ impl Selection<'_> {
             may_match_partial_copy: true,
             omits_date: !has_unique_markup,
         };
+        validators.omits_date |= validators.has_outdated_tag(self.request);
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.
             let ranges = self.get_ranges(range_version, u64::MAX).unwrap_or_default();

@@ -1,0 +1,84 @@
+"""P3, HTTP-4 (W61): behind squid, `wget -N` and `curl -R -z` exit 0 with the old version on every run after a publish.
+
+Trigger: another client fills the cache with a response without `Last-Modified`, as in W61.
+`anonymous`: it runs `curl -z --etag-compare`, and squid has `via off` and `forwarded_for delete`.
+`untagged`: it runs `curl -z`, and squid names itself.
+Expected: version 3. With --control, the other client sends no conditions.
+"""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+from client_support import IS_CONTROL, run_program
+from harness import Cluster, report_result, require_condition, reserve_base_port, write_files
+from procedures import run_checked
+
+SQUID_PORT = reserve_base_port()
+PROXY_URL = f"http://127.0.0.1:{SQUID_PORT}"
+CURL = ["curl", "--noproxy", "", "--proxy", PROXY_URL, "-fsO"]
+IS_ANONYMOUS = sys.argv[1] == "anonymous"
+TAG_OPTIONS = ["--etag-compare", "etag", "--etag-save", "etag"] * IS_ANONYMOUS
+CONDITIONAL_CURL = CURL + ["-z", "SHA256SUMS", *TAG_OPTIONS] * (not IS_CONTROL)
+SQUID_DIRECTIVES = "via off\nforwarded_for delete" * IS_ANONYMOUS
+CLIENTS = {
+    "wget": ["wget", "-e", "no_proxy=unused", "-e", f"http_proxy={PROXY_URL}", "-N"],
+    "curl": [*CURL, "-R", "-z", "SHA256SUMS"],
+}
+
+
+@contextlib.contextmanager
+def run_squid(cluster):
+    (cluster.directory / "squid.conf").write_text(f"""
+http_port 127.0.0.1:{SQUID_PORT}
+{SQUID_DIRECTIVES}
+cache_peer 127.0.0.1 parent {cluster.edges[0]["port"]} 0 no-query no-digest no-netdb-exchange originserver tls tls-flags=DONT_VERIFY_PEER
+never_direct allow all
+http_access allow all
+visible_hostname localhost
+dns_nameservers 127.0.0.1
+pinger_enable off
+pid_filename none
+access_log none
+cache_log /dev/null
+""")
+    process = subprocess.Popen(
+        ["squid", "-N", "-n", f"test{SQUID_PORT}", "-f", cluster.directory / "squid.conf"], cwd="/"
+    )
+    cluster.children.append(process)
+    for _ in range(100):
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", SQUID_PORT)):
+            break
+        time.sleep(0.2)
+    yield
+    process.send_signal(signal.SIGINT)
+    process.wait(30)
+
+
+def publish_version(cluster, version):
+    source = cluster.directory / "source"
+    write_files(source, {"SHA256SUMS": b"version %d" % version})
+    os.utime(source / "SHA256SUMS", (time.time() - (4 - version) * 3600,) * 2)
+    run_checked(cluster, "publish", source)
+
+
+def download_file(cluster, name, command):
+    directory = cluster.directory / name
+    directory.mkdir(exist_ok=True)
+    result = run_program(*command, f"http://localhost:{cluster.edges[0]['port']}/SHA256SUMS", cwd=directory)
+    require_condition(result.returncode == 0, f"{name} exited with {result.returncode}: {result.output}")
+    return (directory / "SHA256SUMS").read_bytes()
+
+
+with Cluster() as cluster:
+    for version in 1, 2, 3:
+        publish_version(cluster, version)
+        with run_squid(cluster):
+            download_file(cluster, "other", CONDITIONAL_CURL if version < 3 else CURL)
+            for _ in range(2):
+                contents = {name: download_file(cluster, name, command) for name, command in CLIENTS.items()}
+report_result(set(contents.values()) == {b"version 3"}, f"the clients exited 0 twice with {contents}")
