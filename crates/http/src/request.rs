@@ -204,11 +204,18 @@ impl<'a> Request<'a> {
         request.keep_alive &= !has_close_option && !has_body;
         if !is_http_1_0 {
             let user_agent = request.user_agent.unwrap_or_default();
-            let indexes = ["Accept", "Accept-Encoding", "Connection"].map(|name| {
-                (head.headers.iter()).position(|header| header.name.eq_ignore_ascii_case(name))
-            });
-            request.may_be_direct_wget =
-                !request.is_proxied && indexes[0].is_some() && indexes.is_sorted();
+            let mut names = (head.headers.iter().map(|header| header.name))
+                .filter(|name| !name.eq_ignore_ascii_case("Host"))
+                .skip_while(|name| !name.eq_ignore_ascii_case("Accept"));
+            let take_name = |expected| {
+                names
+                    .next()
+                    .is_some_and(|name| name.eq_ignore_ascii_case(expected))
+            };
+            request.may_be_direct_wget = !request.is_proxied
+                && ["Accept", "Accept-Encoding", "Connection"]
+                    .into_iter()
+                    .all(take_name);
             request.framing = select_framing(head.headers, user_agent, request.is_proxied);
             // wget leaves the last chunk of a body with `Content-Range` unread, and would take it for the next response.
             request.keep_alive &= !(request.is_from_wget && request.framing == Framing::Chunked);

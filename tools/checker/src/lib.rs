@@ -190,6 +190,7 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     // While an origin of release 0.2.0 may serve other markup, no date identifies a listing.
     let may_lack_date = model.began_with_second_release
         && exchange.request_time < model.upgrade_time
+        && response.cache_control.as_deref() != Some(PREVIOUS_CACHE_CONTROL)
         && exchange.request.path.ends_with('/');
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
