@@ -14,3 +14,12 @@ therefore only weakly tested. Each find has its own entry.
 | `tests/regressions/scale/five_million_paths.py`, by a developer on 16d687f | 5 million paths | No limit reached |
 
 The history checker did not cover P2, P5 to P11, most SEC, ADM, CACHE and CRED promises, or those on backups, operations, DNS and upgrades.
+
+## A second history checker
+
+Another tester (a model) extended that checker to origin share, released bytes, sessions, credentials, backups, `status` and DNS. It made 14 runs with 3 to 7
+origins, with and without regions, on commits 76bf661 and 7c3a7fe. None had a wrong byte, a stale response or a lost publish. One showed H105. In another,
+a taken-down blob stayed on an origin for 91 s; a digest lease may explain that, but it was not confirmed. Hostile edges, overload, cache limits, CA rotation
+and upgrades were not checked.
+
+Seed 5 of `scripts/test-faults` had 13 violations of continuity on a9c4a01, at a load average of 267. On 76bf661, at about 35, it had none.

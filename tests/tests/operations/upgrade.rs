@@ -69,8 +69,15 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
         300
     );
     // The same content with another modification time changes no validator.
+    let listing = cluster.get(0, "/pool/")?;
     cluster.publish_files(&[("/index", "third"), ("/pool/image", &image)])?;
     assert_released_validators_match(&cluster)?;
+    for name in ["etag", "last-modified"] {
+        assert_eq!(
+            cluster.get(0, "/pool/")?.get_header(name),
+            listing.get_header(name)
+        );
+    }
     run_admin("rollback 1")?;
     let read_pushed_bytes = || {
         anyhow::Ok(
