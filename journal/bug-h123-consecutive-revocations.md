@@ -1,6 +1,9 @@
-# H123: H93 remains after consecutive revocations (open)
+# H123: H93 remained after consecutive revocations
 
 - **Found by:** the retention tester (a model).
-- **Cause:** only an open poll tells an edge of its own revocation, and an earlier revocation has just ended that poll.
-- **Left to try:** opening the next poll at once, or taking the origins' refusal as the notice. No attempt was made.
-- **Test:** `cases/h123.txt`, expected to fail.
+- **Symptom:** when six edges were revoked in a loop, up to three left their downloads stalled.
+- **Cause:** only an open poll tells an edge of its own revocation, and the next poll began up to 500 ms after an earlier revocation.
+- **Fix:** after a new list, the next poll starts at once.
+- **Limit:** the gap is still one round trip.
+- **Cost:** one poll from each edge to each origin for each revocation.
+- **Test:** `cases/h123.txt`, which fails without the fix.

@@ -57,10 +57,15 @@ pub async fn follow_revocations(client: &Client, origin: &Endpoint) {
         match client.invoke(PollRevocations, origin, &version).await {
             Ok(Some(list)) => {
                 let is_revoked = list.keys.contains(&own_key);
+                let has_changed = !is_revoked && version != Some(list.version);
                 // An origin that answers this node again has another list, whatever its version.
                 version = (!is_revoked).then_some(list.version);
                 credentials.is_own_name_revoked.send_replace(is_revoked);
                 credentials.add_revocations(list.keys);
+                // Only an open poll can report this node's own revocation.
+                if has_changed {
+                    continue;
+                }
             }
             Ok(None) => {}
             // The caller's other requests report an unreachable origin.
