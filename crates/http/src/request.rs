@@ -205,7 +205,11 @@ impl<'a> Request<'a> {
         if !is_http_1_0 {
             let user_agent = request.user_agent.unwrap_or_default();
             let mut names = (head.headers.iter().map(|header| header.name))
-                .filter(|name| !name.eq_ignore_ascii_case("Host"))
+                .filter(|name| {
+                    !["Host", "Authorization"]
+                        .iter()
+                        .any(|other| name.eq_ignore_ascii_case(other))
+                })
                 .skip_while(|name| !name.eq_ignore_ascii_case("Accept"));
             let take_name = |expected| {
                 names

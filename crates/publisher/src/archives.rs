@@ -26,11 +26,16 @@ impl Archives {
 }
 
 impl Planner<'_> {
+    /// Like [`Self::list_archives`], but also with those that only enclosing commands still change.
+    pub(super) async fn list_recorded_archives(self) -> Result<Archives> {
+        match self.session.call_if_supported(GetArchives {}).await? {
+            Some(archives) => Ok(Archives(archives)),
+            None => self.list_archives().await,
+        }
+    }
+
     /// Returns the archives of all retained generations.
     pub(super) async fn list_archives(self) -> Result<Archives> {
-        if let Some(archives) = self.session.call_if_supported(GetArchives {}).await? {
-            return Ok(Archives(archives));
-        }
         let (provenances, retained_prefixes) = tokio::try_join!(
             self.session.call(GetProvenances {
                 first_generation: 0

@@ -71,8 +71,12 @@ impl Planner<'_> {
         }
         let kept_archives = match nested_archives {
             Some(NestedArchives::Keep) => {
-                self.list_nested_archives(target_generation, &prefix, &self.list_archives().await?)
-                    .await?
+                self.list_nested_archives(
+                    target_generation,
+                    &prefix,
+                    &self.list_recorded_archives().await?,
+                )
+                .await?
             }
             _ => BTreeSet::new(),
         };
@@ -194,7 +198,7 @@ impl Planner<'_> {
         prefix: &CatalogPath,
         plan: &Plan,
     ) -> Result<()> {
-        let archives = self.list_archives().await?;
+        let archives = self.list_recorded_archives().await?;
         if archives.find_containing(prefix).is_none() {
             return Ok(());
         }
@@ -256,7 +260,7 @@ impl Planner<'_> {
     /// Fails if `plan` changes paths of several archives, paths inside and outside of one, or paths
     /// outside the archive that `target_generation` has published.
     async fn check_single_archive(self, target_generation: u64, plan: &Plan) -> Result<()> {
-        let archives = self.list_archives().await?;
+        let archives = self.list_recorded_archives().await?;
         let request = GetProvenances {
             first_generation: target_generation,
         };

@@ -1,0 +1,25 @@
+"""PUB-18: each archive keeps its newest 16 generations; past `max_generations`, the archive with most loses its oldest.
+
+Trigger: ten directories are each published once at their own prefix. /debian has 8 generations. A job at / then makes 40,
+each of which changes /index and one of those directories. They count for the directories and not for /, so /debian is the
+largest archive and loses its oldest. `--control` first publishes the directories at / too.
+"""
+
+import time
+
+from harness import Cluster, report_result
+from procedures import IS_CONTROL, run_checked
+
+with Cluster(origin_settings=["publishing.max_generations=50"]) as cluster:
+    for index in range(10):
+        prefix, path = ("/", f"project-{index}/file") if IS_CONTROL else (f"/project-{index}", "file")
+        cluster.publish_files({path: b"first"}, "--prefix", prefix)
+    for index in range(8):
+        cluster.publish_files({"index": b"%d" % index}, "--prefix", "/debian")
+        if index == 0:
+            generation = run_checked(cluster, "history").stdout.splitlines()[-1].split()[0]
+    for index in range(40):
+        cluster.publish_files({"index": b"%d" % index, f"project-{index % 10}/file": b"%d" % index})
+    time.sleep(4)
+    result = cluster.run_command("rollback", generation, "--prefix", "/debian")
+report_result(result.returncode == 0, f"`rollback {generation} --prefix /debian`: {result.output}")

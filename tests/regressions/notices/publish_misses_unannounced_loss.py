@@ -1,0 +1,69 @@
+"""PUB-1, PUB-20 (L55): if no origin has a good copy, the next publish uploads it.
+
+Trigger: the packs of 1,500 files, more than origins report to each other periodically, are truncated on every origin.
+The last origin restarts and finds that while its connections to the others are refused, so its only notice is lost.
+After the links have recovered, the tree is published again through the first origin. Its link to the last has a delay of
+100 ms, so the other two origins are the first majority to report.
+Expected: the publish uploads every file. Got: it exits with 0, and 500 files stay lost.
+`--control` refuses no connection.
+"""
+
+import collections
+import contextlib
+import socket
+import time
+from pathlib import Path
+
+from consensus_helpers import IS_CONTROL, ConsensusCluster, wait_until
+from harness import KIB, create_content, report_result, require_condition, write_files
+from procedures import run_checked
+from storage_helpers import fetch_responses
+
+
+def count_missing_blobs(cluster, origin):
+    """Returns None while `origin` does not listen yet."""
+    with contextlib.suppress(OSError):
+        return cluster.sum_metrics(origin, "origin_missing_blobs")
+
+
+def list_packs(origin):
+    return list(Path(origin["data_directory"]).glob("blobs/packs/*"))
+
+
+files = {f"/{index}": create_content(index, KIB) for index in range(1500)}
+with ConsensusCluster(3, 1) as cluster, socket.socket() as refusing_socket:
+    refusing_socket.bind(("127.0.0.1", 0))
+    first, second, last = cluster.origins
+    proxies = cluster.route_through_proxies()
+    cluster.restart_origins()
+    source = cluster.directory / "source"
+    write_files(source, files)
+    run_checked(cluster, "publish", source)
+    require_condition(wait_until(lambda: all(map(list_packs, cluster.origins)), 30), "an origin lacks the pack")
+    time.sleep(2)
+    cluster.kill_node(last)
+    for origin in cluster.origins:
+        for path in list_packs(origin):
+            path.write_bytes(b"")
+    proxies[first["name"], last["name"]].delay = 0.1
+    outbound_proxies = [proxies[last["name"], peer["name"]] for peer in (first, second)]
+    target_ports = {proxy: proxy.target_port for proxy in outbound_proxies}
+    if not IS_CONTROL:
+        for proxy in outbound_proxies:
+            proxy.target_port = refusing_socket.getsockname()[1]
+    cluster.start_node(last)
+    require_condition(wait_until(lambda: count_missing_blobs(cluster, last), 30), "no loss is known")
+    # A round of repair waits up to 3 s for each of two sets of reports, and for the notice.
+    time.sleep(12)
+    for proxy, port in target_ports.items():
+        proxy.target_port = port
+    cluster.wait_until_ready(last)
+    # Rounds are at most 10 s apart, so a repeated notice would arrive in this time.
+    time.sleep(12)
+    missing_counts = [count_missing_blobs(cluster, origin) for origin in cluster.origins]
+    output = run_checked(cluster, "publish", source, config=cluster.create_admin_config([first])).output
+    statuses = collections.Counter(status for status, _ in fetch_responses(cluster, list(files)[:16], timeout=10))
+report_result(
+    f"uploaded {len(files)} blobs" in output and set(statuses) == {200},
+    f"missing blobs by origin: {missing_counts}; publish exited with 0: {output}; statuses: {dict(statuses)}",
+)
