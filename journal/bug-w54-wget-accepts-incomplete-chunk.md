@@ -10,3 +10,12 @@
 - **Cost:** about 40 bytes in each such head. A client other than wget that asked for a range does not get it, as it might append the body.
 - **Tests:** `cases/w54.txt`, which fails without the fix; `whole_chunked_body_states_its_length`. conda-forge's wget 1.20.3 and 1.25.0
   were each cut with five sets of options, and all exited with 4.
+
+## A wget that replaced the values of its fields
+
+With its own `User-Agent` and `Connection: keep-alive` or `Accept-Encoding`, wget was not recognized, so its connection stayed open and it got no length.
+Its options cannot change the order of `Accept`, `Accept-Encoding` and `Connection`. A request with that order that gets chunks now closes
+its connection. A Java program that sets `Accept` and then `Accept-Encoding` last has that order too, and takes a connection per request.
+
+The case with `--keep-alive` fails without this. wget 1.20.3, 1.25.0 and Debian's each fetched six files with 24 sets of options: without a cut,
+with one, and with a resumption. 21 of those 216 runs were wrong before, and none after.

@@ -4,5 +4,8 @@
 - **Symptom:** it kept a prefix of the old version on every run.
 - **Cause:** wget2 1.99.1 sets no exit status for that code. A test server tried ten; only 401 and 404 made it fail, and after a 200 it also kept the prefix.
 - **Fix:** wget2 gets the guard's message with 404.
-- **Cost:** that status misdescribes the URL. wget2 with another `User-Agent` is not recognized, and still exits with 0.
+- **Cost:** that status misdescribes the URL. It has `private`, or a configured `Cache-Control` would let a cache pass it on to other clients.
+- **Twin:** wget2 with another `User-Agent` is recognized by its `Accept-Encoding`, which starts with `gzip, deflate, bzip2, xz, lzma`.
+- **Limit:** if that field is changed too, or `splitkey proxy` removes it, only a browser's `Accept` remains. Other programs that send
+  that field must get 412. The case with `--no-compression` is expected to fail.
 - **Test:** `cases/w55.txt`, which fails without the fix.

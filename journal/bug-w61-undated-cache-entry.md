@@ -4,5 +4,5 @@
 - **Symptom:** `wget -N` and `curl -R -z` behind squid dated their copies by the download, and kept an old version.
 - **Cause:** that fix omitted the date for shared caches and in 304s too.
 - **Fix:** it applies only to a tag of another version, without a proxy.
-- **Cost:** W60 remains behind a proxy that names itself.
+- **Cost:** W60 remained behind a proxy that names itself, until [W63's fix](bug-w63-anonymous-cache.md).
 - **Test:** `cases/w61.txt`, which fails without the fix.

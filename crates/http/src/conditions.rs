@@ -72,13 +72,15 @@ impl Validators<'_> {
         }
     }
 
-    /// Whether the client's tag is of another version, although its copy is not older than this one. A
-    /// shared cache would pass a response without a date on to other clients.
+    /// Whether the client's tag is of another version, although its copy is not older than this one.
+    /// squid sends its client's tag with the date of its own entry, which can be equal but not later.
     pub fn has_outdated_tag(&self, request: &Request) -> bool {
-        !request.is_proxied
-            && !request.if_none_match.is_empty()
+        !request.if_none_match.is_empty()
             && !self.is_not_modified(request)
-            && request.if_modified_since.and_then(parse_date) >= Some(self.last_modified)
+            && (request.if_modified_since.and_then(parse_date)).is_some_and(|date| {
+                date > self.last_modified
+                    || (date == self.last_modified && request.may_be_direct_curl)
+            })
     }
 
     /// Whether `If-Modified-Since` has the current version's date.

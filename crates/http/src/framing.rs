@@ -9,7 +9,6 @@ use splitkey_link::digest::{INTERMEDIARY_FIELDS, Part};
 
 /// Java parses a chunk size as a signed 32-bit integer.
 const MAX_CHUNK_LENGTH: u64 = 1 << 30;
-pub(super) const CHUNKED_BODY_END: &str = "\r\n0\r\n\r\n";
 const USER_AGENT_PREFIXES: [&str; 4] = ["Python-urllib/", "python-requests/", "pip/", "Java/"];
 /// Clients that compare the length themselves, although their fields can have the order of one that
 /// does not. `Python/` is aiohttp.
@@ -162,7 +161,11 @@ pub(super) fn encode_chunks(parts: Vec<Part>, trailer: &str, head: &mut Vec<u8>)
             }
         }
     }
-    let text = format!("\r\n0\r\n{trailer}\r\n");
+    let text = format_chunked_body_end(trailer);
     encoded.push(Part::Text { text });
     encoded
+}
+
+pub(super) fn format_chunked_body_end(trailer: &str) -> String {
+    format!("\r\n0\r\n{trailer}\r\n")
 }

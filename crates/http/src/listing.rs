@@ -28,7 +28,7 @@ pub struct ListingBody {
     length: u64,
     is_measured: bool,
     /// Framing that follows the last slice and is not part of `length`.
-    pub(super) suffix: &'static str,
+    pub(super) suffix: String,
 }
 
 impl ListingBody {
@@ -45,7 +45,7 @@ impl ListingBody {
             cursor: Cursor::Start,
             length: 0,
             is_measured: false,
-            suffix: "",
+            suffix: String::new(),
         }
     }
 
@@ -116,7 +116,7 @@ impl ListingBody {
             }
         }
         output.push_str("</pre><hr></body>\n</html>\n");
-        output.push_str(self.suffix);
+        output.push_str(&self.suffix);
         Cursor::End
     }
 

@@ -67,6 +67,9 @@ pub struct Request<'a> {
     pub(super) authority: &'a [u8],
     /// Whether the request has a field that only an intermediary adds.
     pub(super) is_proxied: bool,
+    /// Whether curl may have sent the request itself, which puts `Host` first, or through
+    /// `splitkey proxy`, which removes `Connection`. squid does neither.
+    pub(super) may_be_direct_curl: bool,
     /// Whether the request has `Sec-Fetch-Mode`.
     pub(super) is_from_browser: bool,
     /// Whether wget may have sent the request itself. A proxy names itself, or moves or removes `Connection`.
@@ -79,6 +82,7 @@ pub struct Request<'a> {
     pub(super) inherits_exemption: bool,
     pub(super) want_digest: Option<&'a [u8]>,
     pub(super) accept: Option<&'a [u8]>,
+    pub(super) accept_encoding: Option<&'a [u8]>,
     pub(super) range: Option<&'a [u8]>,
     pub(super) if_range: Option<&'a [u8]>,
     pub(super) if_match: Vec<&'a [u8]>,
@@ -141,6 +145,7 @@ impl<'a> Request<'a> {
             is_proxied: has_intermediary_field(head.headers),
             ..Self::default()
         };
+        request.may_be_direct_curl = !request.is_proxied;
         let (mut host, mut content_length) = (None, None);
         let (mut has_close_option, mut has_body) = (false, false);
         for header in head.headers.iter() {
@@ -163,12 +168,14 @@ impl<'a> Request<'a> {
                 b"user-agent" => request.user_agent = Some(value),
                 b"want-digest" if !value.is_empty() => request.want_digest = Some(value),
                 b"accept" => request.accept = Some(value),
+                b"accept-encoding" => request.accept_encoding = Some(value),
                 b"referer" => request.referer = Some(value),
                 b"sec-fetch-mode" => request.is_from_browser = true,
                 b"splitkey-probe" => request.probe_token = Some(value),
                 name if name == WGET_HEADER.as_bytes() => request.is_from_wget = true,
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {
+                    request.may_be_direct_curl &= head.headers[0].name.eq_ignore_ascii_case("Host");
                     for option in split_list(value) {
                         has_close_option |= option.eq_ignore_ascii_case(b"close");
                         request.keep_alive |= option.eq_ignore_ascii_case(b"keep-alive");
@@ -222,7 +229,8 @@ impl<'a> Request<'a> {
                     .all(take_name);
             request.framing = select_framing(head.headers, user_agent, request.is_proxied);
             // wget leaves the last chunk of a body with `Content-Range` unread, and would take it for the next response.
-            request.keep_alive &= !(request.is_from_wget && request.framing == Framing::Chunked);
+            let may_be_wget = request.is_from_wget || request.may_be_direct_wget;
+            request.keep_alive &= !(may_be_wget && request.framing == Framing::Chunked);
         }
         Ok(request)
     }

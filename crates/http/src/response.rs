@@ -8,7 +8,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     ListingBody, Request, Settings,
-    framing::{CHUNKED_BODY_END, Framing, encode_chunks},
+    framing::{Framing, encode_chunks, format_chunked_body_end},
     resume_guard::Hazard,
 };
 
@@ -49,11 +49,13 @@ pub struct Response {
     /// The response must not start without a `Digest` field, and the catalog lacks the blob's SHA-256.
     pub needs_digest: bool,
     pub(super) cache_control: Cow<'static, str>,
+    /// No shared cache may store the response, whatever `cache_control` allows.
+    pub(super) is_private: bool,
     /// The settings of the state that selected it. The worker's may change before it starts.
     pub(super) settings: Option<Arc<Settings>>,
     /// The length that a listing must have for the client's copy to be complete.
     pub(super) required_length: Option<u64>,
-    /// Field lines that follow a blob. With any other body, they are part of the head.
+    /// Field lines that follow a blob or a listing. With any other body, they are part of the head.
     pub(super) trailer: String,
     head: Vec<u8>,
 }
@@ -70,6 +72,7 @@ impl Response {
             body,
             needs_digest: false,
             cache_control: REVALIDATE_CACHE_CONTROL.into(),
+            is_private: false,
             settings: None,
             required_length: None,
             trailer: String::new(),
@@ -105,6 +108,10 @@ impl Response {
         }
     }
 
+    pub fn move_trailer_to_head(&mut self) {
+        self.head.extend(std::mem::take(&mut self.trailer).bytes());
+    }
+
     /// Adds a field whose value is the concatenation of `value_parts`.
     #[inline]
     pub fn add_field(&mut self, name: &str, value_parts: &[&[u8]]) {
@@ -128,12 +135,15 @@ impl Response {
         {
             listing.measure_slice();
         }
-        let cache_control = std::mem::take(&mut self.cache_control);
+        let mut cache_control = std::mem::take(&mut self.cache_control);
+        if self.is_private {
+            cache_control.to_mut().push_str(", private");
+        }
         self.add_field("Cache-Control", &[cache_control.as_bytes()]);
         self.add_field("Date", &[date.as_bytes()]);
         let has_body = request.method != "HEAD";
-        if !(has_body && matches!(self.body, Body::Blob(..))) {
-            self.head.extend(std::mem::take(&mut self.trailer).bytes());
+        if !(has_body && matches!(self.body, Body::Blob(..) | Body::Listing(_))) {
+            self.move_trailer_to_head();
         }
         // A text body shares a TLS record with the head, so it cannot be truncated.
         let framing = match self.body {
@@ -182,7 +192,7 @@ impl Response {
             Body::Listing(mut listing) if framing == Framing::Chunked => {
                 self.head
                     .extend(format!("{:x}\r\n", listing.get_length()).as_bytes());
-                listing.suffix = CHUNKED_BODY_END;
+                listing.suffix = format_chunked_body_end(&self.trailer);
                 Body::Listing(listing)
             }
             body => body,

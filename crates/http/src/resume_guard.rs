@@ -9,6 +9,8 @@ use http::StatusCode;
 use super::{HttpConfig, Request, Response};
 
 const ARIA2_WANT_DIGEST: &[u8] = b"SHA-512;q=1, SHA-256;q=1, SHA;q=0.1";
+/// The start of wget2's default `Accept-Encoding`.
+const WGET2_ENCODINGS: &[u8] = b"gzip, deflate, bzip2, xz, lzma";
 /// These verify a repository's packages, but also resume a package that a URL names, for which they
 /// have no checksum. Their other ranges, such as zchunk's, have a last position.
 const UNVERIFIED_RESUME_AGENTS: [&str; 5] = ["dnf", "libdnf", "librepo", "pacman", "Pamac"];
@@ -44,7 +46,10 @@ impl Hazard {
                  Download the file without If-Modified-Since."
             }
         };
-        Response::with_message(self.get_status(request), message)
+        let mut response = Response::with_message(self.get_status(request), message);
+        // A cache would tell its other clients that the file does not exist.
+        response.is_private = response.status == StatusCode::NOT_FOUND;
+        response
     }
 
     pub fn get_status(self, request: &Request) -> StatusCode {
@@ -88,7 +93,9 @@ pub(super) fn is_aria2(request: &Request) -> bool {
 }
 
 pub(super) fn is_wget2(request: &Request) -> bool {
-    request.has_user_agent("wget2/") || request.has_user_agent("Wget/2.")
+    request.has_user_agent("wget2/")
+        || request.has_user_agent("Wget/2.")
+        || (request.accept_encoding).is_some_and(|value| value.starts_with(WGET2_ENCODINGS))
 }
 
 /// Whether `If-None-Match` or `If-Modified-Since` may describe a shared cache's copy, while `Range` is

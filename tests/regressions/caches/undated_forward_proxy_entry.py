@@ -3,7 +3,11 @@
 Trigger: another client fills the cache with a response without `Last-Modified`, as in W61.
 `anonymous`: it runs `curl -z --etag-compare`, and squid has `via off` and `forwarded_for delete`.
 `untagged`: it runs `curl -z`, and squid names itself.
-Expected: version 3. With --control, the other client sends no conditions.
+Expected: version 3. With --control, the other client sends no conditions. --ignore-private has squid store private responses.
+
+Two options check the tagged client's own copy instead, behind a squid that keeps running:
+--revalidated: it has `-R`, and squid sends its outdated tag with the current date of squid's entry (W63).
+--cached: it has no `-R`, and squid already has each version (W60).
 """
 
 import contextlib
@@ -25,6 +29,7 @@ IS_ANONYMOUS = sys.argv[1] == "anonymous"
 TAG_OPTIONS = ["--etag-compare", "etag", "--etag-save", "etag"] * IS_ANONYMOUS
 CONDITIONAL_CURL = CURL + ["-z", "SHA256SUMS", *TAG_OPTIONS] * (not IS_CONTROL)
 SQUID_DIRECTIVES = "via off\nforwarded_for delete" * IS_ANONYMOUS
+SQUID_DIRECTIVES += "\nrefresh_pattern . 0 20% 4320 ignore-private" * ("--ignore-private" in sys.argv)
 CLIENTS = {
     "wget": ["wget", "-e", "no_proxy=unused", "-e", f"http_proxy={PROXY_URL}", "-N"],
     "curl": [*CURL, "-R", "-z", "SHA256SUMS"],
@@ -74,11 +79,29 @@ def download_file(cluster, name, command):
     return (directory / "SHA256SUMS").read_bytes()
 
 
-with Cluster() as cluster:
+def download_with_restarts(cluster):
     for version in 1, 2, 3:
         publish_version(cluster, version)
         with run_squid(cluster):
             download_file(cluster, "other", CONDITIONAL_CURL if version < 3 else CURL)
             for _ in range(2):
                 contents = {name: download_file(cluster, name, command) for name, command in CLIENTS.items()}
-report_result(set(contents.values()) == {b"version 3"}, f"the clients exited 0 twice with {contents}")
+    return contents
+
+
+def download_without_restarts(cluster):
+    is_cached = "--cached" in sys.argv
+    with run_squid(cluster):
+        for version in 1, 2, 3:
+            publish_version(cluster, version)
+            if is_cached or version < 3:
+                download_file(cluster, "other", CURL)
+            content = download_file(cluster, "tagged", CONDITIONAL_CURL + ["-R"] * (not is_cached))
+            download_file(cluster, "other", [*CURL, "--header", "Cache-Control: no-cache"])
+    return {"tagged": content}
+
+
+with Cluster() as cluster:
+    has_restarts = {"--revalidated", "--cached"}.isdisjoint(sys.argv)
+    contents = download_with_restarts(cluster) if has_restarts else download_without_restarts(cluster)
+report_result(set(contents.values()) == {b"version 3"}, f"the clients exited 0 with {contents}")

@@ -130,6 +130,11 @@ impl Selection<'_> {
             }
             if !validators.omits_date {
                 response.add_formatted_field("Last-Modified", validators.last_modified);
+            } else if self.request.if_modified_since.is_some() && response.status.is_success() {
+                // A cache's other clients would date their copies by the download. `Vary` covers
+                // a cache that is configured to ignore `private`.
+                response.is_private = true;
+                response.add_field("Vary", &[b"If-Modified-Since"]);
             }
         }
         response

@@ -485,24 +485,38 @@ fn whole_chunked_body_states_its_length() {
 #[test]
 fn etag_follows_a_file_only_for_an_empty_tag() {
     const CONDITION: &str = "If-None-Match: \"\"";
-    let head = send(&create_state(), "HEAD", "/file", &[CONDITION]);
-    let (reply, etag) = (get("/file", &[CONDITION]), head.get_field("ETag").unwrap());
-    assert_eq!(reply.get_field("ETag"), None);
-    assert!(
-        reply
-            .body
-            .ends_with(&format!("\r\n0\r\nETag: {etag}\r\n\r\n"))
-    );
+    for target in ["/file", "/pool/"] {
+        let head = send(&create_state(), "HEAD", target, &[CONDITION]);
+        let (reply, etag) = (get(target, &[CONDITION]), head.get_field("ETag").unwrap());
+        assert_eq!(reply.get_field("ETag"), None);
+        assert!(
+            reply
+                .body
+                .ends_with(&format!("\r\n0\r\nETag: {etag}\r\n\r\n"))
+        );
+    }
     for (target, fields) in [
         ("/file", &[CONDITION, "Via: 1.1 cache"][..]),
         ("/file", &["If-None-Match: \"other\""]),
-        ("/pool/", &[CONDITION]),
+        ("/pool/", &[CONDITION, "Via: 1.1 cache"]),
     ] {
         assert!(
             get(target, fields).get_field("ETag").is_some(),
             "{fields:?}"
         );
     }
+}
+
+#[test]
+fn resume_guard_404_is_private() {
+    let reply = get("/pool/", &["Range: bytes=1-", "User-Agent: wget2/1.99.1"]);
+    assert_eq!(reply.status, 404);
+    assert!(
+        reply
+            .get_field("Cache-Control")
+            .unwrap()
+            .ends_with(", private")
+    );
 }
 
 #[test]

@@ -243,6 +243,8 @@ impl Established {
             Ok(permit) => {
                 if self.transport.get_mode() == Mode::Digest && request.method != "HEAD" {
                     replace_body_with_manifest(&mut response, context);
+                    // A digest client reads no trailer. `splitkey proxy` writes its own.
+                    response.move_trailer_to_head();
                 }
                 self.start_response(&request, response, permit, context);
             }
