@@ -36,6 +36,7 @@ mod error;
 mod manifest_reader;
 pub mod pending_file;
 pub mod proxy;
+mod receive_buffer;
 mod retry;
 mod session;
 mod tls;

@@ -27,6 +27,7 @@ use url::{Position, Url};
 
 use crate::{
     Error,
+    receive_buffer::ReceiveBuffer,
     tls::{create_edge_connector, get_key_fingerprint},
 };
 
@@ -216,6 +217,8 @@ async fn open_connection(
     };
     let socket = timer.run_operation(TcpStream::connect(address)).await?;
     socket.set_nodelay(true).map_err(Error::from_transport)?;
+    let (input, output) = socket.into_split();
+    let socket = tokio::io::join(ReceiveBuffer::new(input), output);
     let arrivals = timer.arrivals.clone();
     let socket = InspectReader::new(socket, move |_| arrivals.send_replace(()));
     let socket = BufReader::with_capacity(READ_BUFFER_SIZE, socket);

@@ -2,6 +2,7 @@
 //! the previous response, which would cost every request its own round trip to an origin.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -18,8 +19,9 @@ use splitkey_store::GROUP_SIZE;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{mpsc, watch},
+    time::timeout,
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::needs_etag_trailer;
 use crate::{
@@ -37,6 +39,8 @@ const MAX_TOKEN_AGE: Duration = Duration::from_secs(TOKEN_LIFETIME.as_secs() / 2
 /// Bodies share the link, and release nothing before a whole group. So only as many are read ahead
 /// as a connection receives groups in this time. apt's timeout is 30 s.
 const READ_AHEAD_DURATION: Duration = Duration::from_secs(8);
+/// If the current body takes longer for a group, the link is slower than its samples showed.
+const MAX_GROUP_DURATION: Duration = READ_AHEAD_DURATION.saturating_mul(2);
 /// The transfer time of a shorter body is mostly latency. Such a body is always read ahead.
 const MIN_SAMPLE_LENGTH: u64 = GROUP_SIZE / 4;
 const MAX_HEAD_LENGTH: usize = 64 << 10;
@@ -48,6 +52,8 @@ struct ReadWindow {
     current_index: usize,
     /// Bodies after the current one. At least one is read ahead.
     read_ahead_count: usize,
+    /// The `discard_signal` of each started body that may still be arriving, by index.
+    discard_signals: BTreeMap<usize, CancellationToken>,
 }
 
 /// A request's position in its connection's [`ReadWindow`]. The default is the current one.
@@ -56,6 +62,7 @@ pub(super) struct PipelineSlot {
     window: watch::Sender<ReadWindow>,
     index: usize,
     is_reading: Arc<AtomicBool>,
+    discard_signal: CancellationToken,
 }
 
 impl PipelineSlot {
@@ -65,8 +72,13 @@ impl PipelineSlot {
             window: self.window.clone(),
             index: self.index + 1,
             is_reading: Arc::default(),
+            discard_signal: CancellationToken::new(),
         };
         std::mem::replace(self, next)
+    }
+
+    async fn wait_until(&self, condition: impl FnMut(&ReadWindow) -> bool) {
+        (self.window.subscribe().wait_for(condition).await).expect("the slot holds a sender");
     }
 
     async fn wait_until_readable(&self, body_length: u64, start_time: Instant) {
@@ -76,7 +88,7 @@ impl PipelineSlot {
                 body_length < MIN_SAMPLE_LENGTH || distance <= window.read_ahead_count.max(1);
             distance == 0 || (is_in_window && start_time.elapsed() < MAX_TOKEN_AGE)
         };
-        (self.window.subscribe().wait_for(is_readable).await).expect("the slot holds a sender");
+        self.wait_until(is_readable).await;
         self.is_reading.store(true, Ordering::Relaxed);
     }
 
@@ -86,6 +98,47 @@ impl PipelineSlot {
             let group_count = (byte_count / GROUP_SIZE as f64) as usize;
             (self.window).send_modify(|window| window.read_ahead_count = group_count);
         }
+    }
+
+    /// Returns the first chunk and the rest. A body that is still arriving is returned only at its
+    /// turn, so that dropping the future closes its connection.
+    async fn read_first_chunk(
+        &self,
+        body: Body,
+        length: u64,
+    ) -> (Option<Result<Bytes, Error>>, ByteStream) {
+        if length >= MIN_SAMPLE_LENGTH {
+            self.window.send_modify(|window| {
+                (window.discard_signals).insert(self.index, self.discard_signal.clone());
+            });
+        }
+        let read_time = Instant::now();
+        let (first_chunk, rest) = body.into_stream().boxed().into_future().await;
+        if let Some(Ok(chunk)) = &first_chunk {
+            self.record_first_chunk(chunk.len() as u64, read_time.elapsed());
+            if (chunk.len() as u64) < length {
+                self.wait_until(|window| window.current_index >= self.index)
+                    .await;
+            }
+        }
+        self.window.send_modify(|window| {
+            window.discard_signals.remove(&self.index);
+        });
+        (first_chunk, rest)
+    }
+
+    /// Waits for a chunk of the current body. After [`MAX_GROUP_DURATION`], it shrinks the window
+    /// and discards the bodies outside it, whose sockets would go on receiving without a reader.
+    async fn wait_for_chunk(&self, chunks: &mut ByteStream) -> Option<Result<Bytes, Error>> {
+        if let Ok(chunk) = timeout(MAX_GROUP_DURATION, chunks.next()).await {
+            return chunk;
+        }
+        self.window.send_modify(|window| {
+            window.read_ahead_count = 1;
+            let signals = window.discard_signals.split_off(&(self.index + 2));
+            signals.values().for_each(CancellationToken::cancel);
+        });
+        chunks.next().await
     }
 }
 
@@ -108,9 +161,11 @@ impl StartedRequest {
         }
     }
 
-    /// Whether the edge may refuse the body's token.
+    /// Whether the body was discarded, or the edge may refuse its token.
     fn is_expired(&self) -> bool {
-        !self.slot.is_reading.load(Ordering::Relaxed) && self.start_time.elapsed() >= MAX_TOKEN_AGE
+        self.slot.discard_signal.is_cancelled()
+            || (!self.slot.is_reading.load(Ordering::Relaxed)
+                && self.start_time.elapsed() >= MAX_TOKEN_AGE)
     }
 
     /// Returns the response to `request`, whose turn has come.
@@ -120,7 +175,7 @@ impl StartedRequest {
         request: SiteRequest,
     ) -> Result<Response<ByteStream>, Error> {
         let is_expired = started.as_ref().is_some_and(Self::is_expired);
-        let slot =
+        let mut slot =
             (started.as_ref()).map_or_else(PipelineSlot::default, |started| started.slot.clone());
         (slot.window).send_modify(|window| window.current_index = slot.index);
         match started.filter(|started| started.request == request) {
@@ -140,6 +195,7 @@ impl StartedRequest {
             }
             None => {}
         }
+        slot.discard_signal = CancellationToken::new();
         send_request(client.clone(), request, slot).await
     }
 }
@@ -187,20 +243,24 @@ async fn send_request(
 
 /// Reads the first chunk in the background, so that the edge fills and sends the content meanwhile.
 fn start_reading(body: Body, length: u64, start_time: Instant, slot: PipelineSlot) -> ByteStream {
+    let task_slot = slot.clone();
     let first_read = AbortOnDropHandle::new(tokio::spawn(async move {
-        slot.wait_until_readable(length, start_time).await;
-        let read_time = Instant::now();
-        let (first_chunk, rest) = body.into_stream().boxed().into_future().await;
-        if let Some(Ok(chunk)) = &first_chunk {
-            slot.record_first_chunk(chunk.len() as u64, read_time.elapsed());
-        }
-        (first_chunk, rest)
+        task_slot.wait_until_readable(length, start_time).await;
+        let reading = task_slot.read_first_chunk(body, length);
+        (task_slot.discard_signal.run_until_cancelled(reading).await).unwrap_or_else(|| {
+            let error = Error::Network("the body was discarded before its turn".into());
+            (Some(Err(error)), stream::empty().boxed())
+        })
     }));
     let chunks = join_task(first_read).map(|(first_chunk, rest)| match first_chunk {
         Some(chunk) => stream::iter([chunk]).chain(rest).left_stream(),
         None => stream::empty().right_stream(),
     });
-    chunks.flatten_stream().boxed()
+    let state = (chunks.flatten_stream().boxed(), slot);
+    let read_chunk = async |(mut chunks, slot): (ByteStream, PipelineSlot)| {
+        Some((slot.wait_for_chunk(&mut chunks).await?, (chunks, slot)))
+    };
+    stream::unfold(state, read_chunk).fuse().boxed()
 }
 
 /// Copies `input` to `output`. Before it passes on a request's head, it sends `start_request`'s
