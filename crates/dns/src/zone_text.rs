@@ -3,9 +3,15 @@
 
 use anyhow::{Context, bail, ensure};
 use hickory_server::proto::{
-    rr::{Name, RData, Record, rdata::HTTPS},
+    rr::{
+        Name, RData, Record, RecordType,
+        rdata::{CNAME, HTTPS},
+    },
     serialize::{binary::BinEncodable, txt::Parser},
 };
+
+/// The library accepts an underscore only in a label that starts with one.
+const LABEL_ESCAPE: &str = "__";
 
 /// Returns the fields of each entry, without comments and parentheses.
 fn split_entries(text: &str) -> anyhow::Result<Vec<Vec<String>>> {
@@ -59,10 +65,62 @@ fn split_entries(text: &str) -> anyhow::Result<Vec<Vec<String>>> {
     Ok(entries)
 }
 
+fn escape_labels(name: &mut String) {
+    let labels = name.split('.').map(|label| {
+        match label.find('_') > Some(0) || label.starts_with(LABEL_ESCAPE) {
+            true => format!("{LABEL_ESCAPE}{label}"),
+            false => label.into(),
+        }
+    });
+    if !name.starts_with('"') {
+        *name = Vec::from_iter(labels).join(".");
+    }
+}
+
+fn unescape_labels(name: &mut Name) -> anyhow::Result<()> {
+    let labels =
+        (name.iter()).map(|label| label.strip_prefix(LABEL_ESCAPE.as_bytes()).unwrap_or(label));
+    *name = Name::from_labels(labels)?;
+    Ok(())
+}
+
+/// Rewrites the fields of a record that the library would refuse for an `@`, `$` or underscore.
+fn escape_record_fields(fields: &mut [String]) {
+    use RecordType::*;
+    let mut fields = fields.iter_mut();
+    if let Some(owner) = fields.next() {
+        escape_labels(owner);
+    }
+    let Some(record_type) = fields.find_map(|field| field.to_ascii_uppercase().parse().ok()) else {
+        return;
+    };
+    for (index, field) in fields.enumerate() {
+        let is_name = matches!(
+            (record_type, index),
+            (ANAME | CNAME | NS | PTR | SOA, 0)
+                | (HTTPS | MX | SOA | SVCB, 1)
+                | (SRV, 3)
+                | (NAPTR, 5)
+        );
+        if is_name && field == "@" {
+            // The empty relative name is the origin.
+            *field = "\"\"".into();
+        } else if record_type == CNAME && is_name {
+            escape_labels(field);
+        } else if !is_name && field.starts_with(['@', '$']) && !field.contains('"') {
+            *field = format!("\"{field}\"");
+        }
+    }
+}
+
 pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Result<Vec<Record>> {
     let mut plain_text = format!("$TTL {ttl}\n");
     let mut records = Vec::new();
-    for fields in split_entries(text)? {
+    for mut fields in split_entries(text)? {
+        match fields.first_mut() {
+            Some(directive) if directive.starts_with('$') => directive.make_ascii_uppercase(),
+            _ => escape_record_fields(&mut fields),
+        }
         let parse_with_entry = |fields: &[String]| {
             let text = format!("{plain_text}{}\n", fields.join(" "));
             let (_, sets) = Parser::new(text, None, Some(apex.clone())).parse()?;
@@ -86,6 +144,10 @@ pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Resu
         plain_text += &(fields.join(" ") + "\n");
     }
     for record in &mut records {
+        unescape_labels(&mut record.name)?;
+        if let RData::CNAME(CNAME(target)) = &mut record.data {
+            unescape_labels(target)?;
+        }
         // The library applies the origin to the names in other types of records.
         if let RData::SVCB(binding) | RData::HTTPS(HTTPS(binding)) = &mut record.data
             && !binding.target_name.is_fqdn()
@@ -135,10 +197,41 @@ mod tests {
     }
 
     #[test]
+    fn at_sign_is_the_origin_in_a_name_and_literal_in_text() {
+        for (text, plain_text) in [
+            ("www CNAME @", "www CNAME mirror.example."),
+            ("mx 1h in mx 10 @", "mx 3600 MX 10 mirror.example."),
+            ("@ HTTPS 1 @ alpn=h2", "@ HTTPS 1 mirror.example. alpn=h2"),
+            ("a SRV 0 0 443 @", "a SRV 0 0 443 mirror.example."),
+            (
+                r#"a NAPTR 1 1 "" "" "" @"#,
+                r#"a NAPTR 1 1 "" "" "" mirror.example."#,
+            ),
+            ("$origin b\n$ttl 5\na PTR @", "a.b 5 PTR b.mirror.example."),
+            ("a TXT @ @b $5", r#"a TXT "@" "@b" "$5""#),
+        ] {
+            assert_eq!(
+                parse_text(text).expect(text),
+                parse_text(plain_text).unwrap()
+            );
+        }
+    }
+
+    #[test]
+    fn owner_and_cname_target_keep_their_underscores() {
+        for name in ["key_1._domainkey", "__a.b_", "_a_b", "*.a"] {
+            let record = &parse_text(&format!("{name} CNAME {name}.other.")).expect(name)[0];
+            assert_eq!(record.name.to_ascii(), format!("{name}.mirror.example."));
+            assert_eq!(record.data.to_string(), format!("{name}.other."));
+        }
+    }
+
+    #[test]
     fn text_that_would_be_misread_is_refused() {
         for (text, expected) in [
             ("a A 192.0.2.1 192.0.2.2", "surplus"),
             ("a NS b.example. c.example.", "surplus"),
+            ("a CNAME @ @", "surplus"),
             ("a CH TXT \"x\"", "class IN"),
             (r#"a TXT "\200""#, "printable ASCII"),
             ("a TXT ( \"x\"", "not closed"),
