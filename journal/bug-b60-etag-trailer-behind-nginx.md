@@ -2,5 +2,8 @@
 
 - **Found by:** the fields tester (a model). Release 0.3.0 passes.
 - **Cause:** W48's fix sends the first tag as a trailer. nginx drops it, and without `X-Forwarded-For` or a like field its request looks like curl's own.
-- **Why it stays:** undoing that fix would keep truncated files, which is worse. For such a download, curl 7.88 also ignores `--max-filesize`, and `--raw` saves the chunks.
-- **Test:** `cases/b60.txt`, expected to fail.
+- **Failed attempt:** a build recognized nginx by `Connection` directly after `Host`, and sent the tag in the head. The case passed, but after a cut
+  curl got 304 and kept half of the file. The case with `--cut` now checks that.
+- **Why it stays:** nginx passes on only the head's tag, which curl saves before the body. So curl either gets none, or keeps truncated files, which is worse.
+  For such a download, curl 7.88 also ignores `--max-filesize`, and `--raw` saves the chunks.
+- **Test:** `cases/b60.txt`, whose first case is expected to fail.

@@ -12,5 +12,9 @@ The cut must fall into the one second in which that clock shows the file's date.
 a 200 for every check of every file covers all clocks. A margin of 61 minutes was tried, and caused [H78](bug-h78-wget-check-causes-fill.md):
 110 MiB of fill and some 503s for one check of 40 current files. The margin is now 5 minutes instead of H78's one.
 
-Sending the head at once and admitting the body only if wget stays would avoid the fill. It was not built: each check would still cost a handshake,
-and a refusal after the head could only cut the download. The case with an offset of 3,600 s is expected to fail.
+**Second failed attempt:** a build answered wget's checks with the head of a 200 and no body. That avoided the fill, and the run with the cut copy exited with 4.
+But a check of 500 current files took 500 connections instead of one, and 492 kB from the origin instead of 75 kB. `curl -R -z` and Python with wget's
+`User-Agent` failed for a current copy. Sending the body to a client that stays, which was not built, would have them download every file at each check.
+
+No response satisfies both copies, whose requests are identical: HTTP-4 requires 304 for the complete one, and wget keeps the cut one after any 304.
+The case with an offset of 3,600 s is expected to fail.

@@ -22,6 +22,8 @@ pub(super) struct Validators<'a> {
     pub is_date_unique: bool,
     /// The client may hold only a prefix, received during the second of `last_modified`.
     pub may_match_partial_copy: bool,
+    /// The request's tag is curl's own, and its range starts at the end of the content.
+    pub is_curl_copy_complete: bool,
     /// The client would discard a response with `last_modified`, although its copy may be an earlier version.
     pub omits_date: bool,
 }

@@ -65,11 +65,26 @@ pub(super) fn select_framing(headers: &[Header], user_agent: &[u8], is_proxied: 
     let is_other_client = !is_python && (is_aria2 || has_agent(&RESEMBLING_AGENTS));
     let may_ignore_truncation = has_library_order(headers, user_agent)
         || (!is_proxied && !is_other_client && resembles_library(headers, user_agent));
-    if may_ignore_truncation && !has_agent(&LENGTH_CHECKING_AGENTS) {
+    let checks_length =
+        has_agent(&LENGTH_CHECKING_AGENTS) || is_recent_pip_download(headers, user_agent);
+    if may_ignore_truncation && !checks_length {
         Framing::Chunked
     } else {
         Framing::Length
     }
+}
+
+/// Recognizes pip's request for an archive, which it resumes only if it knows the length. From 26.1 on,
+/// its urllib3 checks that length, also for other programs that use pip's session.
+fn is_recent_pip_download(headers: &[Header], user_agent: &[u8]) -> bool {
+    let parse_version = || {
+        let text = str::from_utf8(user_agent.strip_prefix(b"pip/")?).ok()?;
+        let mut numbers = text.split_once(" {")?.0.split('.').map(str::parse::<u32>);
+        Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+    };
+    parse_version() >= Some((26, 1))
+        && matches!(headers, [_, agent, encoding, accept, ..]
+            if agent.name == "User-Agent" && is_identity(encoding) && accept.name == "Accept")
 }
 
 fn is_identity(header: &Header) -> bool {

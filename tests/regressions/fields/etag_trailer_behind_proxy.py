@@ -2,7 +2,7 @@
 
 Expected, as at the site itself: 200 with the whole file, and then 304.
 `nginx`: a reverse proxy that uses HTTP/1.1 and adds no field drops the trailer, so every run downloads the file.
-This case has no cut, and --control adds `X-Forwarded-For`.
+This case has no cut, and --control adds `X-Forwarded-For`. With --cut, it checks only that the file becomes complete.
 `splitkey`: `splitkey proxy` must not send the tag in the head, or later runs keep the prefix. --control has no cut.
 """
 
@@ -21,16 +21,17 @@ with Cluster() as cluster, contextlib.ExitStack() as stack:
     if sys.argv[1] == "nginx":
         field = "proxy_set_header X-Forwarded-For $remote_addr;" if IS_CONTROL else ""
         directives = f"location / {{ proxy_pass https://{address}; proxy_http_version 1.1; {field} }}"
-        url = f"https://localhost:{stack.enter_context(run_nginx(cluster, directives))[0]}/image"
-        is_cut = False
+        proxy, is_cut = TruncatingProxy(stack.enter_context(run_nginx(cluster, directives))[0]), "--cut" in sys.argv
+        url = f"https://localhost:{proxy.port}/image"
     else:
         proxy, is_cut = TruncatingProxy(start_splitkey_proxy(cluster, "--edge", address, "localhost")), not IS_CONTROL
-        proxy.schedule_cuts(MIB, cut_count=int(is_cut))
         url = f"http://127.0.0.1:{proxy.port}/image"
+    proxy.schedule_cuts(MIB, cut_count=int(is_cut))
     command = ["curl", "--noproxy", "*", "-fsO", "--cacert", cluster.ca_certificate, "-w", "%{http_code}", url]
     command += ["--etag-compare", "etag", "--etag-save", "etag"]
     results = [run_program(*command, cwd=cluster.directory) for _ in range(3)]
     require_condition([bool(result.returncode) for result in results] == [is_cut, False, False], results)
     saved = (cluster.directory / "image").read_bytes()
 statuses = [result.output for result in results]
-report_result(saved == CONTENT and statuses[-1] == "304", f"statuses {statuses}; {len(saved)} of {len(CONTENT)} bytes")
+has_expected_status = statuses[-1] == "304" or "--cut" in sys.argv
+report_result(saved == CONTENT and has_expected_status, f"statuses {statuses}; {len(saved)} of {len(CONTENT)} bytes")

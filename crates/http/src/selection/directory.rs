@@ -112,6 +112,7 @@ impl Selection<'_> {
                     || self.state.get_site_settings().is_empty()),
             // wget needs a 200 for a complete copy too: it follows no link after a 304.
             may_match_partial_copy: true,
+            is_curl_copy_complete: false,
             omits_date: !has_unique_markup,
         };
         validators.omits_date |= validators.has_outdated_tag(self.request);

@@ -153,6 +153,11 @@ impl Selection<'_> {
             may_match_partial_copy: file.last_modified + CLOCK_MARGIN
                 >= self.state.get_earliest_commit_time(file.changed_at)
                 && self.get_resume_offset() != Some(file.blob.size),
+            // A cache sends its entry's date with its tag.
+            is_curl_copy_complete: request.may_be_direct_curl
+                && request.has_user_agent("curl/")
+                && request.if_modified_since.is_none()
+                && self.get_resume_offset() == Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
             // A client that repeats an earlier `Last-Modified` of the URL never sends a later date.
             omits_date: !has_copy_before(request, file.last_modified + 1)

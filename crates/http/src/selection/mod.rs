@@ -111,7 +111,7 @@ impl Selection<'_> {
         let mut response = if validators.is_not_modified(self.request) {
             // After a 304, a cache serves the range from its own copy, so the resume guard comes
             // first. Only a response with a blob can wait for its `Digest`.
-            is_shared_cache_revalidation(self.request)
+            (is_shared_cache_revalidation(self.request) && !validators.is_curl_copy_complete)
                 .then(|| create_response(range_version))
                 .filter(|response| {
                     response.status == Hazard::EarlierVersion.get_status(self.request)

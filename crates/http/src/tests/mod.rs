@@ -263,6 +263,18 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("Range: bytes=5-9|User-Agent: libdnf", 206),
         ("Range: bytes=0-|User-Agent: Axel/2.17.11", 412),
         ("Range: bytes=5-|If-None-Match: ETAG", 412),
+        (
+            "Range: bytes=19-|User-Agent: curl/8|If-None-Match: ETAG",
+            412,
+        ),
+        (
+            "Range: bytes=20-|User-Agent: curl/8|If-None-Match: ETAG",
+            304,
+        ),
+        (
+            "Range: bytes=20-|User-Agent: curl/8|If-None-Match: ETAG|If-Modified-Since: DATE",
+            412,
+        ),
         ("Range: bytes=5-|If-Modified-Since: DATE|Via: 1.1 a", 412),
         ("Range: bytes=5-|If-Modified-Since: DATE", 304),
         ("Range: bytes=5-|If-None-Match: ETAG|If-Range: ETAG", 304),
@@ -365,9 +377,24 @@ fn framing_is_chunked_only_for_clients_that_ignore_truncation() {
     use framing::Framing::*;
     const PIP: &str =
         "Host: h|User-Agent: pip/23.2|Accept-Encoding: gzip|Accept: */*|Connection: keep-alive";
+    let format_pip_fields =
+        |version, encoding| PIP.replace("23.2", version).replace("gzip", encoding);
     for (target, fields, expected_framing) in [
         ("/simple/a/", PIP, Chunked),
         ("/a.whl", PIP, Chunked),
+        ("/a.whl", &format_pip_fields("26.1 {}", "identity"), Length),
+        (
+            "/a.whl",
+            &format_pip_fields("27.0.1 {}", "identity"),
+            Length,
+        ),
+        (
+            "/a.whl",
+            &format_pip_fields("26.0.1 {}", "identity"),
+            Chunked,
+        ),
+        ("/a.whl", &format_pip_fields("26.1", "identity"), Chunked),
+        ("/simple/a/", &format_pip_fields("26.1 {}", "gzip"), Chunked),
         ("/", "Host: h|Accept-Encoding: gzip", Chunked),
         ("/", "Host: h|User-Agent: go|Accept-Encoding: gzip", Length),
         ("/", "Host: h|Accept-Encoding: identity", Chunked),
