@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    sync::LazyLock,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 
@@ -31,6 +31,8 @@ const REPAIR_BATCH_LENGTH: usize = 32_768;
 const MAX_URGENT_REPAIRS: usize = 64;
 const MAX_CONCURRENT_QUERIES: usize = 8;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// For one batch, of which the peer examines each blob on its disk.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const TAKEDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -125,7 +127,8 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         }
         drop(missing);
         progress.set_missing(&remaining, Instant::now());
-        let previous = std::mem::replace(&mut *replicator.0.lost_blobs.lock(), remaining.clone());
+        *replicator.0.lost_blobs.lock() = remaining.clone();
+        replicator.0.announcement_signal.notify_one();
         if remaining.is_empty() || !can_any_member_serve(&replicator, &remaining, generation).await
         {
             replicator.0.complete_generation.send_replace(generation);
@@ -139,7 +142,6 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
             }
             reported_losses = lost;
         }
-        announce_unrepaired_blobs(&replicator, &remaining, previous).await;
         if remaining.is_empty() || remaining.len() < missing_count {
             retry_delays = REPAIR_BACKOFF.build();
         }
@@ -157,27 +159,33 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
     }
 }
 
-/// Has each peer check its copies of the `unrepaired` blobs that are not in `previous`, since they may
-/// have vanished unnoticed. A request starts a round of repair at the peer, so repeating it would loop.
-async fn announce_unrepaired_blobs(
-    replicator: &Replicator,
-    unrepaired: &[BlobRef],
-    previous: Vec<BlobRef>,
-) {
-    if unrepaired.len() > MAX_REPORTED_BLOBS {
-        return;
+/// Has each peer check its copies of the blobs that a round of repair could not fetch, since they may
+/// have vanished unnoticed. A request starts a round of repair at the peer, so repeating one that it
+/// has acknowledged would loop.
+pub(super) async fn announce_unrepaired_blobs(replicator: Replicator) {
+    let mut acknowledged = HashMap::<String, Arc<FxHashSet<BlobRef>>>::new();
+    loop {
+        replicator.0.announcement_signal.notified().await;
+        let unrepaired = replicator.0.lost_blobs.lock().clone();
+        let unrepaired = replicator.run_blocking(|_| Arc::new(FxHashSet::from_iter(unrepaired)));
+        let (replicator, unrepaired) = (&replicator, &unrepaired.await);
+        let notifications = Vec::from_iter(replicator.list_peers().into_iter().map(|peer| {
+            let known = acknowledged.remove(&peer.name).unwrap_or_default();
+            async move {
+                let mut blobs = unrepaired.difference(&known);
+                loop {
+                    let batch = Vec::from_iter(blobs.by_ref().take(BATCH_LENGTH).copied());
+                    if batch.is_empty() {
+                        return Some((peer.name, unrepaired.clone()));
+                    }
+                    let request = replicator.find_missing_at_peer(&peer, &batch, true);
+                    timeout(ANNOUNCEMENT_TIMEOUT, request).await.ok()??;
+                }
+            }
+        }));
+        let replies = futures::future::join_all(notifications).await;
+        acknowledged = replies.into_iter().flatten().collect();
     }
-    let mut blobs = FxHashSet::from_iter(unrepaired.iter().copied());
-    for blob in previous {
-        blobs.remove(&blob);
-    }
-    let (peers, blobs) = (replicator.list_peers(), &Vec::from_iter(blobs));
-    let notifications = Vec::from_iter(peers.iter().map(|peer| async move {
-        for batch in blobs.chunks(BATCH_LENGTH) {
-            replicator.find_missing_at_peer(peer, batch, true).await;
-        }
-    }));
-    let _ = timeout(REPORT_TIMEOUT, futures::future::join_all(notifications)).await;
 }
 
 /// Releases the uploads that were kept for a retry, so that any origin's audit can delete them.
@@ -468,18 +476,31 @@ pub(super) async fn find_unrepairable_blobs(
         .await
 }
 
-/// Reports and returns the blobs that are missing here and in any report of a majority, except `known`.
+/// Returns once each peer outside `reporter_names` is silent, and never if those are no quorum.
+async fn wait_until_others_are_silent(replicator: &Replicator, reporter_names: &BTreeSet<String>) {
+    if !(replicator.get_cluster_view()).is_quorum(|name| reporter_names.contains(name)) {
+        return std::future::pending().await;
+    }
+    let (catalog, mut peers) = (&replicator.0.catalog, replicator.list_peers());
+    peers.retain(|peer| !reporter_names.contains(&peer.name) && !catalog.is_silent(&peer.name));
+    let silences = Vec::from_iter(peers.iter().map(|peer| catalog.wait_until_silent(peer)));
+    futures::future::join_all(silences).await;
+}
+
+/// Reports and returns the blobs that are missing here and in the report of any responsive member,
+/// except `known`.
 async fn find_unnoticed_losses(
     replicator: &Replicator,
     generation: u64,
     known: &FxHashSet<BlobRef>,
 ) -> Vec<BlobRef> {
     let mut replies = request_reports(replicator, generation, false).filter_map(std::future::ready);
-    let (view, mut candidates) = (replicator.get_cluster_view(), FxHashSet::default());
-    let mut reporter_names = BTreeSet::new();
-    while !view.is_quorum(|name| reporter_names.contains(name))
-        && let Some((name, report)) = replies.next().await
-    {
+    let (mut reporter_names, mut candidates) = (BTreeSet::new(), FxHashSet::default());
+    while let Some((name, report)) = tokio::select! {
+        biased;
+        reply = replies.next() => reply,
+        () = wait_until_others_are_silent(replicator, &reporter_names) => None,
+    } {
         reporter_names.insert(name);
         candidates.extend(report.into_iter().flatten());
     }

@@ -86,6 +86,8 @@ pub(super) struct ReplicatorState {
     pub complete_generation: watch::Sender<u64>,
     /// Signals that `inventory` has new missing blobs.
     pub repair_signal: Notify,
+    /// Signals that a round of repair has set `lost_blobs`.
+    pub announcement_signal: Notify,
     pub control_client: rpc::Client,
     /// Store requests wait for packs, so they must not be able to use up the streams of packs.
     store_client: rpc::Client,
@@ -145,6 +147,7 @@ impl Replicator {
             bulk_permits: Semaphore::new(MAX_BULK_TRANSFERS),
             transfers: Mutex::default(),
             repair_signal: Notify::new(),
+            announcement_signal: Notify::new(),
             lost_blobs: Mutex::default(),
             lost_incarnations: Mutex::default(),
             stop_signal: CancellationToken::new(),
@@ -160,6 +163,7 @@ impl Replicator {
         for task in [
             repair::repair_missing_blobs(replicator.clone()).boxed(),
             repair::repair_reported_blobs(replicator.clone()).boxed(),
+            repair::announce_unrepaired_blobs(replicator.clone()).boxed(),
             repair::recheck_damage_periodically(replicator.clone()).boxed(),
             repair::audit_periodically(replicator.clone()).boxed(),
             repair::delete_taken_down_blobs(replicator.clone()).boxed(),

@@ -5,12 +5,15 @@ The last origin restarts and finds that while its connections to the others are 
 After the links have recovered, the tree is published again through the first origin. Its link to the last has a delay of
 100 ms, so the other two origins are the first majority to report.
 Expected: the publish uploads every file. Got: it exits with 0, and 500 files stay lost.
+`--many` loses 100,100 files, more than a report lists. `--stop` kills the last origin before the publish, so that only a
+repeated notice can inform the others. `--early` publishes without waiting for that notice.
 `--control` refuses no connection.
 """
 
 import collections
 import contextlib
 import socket
+import sys
 import time
 from pathlib import Path
 
@@ -30,7 +33,8 @@ def list_packs(origin):
     return list(Path(origin["data_directory"]).glob("blobs/packs/*"))
 
 
-files = {f"/{index}": create_content(index, KIB) for index in range(1500)}
+file_count = 100_100 if "--many" in sys.argv else 1500
+files = {f"/{index}": create_content(index, KIB) for index in range(file_count)}
 with ConsensusCluster(3, 1) as cluster, socket.socket() as refusing_socket:
     refusing_socket.bind(("127.0.0.1", 0))
     first, second, last = cluster.origins
@@ -57,11 +61,18 @@ with ConsensusCluster(3, 1) as cluster, socket.socket() as refusing_socket:
     time.sleep(12)
     for proxy, port in target_ports.items():
         proxy.target_port = port
-    cluster.wait_until_ready(last)
-    # Rounds are at most 10 s apart, so a repeated notice would arrive in this time.
-    time.sleep(12)
+    if "--early" not in sys.argv and "--many" not in sys.argv:
+        cluster.wait_until_ready(last)
+        # Rounds are at most 10 s apart, so a repeated notice would arrive in this time.
+        time.sleep(12)
+    if "--many" in sys.argv or "--stop" in sys.argv:
+        wait_until(lambda: all(count_missing_blobs(cluster, origin) == file_count for origin in cluster.origins), 90)
     missing_counts = [count_missing_blobs(cluster, origin) for origin in cluster.origins]
+    if "--stop" in sys.argv:
+        cluster.kill_node(last)
     output = run_checked(cluster, "publish", source, config=cluster.create_admin_config([first])).output
+    if "--many" in sys.argv and f"uploaded {file_count} blobs" in output:
+        cluster.wait_until_ready(last)
     statuses = collections.Counter(status for status, _ in fetch_responses(cluster, list(files)[:16], timeout=10))
 report_result(
     f"uploaded {len(files)} blobs" in output and set(statuses) == {200},
