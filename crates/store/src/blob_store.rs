@@ -499,6 +499,8 @@ impl BlobStore {
             .0
             .packs
             .reload_unreadable_packs(|blob| !self.contains(blob));
+        // A reloaded pack may have content that was taken down while it was unreadable.
+        self.0.commit_count.fetch_add(has_recovered.into(), SeqCst);
         for blob in self.0.corrupt.list_blobs() {
             has_recovered |= self.has_copy(blob) && self.verify_blob(blob).is_ok();
         }

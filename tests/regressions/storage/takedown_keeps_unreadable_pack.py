@@ -2,14 +2,17 @@
 
 Trigger: every read of a sole origin's pack of 100 files fails with EIO (strace). One of the files is taken down.
 Expected: the origin deletes the content. Got: the pack stays whole, because it may have the last copies of the other files.
+--transient ends the errors after the takedown. The content must then be deleted before an audit, and the other files served.
 --control runs strace without the error.
 """
 
+import sys
+import time
 from pathlib import Path
 
 from harness import Cluster, create_content, report_result, require_condition
 from procedures import run_checked
-from storage_helpers import IS_CONTROL, start_wrapped_node, wait_until
+from storage_helpers import IS_CONTROL, fetch_responses, start_wrapped_node, wait_until
 
 TIMEOUT = 20
 files = {f"/{index}.key": create_content(index, 1000) for index in range(100)}
@@ -26,9 +29,16 @@ with Cluster() as cluster:
     packs = find_packs()
     require_condition(len(packs) == 1, f"/0.key is in {len(packs)} packs, expected 1")
     injection = [] if IS_CONTROL else ["-e", "inject=read,pread64,preadv2:error=EIO"]
-    start_wrapped_node(cluster, origin, ["strace", "-f", "-qq", "-o", "/dev/null", f"-P{packs[0]}", *injection])
+    command = ["strace", "-f", "-qq", "-o", "/dev/null", f"-P{packs[0]}", *injection]
+    tracer = start_wrapped_node(cluster, origin, command)
     delay = wait_until(lambda: cluster.run_command("history").returncode == 0, 60, 0.5)
     require_condition(delay is not None, "the origin does not answer `history` after 60 s")
     run_checked(cluster, "takedown", "/0.key")
+    is_transient = "--transient" in sys.argv
+    if is_transient:
+        time.sleep(3)
+        tracer.kill()
     is_deleted = wait_until(lambda: not find_packs(), TIMEOUT, 0.5) is not None
+    if is_transient and [body for _, body in fetch_responses(cluster, list(files)[1:9])] != list(files.values())[1:9]:
+        report_result(False, "the takedown deleted other files of the pack")
 report_result(is_deleted, f"the origin deleted the content within {TIMEOUT} s of its takedown: {is_deleted}")
