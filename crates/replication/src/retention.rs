@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
 };
 
 use splitkey_catalog::{
@@ -26,76 +26,104 @@ impl Archives {
     }
 }
 
-/// Generations by the components of their archive's prefix.
+/// The prefix of an archive. Takedowns, which have none, count as one archive.
+type Owner<'a> = Option<&'a CatalogPath>;
+
+/// The archives for which each generation counts toward `max_generations`.
+type OwnersByGeneration<'a> = BTreeMap<u64, BTreeSet<Owner<'a>>>;
+
+/// Generations by the components of their archives' prefixes.
 #[derive(Default)]
 struct GenerationTrie {
-    /// Those of the archive at this prefix, oldest first.
-    generations: VecDeque<u64>,
+    /// Those of the archive at this prefix.
+    generations: BTreeSet<u64>,
     children: BTreeMap<Vec<u8>, Self>,
     /// Includes the generations of `children`.
-    total_count: u64,
+    all_generations: BTreeSet<u64>,
 }
 
 impl GenerationTrie {
-    /// Takedowns, which have no `prefix`, count as one archive.
-    fn insert_generation(&mut self, prefix: Option<&CatalogPath>, generation: u64) {
-        let path = prefix.map_or(&b"\0"[..], CatalogPath::as_bytes);
+    /// Calls `update` with each set that has the generations of `owner`.
+    fn update_sets(&mut self, owner: Owner, update: impl Fn(&mut BTreeSet<u64>) -> bool) {
+        let path = owner.map_or(&b"\0"[..], CatalogPath::as_bytes);
         let mut node = self;
         for name in path.split(|byte| *byte == b'/') {
-            node.total_count += 1;
             node = node.children.entry(name.into()).or_default();
+            update(&mut node.all_generations);
         }
-        node.total_count += 1;
-        node.generations.push_back(generation);
+        update(&mut node.generations);
     }
 
-    fn find_oldest(&self) -> Option<u64> {
-        let descendants = self.children.values().filter_map(Self::find_oldest);
-        descendants.chain(self.generations.front().copied()).min()
-    }
-
-    /// Descends into the part with the most generations at each level, and removes its oldest. So
-    /// a publisher gains no share by using many prefixes below its own.
-    fn remove_from_largest(&mut self) -> Option<u64> {
-        self.total_count = self.total_count.checked_sub(1)?;
-        let max_count = self.children.values().map(|child| child.total_count).max();
-        let max_count = max_count.filter(|count| *count > self.generations.len() as u64);
-        let largest = (self.children.values_mut())
-            .filter(|child| Some(child.total_count) == max_count)
-            .min_by_key(|child| child.find_oldest());
-        match largest {
-            Some(child) => child.remove_from_largest(),
-            None => self.generations.pop_front(),
-        }
+    /// Descends into the part with the most generations at each level, and returns those of the
+    /// archive there. So a publisher gains no share by using many prefixes below its own.
+    fn find_largest(&self) -> &BTreeSet<u64> {
+        (self.children.values())
+            .filter(|child| child.all_generations.len() > self.generations.len())
+            .max_by_key(|child| {
+                let generations = &child.all_generations;
+                (generations.len(), Reverse(generations.first()))
+            })
+            .map_or(&self.generations, Self::find_largest)
     }
 }
 
-/// The superseded generations of each archive, oldest first.
-type GenerationsByArchive<'a> = BTreeMap<Option<&'a CatalogPath>, VecDeque<u64>>;
-
-/// Returns the generations that must expire to leave `max_generations` with the current one. The
-/// archive with the most loses its oldest, until none has more than `retained_generations`.
+/// Returns the generations of `owners` that must expire to leave `max_generations`, counting
+/// `latest`, which stays. An archive's *surplus* is what precedes its newest `retained_generations`.
+/// Each generation is chosen by the first rule that applies:
+///
+/// 1. The oldest in a largest archive's surplus that is also in the surplus of its other archives.
+/// 2. One in a largest archive's surplus.
+/// 3. One of [`GenerationTrie::find_largest`].
+///
+/// Rules 2 and 3 maximize the least number of successors that it has in any of its archives.
 fn list_excess_generations(
-    mut superseded: GenerationsByArchive,
+    owners: &OwnersByGeneration,
+    latest: u64,
     config: &PublishingConfig,
 ) -> Vec<u64> {
-    let total_count = superseded.values().map(VecDeque::len).sum::<usize>() + 1;
+    let total_count = owners.range(..latest).count() + 1;
     let excess_count = total_count.saturating_sub(config.max_generations as usize);
-    let remove_from_largest = || {
-        (superseded.values_mut())
-            .filter(|generations| generations.len() >= config.retained_generations)
-            .max_by_key(|generations| (generations.len(), Reverse(generations.front().copied())))?
-            .pop_front()
-    };
-    let mut excess = Vec::from_iter(std::iter::from_fn(remove_from_largest).take(excess_count));
-    let mut trie = GenerationTrie::default();
-    for (archive, generations) in superseded {
-        for generation in generations {
-            trie.insert_generation(archive, generation);
+    let (mut histories, mut trie) = (BTreeMap::<_, Vec<_>>::new(), GenerationTrie::default());
+    for (&generation, archives) in owners {
+        for &archive in archives {
+            histories.entry(archive).or_default().push(generation);
+            if generation < latest {
+                trie.update_sets(archive, |set| set.insert(generation));
+            }
         }
     }
-    excess.extend((excess.len()..excess_count).map_while(|_| trie.remove_from_largest()));
-    excess
+    let count_surplus =
+        |history: &[u64]| (history.len()).saturating_sub(config.retained_generations.max(1));
+    let protected = BTreeSet::from_iter(
+        (histories.values()).flat_map(|history| history[count_surplus(history)..].iter().copied()),
+    );
+    let remove_generation = || {
+        let select_most_superseded = |candidates: &mut dyn Iterator<Item = &u64>| {
+            candidates.copied().max_by_key(|generation| {
+                let successor_counts = owners[generation].iter().map(|archive| {
+                    let history = &histories[archive];
+                    history.len() - history.partition_point(|other| other <= generation)
+                });
+                (successor_counts.min(), Reverse(*generation))
+            })
+        };
+        let max_length = histories.values().map(Vec::len).max()?;
+        let surpluses = (histories.values())
+            .filter(|history| history.len() == max_length)
+            .map(|history| &history[..count_surplus(history)]);
+        let unprotected = (surpluses.clone())
+            .filter_map(|surplus| surplus.iter().find(|number| !protected.contains(number)));
+        let generation = (unprotected.min().copied())
+            .or_else(|| select_most_superseded(&mut surpluses.flatten()))
+            .or_else(|| select_most_superseded(&mut trie.find_largest().iter()))?;
+        for archive in &owners[&generation] {
+            let history = histories.get_mut(archive)?;
+            history.remove(history.binary_search(&generation).ok()?);
+            trie.update_sets(*archive, |set| set.remove(&generation));
+        }
+        Some(generation)
+    };
+    Vec::from_iter(std::iter::from_fn(remove_generation).take(excess_count))
 }
 
 /// Tells whether a generation is retained, given the later ones that supersede it, oldest first.
@@ -124,11 +152,10 @@ fn list_expiries(
             provenance.map_or(Some(&root), |own| own.prefix.as_ref()),
         )
     }));
-    let mut generation_owners = Vec::new();
     let mut expiries = BTreeMap::new();
     // The generations without changes of catalog format 4 have a limit of their own, so that they
     // displace no others.
-    let [mut changed, mut unchanged] = <[GenerationsByArchive; 2]>::default();
+    let [mut changed, mut unchanged] = <[OwnersByGeneration; 2]>::default();
     for (index, &(summary, prefix)) in history.iter().enumerate() {
         let (generation, has_changes) = (summary.generation, summary.change_count > 0);
         let later = (history[index + 1..].iter())
@@ -190,34 +217,24 @@ fn list_expiries(
                 };
             }
         }
-        if generation != state.generation() && later.clone().next().is_some() {
-            let owner = archive.or(prefix);
-            if !has_changes {
-                unchanged.entry(owner).or_default().push_back(generation);
-            } else if history.len() as u64 > config.max_generations {
-                let owners = std::iter::once(owner).chain(changed_archives.map(Some));
-                generation_owners.push((generation, BTreeSet::from_iter(owners)));
-            } else {
-                changed.entry(owner).or_default().push_back(generation);
+        if history.len() as u64 > config.max_generations {
+            let mut owners = BTreeSet::new();
+            if has_changes {
+                let archive = archive.filter(|archive| state.is_retained_at(generation, archive));
+                owners.extend(archive.into_iter().chain(changed_archives).map(Some));
             }
+            if owners.is_empty() {
+                owners.insert(archive.or(prefix));
+            }
+            match has_changes {
+                true => changed.insert(generation, owners),
+                false => unchanged.insert(generation, owners),
+            };
         }
     }
-    // A generation of several archives counts for the one that the fewest generations have changed.
-    let mut generation_counts = BTreeMap::<_, usize>::new();
-    for owner in generation_owners.iter().flat_map(|(_, owners)| owners) {
-        *generation_counts.entry(*owner).or_default() += 1;
-    }
-    for (generation, owners) in generation_owners {
-        let owner = owners
-            .into_iter()
-            .min_by_key(|owner| generation_counts[owner]);
-        changed
-            .entry(owner.flatten())
-            .or_default()
-            .push_back(generation);
-    }
-    let excess = ([changed, unchanged].into_iter())
-        .flat_map(|superseded| list_excess_generations(superseded, config));
+    let latest_change = changed.keys().next_back().copied().unwrap_or_default();
+    let excess = ([(changed, latest_change), (unchanged, state.generation())].into_iter())
+        .flat_map(|(owners, latest)| list_excess_generations(&owners, latest, config));
     expiries.extend(excess.map(|generation| (generation, Expiry::Whole)));
     expiries
 }
@@ -248,6 +265,7 @@ pub(super) fn create_expiry_command(
 pub(super) mod tests {
     use std::time::Duration;
 
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
     use splitkey_catalog::state::{Change, Content, FormatVersion, Provenance, PublicationId};
     use splitkey_store::BlobRef;
 
@@ -256,19 +274,36 @@ pub(super) mod tests {
     /// Publishes generation N at time N. A `prefix` that starts with `-` is removed, and one that
     /// starts with `=` is unchanged.
     pub fn publish_generation(state: &mut CatalogState, prefix: &str, description: &str) {
-        let (base_generation, is_archive) = (state.generation(), !prefix.starts_with('-'));
+        let (is_archive, has_changes) = (!prefix.starts_with('-'), !prefix.starts_with('='));
+        let prefix = CatalogPath::parse(prefix.trim_start_matches(['-', '='])).unwrap();
+        let change = match is_archive {
+            true => create_index_change(state, &prefix),
+            false => Change::Remove(prefix.clone()),
+        };
+        let changes = Vec::from_iter(has_changes.then_some(change));
+        commit_changes(state, prefix, is_archive, changes, description);
+    }
+
+    fn create_index_change(state: &CatalogState, directory: &CatalogPath) -> Change {
+        let blob = BlobRef::from_content(&(state.generation() + 1).to_le_bytes());
+        Change::Put(
+            directory.join(b"index").unwrap(),
+            Content::File(blob).into(),
+        )
+    }
+
+    fn commit_changes(
+        state: &mut CatalogState,
+        prefix: CatalogPath,
+        is_archive: bool,
+        changes: Vec<Change>,
+        description: &str,
+    ) {
+        let base_generation = state.generation();
         let (time, nonce) = (base_generation + 1, base_generation.into());
         let id = PublicationId {
             base_generation,
             nonce,
-        };
-        let has_changes = !prefix.starts_with('=');
-        let prefix = prefix.trim_start_matches(['-', '=']);
-        let prefix = CatalogPath::parse(prefix).unwrap();
-        let content = Content::File(BlobRef::from_content(&time.to_le_bytes()));
-        let change = match is_archive {
-            true => Change::Put(prefix.join(b"index").unwrap(), content.into()),
-            false => Change::Remove(prefix.clone()),
         };
         let provenance = Provenance {
             author: "admin".into(),
@@ -285,7 +320,7 @@ pub(super) mod tests {
             Command::Stage {
                 id,
                 batch_index: 0,
-                changes: has_changes.then_some(change).into_iter().collect(),
+                changes: changes.into(),
             },
             Command::Commit {
                 id,
@@ -366,6 +401,7 @@ pub(super) mod tests {
             ("a -a/index b b b", (2, 0, 99), "1/a 2/a 4 5"),
             ("a a -a b b b", (2, 0, 99), "5 6"),
             ("/ / b b b", (2, 0, 99), "4 5"),
+            ("a a b b b", (2, 99, 4), "1 2 4 5"),
             ("a a / / /", (2, 0, 99), "1/a 2/a 4 5"),
             (
                 "b/1 b/1 b/2 b/2 b/3 b/3 a a a a a",
@@ -377,6 +413,109 @@ pub(super) mod tests {
                 list_retained(FormatVersion::THIRD, prefixes, limits),
                 expected,
                 "{prefixes}"
+            );
+        }
+    }
+
+    /// Returns the first generation of each retained version of `archive` that a command at or
+    /// above it has made, oldest first. Unlike `list_expiries`, it compares contents.
+    fn list_versions(state: &CatalogState, archive: &CatalogPath) -> Vec<u64> {
+        let (path, mut previous) = (archive.join(b"index").unwrap(), None);
+        let versions = state.iter_trees().filter(|(generation, tree)| {
+            let content = tree.get_entry(&path).map(|entry| entry.content);
+            let is_changed = std::mem::replace(&mut previous, content) != previous;
+            let prefix = state.get_provenance(*generation).unwrap().prefix.as_ref();
+            prefix.unwrap().contains(archive) && (is_changed || archive.is_root())
+        });
+        versions.map(|(generation, _)| generation).collect()
+    }
+
+    #[test]
+    fn generation_limit_reduces_the_largest_archive() {
+        for seed in 0..300 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let config = PublishingConfig {
+                retained_generations: random.random_range(2..6),
+                max_generations: random.random_range(10..25),
+                ..PublishingConfig::default()
+            };
+            let archives = ["/", "a", "b", "c", "d", "e/1", "e/2", "e/3"];
+            let archives = archives.map(|prefix| CatalogPath::parse(prefix).unwrap());
+            let archives = &archives[..random.random_range(2..=archives.len())];
+            let root_probability = random.random_range(0.0..0.9);
+            let mut state = CatalogState::default();
+            (state.apply(Command::RaiseFormat(FormatVersion::SIXTH))).unwrap();
+            for step in 0..60 {
+                let index = match step < archives.len() {
+                    true => step,
+                    false if random.random_bool(root_probability) => 0,
+                    false => random.random_range(1..archives.len()),
+                };
+                let prefix = &archives[index];
+                let changes = (archives.iter())
+                    .filter(|other| *other == prefix || index == 0 && random.random_bool(0.2))
+                    .map(|archive| create_index_change(&state, archive));
+                let changes = changes.collect();
+                commit_changes(&mut state, prefix.clone(), true, changes, "");
+
+                let known = state.list_archives();
+                let histories = Vec::from_iter(known.iter().map(|own| list_versions(&state, own)));
+                let is_recent = |history: &Vec<u64>, generation: u64| {
+                    let mut newest = history.iter().rev().take(config.retained_generations);
+                    newest.any(|recent| *recent == generation)
+                };
+                let is_protected =
+                    |generation| histories.iter().any(|own| is_recent(own, generation));
+                let mut expired = Vec::from_iter(state.iter_trees().map(|(number, _)| number));
+                let excess_count = expired
+                    .len()
+                    .saturating_sub(config.max_generations as usize);
+                while let Some(command) = create_expiry_command(&state, &config, 0) {
+                    state.apply(command).unwrap();
+                }
+                expired.retain(|generation| state.get_tree(*generation).is_err());
+                let context = format!("seed {seed}: {expired:?} expired of {histories:?}");
+                assert_eq!(expired.len(), excess_count, "{context}");
+                let [expired] = expired[..] else { continue };
+                let max_length = histories.iter().map(Vec::len).max().unwrap();
+                let surplus_count = max_length.saturating_sub(config.retained_generations);
+                let largest = histories.iter().filter(|own| own.len() == max_length);
+                let surplus = BTreeSet::from_iter(largest.flat_map(|own| &own[..surplus_count]));
+                match surplus.iter().find(|number| !is_protected(***number)) {
+                    Some(oldest) => assert_eq!(expired, **oldest, "{context}"),
+                    None => assert!(
+                        surplus.is_empty() || surplus.contains(&expired),
+                        "{context}"
+                    ),
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn generation_limit_counts_a_generation_for_each_of_its_archives() {
+        // Each word lists the archives of one generation, starting with generation 1.
+        for (archives, retained_generations, expected) in [
+            ("q q q /,a /,b /,c /,d /,e", 3, &[4, 5][..]),
+            ("q q q /,a /,b /,c /,d /,e /,f", 9, &[4, 5]),
+            ("/,q q /,a /,a /,a /,b /,c", 3, &[3]),
+            ("/,q q / / / /", 9, &[3, 4]),
+            ("q q q q p,p/a,p/b,p/c p,p/a,p/b,p/c z", 9, &[1, 2]),
+        ] {
+            let prefixes = Vec::from_iter(archives.split(' ').map(|word| {
+                Vec::from_iter(word.split(',').map(|own| CatalogPath::parse(own).unwrap()))
+            }));
+            let owners = prefixes.iter().map(|own| own.iter().map(Some).collect());
+            let config = PublishingConfig {
+                retained_generations,
+                max_generations: (prefixes.len() - expected.len()) as u64,
+                ..PublishingConfig::default()
+            };
+            let (owners, latest) = ((1..).zip(owners).collect(), prefixes.len() as u64);
+            assert_eq!(
+                list_excess_generations(&owners, latest, &config),
+                expected,
+                "{archives}"
             );
         }
     }
