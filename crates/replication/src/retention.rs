@@ -195,10 +195,16 @@ fn list_expiries(
             .filter(|inner| prefix.is_some_and(|prefix| prefix.contains(inner)))
             .filter(|inner| state.is_retained_at(generation, inner))
             .filter(is_changed);
-        let is_whole = state.get_retained_prefix(generation) == Some(&root);
         if !is_retained(later.clone().map(|(summary, _)| *summary), config, now) {
-            if let Some(archive) = archive.filter(is_retained_for_archive) {
-                if is_whole && !archive.is_root() {
+            // It is a generation of each archive that contains its prefix, so it is narrowed to
+            // the outermost that still retains it.
+            let enclosing_archives = (archive.into_iter().flat_map(CatalogPath::iter_ancestors))
+                .filter_map(|parent| archives.0.get(&parent));
+            let retaining_archives = (archive.into_iter().chain(enclosing_archives))
+                .filter(|archive| state.is_retained_at(generation, archive))
+                .filter(is_retained_for_archive);
+            if let Some(archive) = retaining_archives.min() {
+                if !state.iter_retained_prefixes(generation).eq([archive]) {
                     expiries.insert(generation, Expiry::Outside(archive.clone()));
                 }
             } else {
@@ -402,6 +408,12 @@ pub(super) mod tests {
             ("a a -a b b b", (2, 0, 99), "5 6"),
             ("/ / b b b", (2, 0, 99), "4 5"),
             ("a a b b b", (2, 99, 4), "1 2 4 5"),
+            ("a a/s a/s a b b b", (2, 0, 99), "2/a/s 3/a 4/a 6 7"),
+            (
+                "a a/s b b b a/s b b b a b b",
+                (2, 0, 99),
+                "2/a/s 6/a 10/a 11 12",
+            ),
             ("a a / / /", (2, 0, 99), "1/a 2/a 4 5"),
             (
                 "b/1 b/1 b/2 b/2 b/3 b/3 a a a a a",
