@@ -118,7 +118,19 @@ impl Planner<'_> {
             target
                 .expires_at
                 .take_if(|time| u64::from(time.get()) <= now + 1);
-            if current.as_ref() == Some(&target) {
+            // `deletion` keeps a current path that the target has set to expire as if it were omitted.
+            let mut expiring = None;
+            if let (Deletion::Delayed(delay), Some(current), Some(time)) =
+                (deletion, &current, target.expires_at)
+            {
+                if current.expires_at.is_some() {
+                    target.expires_at = target.expires_at.max(current.expires_at);
+                } else if u64::from(time.get()) <= (now + 1).saturating_add(delay.as_secs()) {
+                    (target.expires_at, plan.expiry_delay) = (None, delay);
+                    expiring = Some((path.clone(), target.content.clone()));
+                }
+            }
+            if current.as_ref() == Some(&target) && expiring.is_none() {
                 continue;
             }
             if let Some(secret) = find_secret(&path, &target.content, &prefix, included_secrets) {
@@ -128,6 +140,10 @@ impl Planner<'_> {
             let mut candidates = std::iter::once(path.clone()).chain(path.iter_ancestors());
             if let Some(private) = candidates.find(|candidate| private_paths.contains(candidate)) {
                 skipped_private_paths.insert(private);
+                continue;
+            }
+            plan.expiring.extend(expiring);
+            if current.as_ref() == Some(&target) {
                 continue;
             }
             if let Some(current) = current
