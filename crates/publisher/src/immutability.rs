@@ -1,4 +1,4 @@
-//! Checks that `--mutable` has its effect.
+//! Compares `--mutable` and `--immutable` with the listed immutable prefixes.
 
 use splitkey_admin_api::publishing::GetHistory;
 use splitkey_catalog::state::CatalogPath;
@@ -6,6 +6,23 @@ use splitkey_catalog::state::CatalogPath;
 use super::{Planner, PublishError, Result};
 
 impl Planner<'_> {
+    /// Returns the common parent of `prefix` and those of `mutable` and `immutable` that would
+    /// change the list. The others are left out, because the result is recorded as the archive.
+    pub async fn find_affected_prefix(
+        self,
+        prefix: &CatalogPath,
+        mutable: &[CatalogPath],
+        immutable: &[CatalogPath],
+    ) -> Result<CatalogPath> {
+        if (mutable.iter().chain(immutable)).all(|path| prefix.contains(path)) {
+            return Ok(prefix.clone());
+        }
+        let (_, listed) = self.session.call(GetHistory {}).await?;
+        let changed = (mutable.iter().filter(|path| listed.contains(path)))
+            .chain(immutable.iter().filter(|path| !listed.contains(path)));
+        Ok(CatalogPath::find_common_prefix(changed.chain([prefix])))
+    }
+
     /// `--mutable` removes only a listed prefix. Fails if one of `mutable` would stay below an
     /// immutable prefix, or is only a parent of one that `immutable` does not name.
     pub async fn check_mutable_paths(

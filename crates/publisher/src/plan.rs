@@ -64,6 +64,8 @@ pub struct Plan {
     pub(super) private_paths: Vec<CatalogPath>,
     /// Replaces the description in the `PublishRequest`.
     pub description: Option<String>,
+    /// Replaces the prefix in the `PublishRequest`, which it must contain.
+    pub prefix: Option<CatalogPath>,
 }
 
 impl FromIterator<Change> for Plan {

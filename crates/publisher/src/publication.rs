@@ -149,13 +149,13 @@ impl Publication<'_> {
             generation,
             origin_time: capabilities.time,
         };
-        if let Some(expected) = self.options.if_generation {
-            planner
-                .check_unchanged_since(expected, self.request.prefix.as_ref())
-                .await?;
-        }
+        self.check_expected_generation(planner).await?;
         let attempt = async {
             let mut plan = build_plan(planner).await?;
+            if plan.prefix.is_some() && plan.prefix != self.request.prefix {
+                self.request.prefix = plan.prefix.take();
+                self.check_expected_generation(planner).await?;
+            }
             let replaceable_prefixes = self.request.iter_replaceable_prefixes().cloned();
             (plan.changes).splice(0..0, replaceable_prefixes.map(Change::AllowReplacement));
             if let Some(description) = plan.description.take() {
@@ -190,6 +190,14 @@ impl Publication<'_> {
             }
             other => other,
         })
+    }
+
+    async fn check_expected_generation(&self, planner: Planner<'_>) -> Result<()> {
+        let prefix = self.request.prefix.as_ref();
+        match self.options.if_generation {
+            Some(expected) => planner.check_unchanged_since(expected, prefix).await,
+            None => Ok(()),
+        }
     }
 
     /// After a failure, the uploads stay reserved for a retry while the origins have room for them.

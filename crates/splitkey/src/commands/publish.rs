@@ -107,9 +107,8 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     // A wrong DIRECTORY is reported without waiting for the origins.
     resolve_root()?;
     let session = arguments.connection.connect().await?;
-    let named_paths = mutable.iter().chain(immutable);
     let request = PublishRequest {
-        prefix: Some(CatalogPath::find_common_prefix(named_paths.chain([prefix]))),
+        prefix: Some(prefix.clone()),
         is_archive: true,
         replacement,
         prefetch_timeout: arguments.prefetch.then_some(arguments.prefetch_timeout),
@@ -155,13 +154,14 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         if arguments.max_delete.is_none() {
             mount_points.retain_overlapping(&plan.kept_paths);
         }
-        let set_immutable = |is_immutable| {
-            move |path: &CatalogPath| Change::SetImmutable(path.clone(), is_immutable)
+        let affected_prefix = (planner.find_affected_prefix(prefix, mutable, immutable)).await?;
+        let create_changes = |paths: &[CatalogPath], is_immutable| {
+            let paths = paths.iter().filter(|path| affected_prefix.contains(path));
+            Vec::from_iter(paths.map(|path| Change::SetImmutable(path.clone(), is_immutable)))
         };
-        plan.changes
-            .splice(0..0, mutable.iter().map(set_immutable(false)));
-        plan.changes
-            .extend(immutable.iter().map(set_immutable(true)));
+        plan.changes.splice(0..0, create_changes(mutable, false));
+        plan.changes.extend(create_changes(immutable, true));
+        plan.prefix = Some(affected_prefix);
         plan.description = Some(format!("publish {root:?} at {prefix}"));
         Ok(plan)
     };
