@@ -1,7 +1,11 @@
-# H122: H117 remains if the retired name is listed first (open)
+# H122: H117 remained if the retired name was listed first
 
-- **Found by:** the caches tester (a model). Release 0.3.0 passes.
-- **Cause:** the first name counts as the site's main one.
-- **Why it stays:** undoing H108's fix would fail a third of all clients after one missed renewal. This case needs an expired certificate that stays configured, which `status`, `doctor` and every `reload` report.
-- **Left to try:** counting an expired name only if another origin has a valid certificate for it.
-- **Test:** `cases/h122.txt`, expected to fail.
+- **Found by:** the caches tester (a model). No release has the bug.
+- **Symptom:** after a site's old name expired, 24 of 60 requests for the new one got 503.
+- **Cause:** an origin announced an expired first name as "catching up", so edges avoided it for every name.
+- **Fix:** an origin lists its expired names in a HostExpiry frame, and the edge chooses by the name in the ClientHello. Each worker of a large edge also links to origins that are valid for each name. This replaces the fixes of H98, H108 and H117.
+- **Rejected:**
+  - Counting a name only if a peer has a valid certificate for it. A retired name's certificates expire at different times, and until the last does, one origin would get all clients (`--staggered`).
+  - Refusing such a handshake at the origin. An edge retries only once, which is too few with two expired origins.
+- **Cost:** a new frame, which an edge asks for with bit 59 of its pings. Edges of 0.3.0 keep using an expired origin, as in that release. While any name has expired, an edge parses every ClientHello.
+- **Test:** `cases/h122.txt`, which fails without the fix.

@@ -2,6 +2,7 @@
 //!
 //! A frame is `kind:u8 ‖ payload_length:u24 ‖ connection:u64 ‖ payload`, big-endian.
 
+mod host_expiry;
 mod literals;
 mod prefix;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobHash, BlobRef, RendezvousSeed};
 
 pub use self::{
+    host_expiry::{HostExpiry, get_matching_names},
     literals::{LiteralDecoder, LiteralEncoder, MAX_LITERAL_LENGTH},
     prefix::ClientPrefix,
 };
@@ -53,6 +55,8 @@ pub const VERSION_PING_FLAG: u64 = 1 << 62;
 pub const PADDING_PING_FLAG: u64 = 1 << 61;
 /// Set in the value of a `Ping` by an edge that understands `PackedLiteral` frames.
 pub const PACKING_PING_FLAG: u64 = 1 << 60;
+/// Set in the value of a `Ping` by an edge that understands `HostExpiry` frames.
+pub const HOST_EXPIRY_PING_FLAG: u64 = 1 << 59;
 /// Version 1 is that of release 0.2.0, which closes a link on any frame of version 2.
 pub const LINK_VERSION: u8 = 2;
 
@@ -264,6 +268,8 @@ pub enum OriginFrame<'a> {
     Attached,
     /// Version 2, link frame.
     ReadTime(ReadTime),
+    /// Link frame from [`HostExpiry::encode_payload`], only after a `Ping` with [`HOST_EXPIRY_PING_FLAG`].
+    HostExpiry(&'a [u8]),
 }
 
 impl<'a> EdgeFrame<'a> {
@@ -440,6 +446,10 @@ impl<'a> OriginFrame<'a> {
                     0x8b
                 }
                 Self::Attached => 0x8c,
+                Self::HostExpiry(entries) => {
+                    payload.put_slice(entries);
+                    0x95
+                }
                 Self::ReadTime(time) => {
                     payload.put_u64(time.timestamp);
                     payload.put_u64(time.unix_time);
@@ -529,6 +539,7 @@ impl<'a> OriginFrame<'a> {
                     record_count: payload.try_get_u64()?,
                 },
                 0x8c => Self::Attached,
+                0x95 => Self::HostExpiry(std::mem::take(payload)),
                 0x8d => Self::ReadTime(ReadTime {
                     timestamp: payload.try_get_u64()?,
                     unix_time: payload.try_get_u64()?,

@@ -178,10 +178,7 @@ impl OriginNode {
             (replicator.clone())
                 .watch_catch_up(move |is_catching_up| tag_demand.set_catching_up(is_catching_up)),
         );
-        splitkey_link::spawn_supervised(watch_certificate_expiry(
-            certificates.clone(),
-            admission.clone(),
-        ));
+        splitkey_link::spawn_supervised(watch_certificate_expiry(certificates.clone()));
         let relay = relay::start(
             dependencies,
             catalog.clone(),
@@ -432,12 +429,11 @@ impl OriginNode {
     }
 }
 
-async fn watch_certificate_expiry(certificates: SiteCertificates, admission: Admission) {
+async fn watch_certificate_expiry(certificates: SiteCertificates) {
     loop {
         if let Err(error) = certificates.update_selection() {
             tracing::warn!("cannot select the site's certificates: {error:#}");
         }
-        (admission.tag_demand).set_lacks_valid_certificate(certificates.has_expired_host());
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }

@@ -21,7 +21,11 @@ use openssl::{
     x509::{X509, X509VerifyResult},
 };
 use serde::{Deserialize, Serialize};
-use splitkey_link::{digest::MANIFEST_ALPN, read_pem};
+use splitkey_link::{
+    digest::MANIFEST_ALPN,
+    frame::{HostExpiry, get_matching_names},
+    read_pem,
+};
 use zeroize::Zeroizing;
 
 use super::{
@@ -122,10 +126,9 @@ impl SiteCertificates {
         self.0.load().summaries.clone()
     }
 
-    /// Returns whether the default host had only expired certificates at the last selection. Another
-    /// name may be a retired one.
-    pub fn has_expired_host(&self) -> bool {
-        self.0.load().hosts.default_host.is_expired
+    /// Returns which hosts had only expired certificates at the last selection.
+    pub fn get_host_expiry(&self) -> HostExpiry {
+        self.0.load().host_expiry.clone()
     }
 
     /// Selects each host's certificates again if one has expired, or a corrected clock makes it valid.
@@ -241,12 +244,6 @@ fn find_issuer(chain: &[X509]) -> Option<&X509> {
         })
 }
 
-/// Returns the certificate names that match `host_name`, most specific first.
-fn get_matching_names(host_name: &str) -> impl Iterator<Item = String> {
-    let wildcard = (host_name.split_once('.').into_iter()).map(|(_, parent)| format!("*.{parent}"));
-    std::iter::once(host_name.to_owned()).chain(wildcard)
-}
-
 /// A context with at most one certificate of each key type.
 struct Host {
     context: SslContext,
@@ -346,6 +343,7 @@ impl Hosts {
 struct Acceptor {
     context: SslContext,
     hosts: Arc<Hosts>,
+    host_expiry: HostExpiry,
     certificates: Arc<[Certificate]>,
     /// How many of `certificates` had expired when `hosts` was built.
     expired_count: usize,
@@ -380,6 +378,8 @@ impl Acceptor {
             upper_certificates.extend(others.map(|other| (other.clone(), summary.path.clone())));
         }
         let mut builder = create_context_builder()?;
+        let entries = (by_name.iter()).map(|(name, host)| (name.clone(), host.is_expired));
+        let host_expiry = HostExpiry::new(entries.collect(), default_host.is_expired);
         let hosts = Arc::new(Hosts {
             by_name,
             default_host,
@@ -391,6 +391,7 @@ impl Acceptor {
         Ok(Self {
             context: builder.build(),
             hosts,
+            host_expiry,
             expired_count: count_expired(&certificates, now),
             certificates,
             summaries,

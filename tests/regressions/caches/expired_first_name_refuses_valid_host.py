@@ -5,6 +5,7 @@ Trigger: the site was renamed, and the new name's certificates were appended. Th
   Expected: all are served. Got: edges use only the third origin, even at its limit, and refuse the rest.
 `catch-up`: all three have it. One origin has a full blob disk, and lacks most files.
   Expected: edges avoid that origin. Got: it gets a third of the clients, and answers 503.
+`--staggered` gives the third origin of `capacity` a valid certificate for the old name.
 `--control` uses a certificate that does not expire.
 """
 
@@ -47,6 +48,8 @@ enter_namespaces("-m")
 tests_capacity = sys.argv[1] == "capacity"
 with ConsensusCluster(3, 1, origin_settings=["admission.passthrough_burst=40MiB"] if tests_capacity else []) as cluster:
     add_alias_certificate(cluster, cluster.origins[: 2 if tests_capacity else 3], 10**7 if IS_CONTROL else 6)
+    if "--staggered" in sys.argv:
+        add_alias_certificate(cluster, cluster.origins[2:], 10**7)
     time.sleep(10)
     if tests_capacity:
         cluster.publish_files({"/layer": create_content("layer", MIB)})

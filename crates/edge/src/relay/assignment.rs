@@ -3,7 +3,9 @@
 //! Each worker links to every origin, unless that would cost an origin too many descriptors. The
 //! workers of a larger edge have overlapping subsets of the origins, and link to the nearest.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
+
+use splitkey_link::frame::HostExpiry;
 
 use super::selection::is_equally_near;
 
@@ -13,9 +15,36 @@ const LINKS_PER_ORIGIN: usize = 8;
 /// Each worker links to this many of the nearest origins, if there are as many.
 const NEAR_LINK_COUNT: usize = 2;
 
+/// Returns the union of [`assign_origins`] over all origins, and over those with a valid certificate for
+/// each host.
+pub(super) fn assign_origins_for_hosts(
+    worker_count: usize,
+    origins: &[Option<(Duration, HostExpiry)>],
+    rotation: usize,
+) -> Vec<BTreeSet<usize>> {
+    let list_latencies = |host_name: Option<&String>| {
+        Vec::from_iter(origins.iter().map(|origin| {
+            let (latency, expiry) = origin.as_ref()?;
+            host_name
+                .is_none_or(|name| !expiry.is_expired(name))
+                .then_some(*latency)
+        }))
+    };
+    let hosts = (origins.iter().flatten()).flat_map(|(_, expiry)| expiry.iterate_hosts());
+    let host_names = BTreeSet::from_iter(hosts.map(|(name, _)| Some(name)).chain([None]));
+    let mut assignment = vec![BTreeSet::new(); worker_count];
+    for latencies in BTreeSet::from_iter(host_names.into_iter().map(list_latencies)) {
+        let additions = assign_origins(worker_count, &latencies, rotation);
+        for (indexes, added_indexes) in assignment.iter_mut().zip(additions) {
+            indexes.extend(added_indexes);
+        }
+    }
+    assignment
+}
+
 /// Returns each worker's origin indexes. `latencies` has each origin's latency, or `None` while it
 /// accepts no connections.
-pub(super) fn assign_origins(
+fn assign_origins(
     worker_count: usize,
     latencies: &[Option<Duration>],
     rotation: usize,
@@ -74,6 +103,19 @@ mod tests {
         assert_eq!(count(&origins), [8, 8, 16, 16, 8, 8, 8, 8]);
         origins[2..4].fill(None);
         assert_eq!(count(&origins), [16, 16, 8, 8, 8, 8, 8, 8]);
+    }
+
+    #[test]
+    fn every_worker_links_to_the_only_origin_with_a_valid_certificate() {
+        let expiry = HostExpiry::new([("a.example".into(), true)].into(), false);
+        let mut origins = vec![Some((Duration::from_millis(1), expiry)); 4];
+        let count_origin_links = |origins: &[_]| {
+            let assignment = assign_origins_for_hosts(16, origins, 0).into_iter();
+            count_links(&Vec::from_iter(assignment.map(Vec::from_iter)), 4)
+        };
+        assert_eq!(count_origin_links(&origins), [8; 4]);
+        origins[3] = Some((Duration::from_millis(100), HostExpiry::default()));
+        assert_eq!(count_origin_links(&origins)[3], 16);
     }
 
     #[test]

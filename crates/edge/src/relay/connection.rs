@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustls::server::Acceptor;
+use rustls::server::{Accepted, Acceptor};
 use slab::Slab;
 use splitkey_link::{
     digest::BLOB_ALPN,
@@ -245,6 +245,21 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         true
     }
 
+    /// Parses the server name in the ClientHello, if the phase is `Opening`.
+    pub fn parse_server_name(&self) -> Option<String> {
+        let Phase::Opening { input, .. } = &self.phase else {
+            return None;
+        };
+        let hello = parse_hello(&mut Acceptor::default(), input).ok()??;
+        Some(
+            hello
+                .client_hello()
+                .server_name()?
+                .trim_end_matches('.')
+                .to_ascii_lowercase(),
+        )
+    }
+
     /// Ends the route with `frame`, which is `Close` or `Detach`.
     pub fn leave_route(&mut self, frame: EdgeFrame, links: &mut Slab<Link>) {
         if let Some(Route { link_index, id }) = self.route.take() {
@@ -431,7 +446,7 @@ fn is_single_alert(data: &[u8]) -> bool {
 }
 
 /// Feeds `data` to `parser`. Returns `None` while the ClientHello is incomplete.
-fn detect_digest_hello(parser: &mut Option<Box<Acceptor>>, mut data: &[u8]) -> Option<bool> {
+fn detect_digest_hello(parser: &mut Option<Box<Acceptor>>, data: &[u8]) -> Option<bool> {
     // Nearly every ClientHello is one record in one packet, and needs no parser to lack the identifier.
     if parser.is_none()
         && let [
@@ -452,16 +467,24 @@ fn detect_digest_hello(parser: &mut Option<Box<Acceptor>>, mut data: &[u8]) -> O
     {
         return Some(false);
     }
-    let parser = parser.get_or_insert_default();
+    let Ok(hello) = parse_hello(parser.get_or_insert_default(), data) else {
+        return Some(false);
+    };
+    let hello = hello?;
+    let mut protocols = hello.client_hello().alpn().into_iter().flatten();
+    Some(protocols.any(|protocol| protocol == BLOB_ALPN.as_bytes()))
+}
+
+/// Returns `None` while the ClientHello is incomplete.
+fn parse_hello(parser: &mut Acceptor, mut data: &[u8]) -> io::Result<Option<Accepted>> {
     while !data.is_empty() {
-        match parser.read_tls(&mut data).map(|_| parser.accept()) {
-            Ok(Ok(None)) => {}
-            Ok(Ok(Some(accepted))) => {
-                let mut protocols = accepted.client_hello().alpn().into_iter().flatten();
-                return Some(protocols.any(|protocol| protocol == BLOB_ALPN.as_bytes()));
-            }
-            Ok(Err(_)) | Err(_) => return Some(false),
+        parser.read_tls(&mut data)?;
+        if let Some(hello) = parser
+            .accept()
+            .map_err(|(error, _)| io::Error::other(error))?
+        {
+            return Ok(Some(hello));
         }
     }
-    None
+    Ok(None)
 }

@@ -16,7 +16,7 @@ use tokio::{
 
 use super::{
     Relay,
-    assignment::assign_origins,
+    assignment::assign_origins_for_hosts,
     worker::{LinkLatency, LinkState, WorkerHandle},
 };
 use crate::{
@@ -84,13 +84,16 @@ pub(super) async fn maintain_links(
         endpoints.sort();
         let measure_origin = |endpoint: &Endpoint| {
             let tasks = tasks.iter().filter(|((_, origin), _)| origin == endpoint);
-            let latency = tasks.filter_map(|(_, task)| *task.latency.lock()).min();
+            let latency = tasks
+                .filter_map(|(_, task)| task.latency.lock().clone())
+                .min_by_key(|(latency, _)| *latency);
             let gauge = metrics::ORIGIN_LATENCIES.with_label_values(&[&endpoint.name]);
-            gauge.set(latency.map_or(f64::INFINITY, |latency| latency.as_secs_f64()));
+            let seconds = latency.as_ref().map(|(latency, _)| latency.as_secs_f64());
+            gauge.set(seconds.unwrap_or(f64::INFINITY));
             latency
         };
         let latencies: Vec<_> = endpoints.iter().map(measure_origin).collect();
-        let assignment = assign_origins(workers.len(), &latencies, rotation);
+        let assignment = assign_origins_for_hosts(workers.len(), &latencies, rotation);
         let now = Instant::now();
         for (worker_index, origin_indexes) in assignment.into_iter().enumerate() {
             for index in origin_indexes

@@ -9,9 +9,9 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, EdgeFrame, FULL_PONG, LINK_ID, LOAD_PING_FLAG, LiteralDecoder,
-    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, PACKING_PING_FLAG, PADDING_PING_FLAG, SUCCESSOR_PONG,
-    VERSION_PING_FLAG,
+    ConnectionId, EdgeFrame, FULL_PONG, HOST_EXPIRY_PING_FLAG, HostExpiry, LINK_ID, LOAD_PING_FLAG,
+    LiteralDecoder, MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, PACKING_PING_FLAG, PADDING_PING_FLAG,
+    SUCCESSOR_PONG, VERSION_PING_FLAG,
 };
 
 use super::{
@@ -72,6 +72,7 @@ pub(super) struct Link {
     pub backoff: Backoff,
     pub literal_decoder: LiteralDecoder,
     pub candidate: Candidate,
+    pub host_expiry: HostExpiry,
     /// The origin is one of the nearest, and yet across the wide area.
     needs_padding: bool,
     pub read_schedule: ReadSchedule,
@@ -109,6 +110,7 @@ impl Link {
             backoff: Backoff::new(now),
             literal_decoder: LiteralDecoder::default(),
             candidate: Candidate::default(),
+            host_expiry: HostExpiry::default(),
             needs_padding: false,
             read_schedule: ReadSchedule::new(now),
             request_count: 0,
@@ -120,7 +122,10 @@ impl Link {
             has_successor: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
-            last_ping: (LOAD_PING_FLAG | VERSION_PING_FLAG | PACKING_PING_FLAG, now),
+            last_ping: (
+                LOAD_PING_FLAG | VERSION_PING_FLAG | PACKING_PING_FLAG | HOST_EXPIRY_PING_FLAG,
+                now,
+            ),
         };
         link.send_ping(now);
         link

@@ -21,7 +21,7 @@ use rustix::{
     net::sockopt,
 };
 use socket2::SockRef;
-use splitkey_link::RelayStream;
+use splitkey_link::{RelayStream, frame::HostExpiry};
 use tokio::sync::{mpsc, watch};
 
 use super::{
@@ -61,8 +61,8 @@ pub(super) enum LinkState {
     Closed(io::Error),
 }
 
-/// A link's [`Engine::get_link_latency`], which its worker keeps up to date.
-pub(super) type LinkLatency = Arc<Mutex<Option<Duration>>>;
+/// A link's [`Engine::get_link_latency`] and the hosts to which it does not apply, which its worker keeps up to date.
+pub(super) type LinkLatency = Arc<Mutex<Option<(Duration, HostExpiry)>>>;
 
 enum Message {
     Client(Client, SocketAddr),
@@ -309,7 +309,8 @@ impl<Source: ContentSource> Worker<Source> {
         for (&link_index, link) in &mut self.links {
             // A retired link's successor has taken over its latency.
             if !link.state.is_closed() {
-                *link.latency.lock() = self.engine.get_link_latency(link_index);
+                *link.latency.lock() = (self.engine.get_link_latency(link_index))
+                    .map(|latency| (latency, self.engine.get_host_expiry(link_index).clone()));
             }
             let needs_replacement = self.engine.needs_replacement(link_index);
             if std::mem::replace(&mut link.needs_replacement, needs_replacement)

@@ -26,8 +26,6 @@ struct Ledger {
     /// Indexed by [`Source`].
     capacities: [Capacity; 2],
     is_catching_up: bool,
-    /// Edges avoid such an origin as they do one that is catching up.
-    lacks_valid_certificate: bool,
 }
 
 impl Ledger {
@@ -35,7 +33,7 @@ impl Ledger {
         OriginDemand {
             committed: self.total.get_bytes_per_second(&self.total),
             capacity: self.capacities[Source::Disk as usize].current,
-            is_catching_up: self.is_catching_up || self.lacks_valid_certificate,
+            is_catching_up: self.is_catching_up,
         }
     }
 
@@ -72,10 +70,6 @@ impl TagDemand {
 
     pub fn set_catching_up(&self, is_catching_up: bool) {
         self.0.lock().is_catching_up = is_catching_up;
-    }
-
-    pub fn set_lacks_valid_certificate(&self, lacks_valid_certificate: bool) {
-        self.0.lock().lacks_valid_certificate = lacks_valid_certificate;
     }
 
     pub(crate) fn open_link(&self, edge_index: EdgeIndex) -> LinkCommitment {

@@ -284,8 +284,7 @@ impl Reporter {
             read_groups: read_groups.collect(),
             has_read_group_lease: layout.lease.is_some(),
             demand_ratio: demand.get_utilization(),
-            catch_up: (demand.is_catching_up && !self.certificates.has_expired_host())
-                .then(|| self.replicator.get_catch_up_progress()),
+            catch_up: (demand.is_catching_up).then(|| self.replicator.get_catch_up_progress()),
             unrepaired: self.replicator.get_unrepaired_blobs(),
             recent_requests: requests.counts,
             edge_refusals: requests.edges,

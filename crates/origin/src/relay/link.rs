@@ -8,10 +8,11 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, FULL_PONG, FrameError, LINK_ID, LINK_OUTAGE_TIMEOUT, MAX_RETRANSMISSION_DELAY,
-    NOT_FULL_PONG, OriginDemand, OriginFrame, OriginLoad,
+    ConnectionId, FULL_PONG, FrameError, HostExpiry, LINK_ID, LINK_OUTAGE_TIMEOUT,
+    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OriginDemand, OriginFrame, OriginLoad,
 };
 use splitkey_tagging::TagHandle;
+use splitkey_tls::SiteCertificates;
 
 use super::engine::ConnectionKey;
 use crate::{
@@ -71,6 +72,8 @@ pub(super) struct Link {
     pub is_edge_draining: bool,
     /// The load that the edge assumes, or `None` if it does not understand `Load` frames.
     pub announced_load: Option<OriginLoad>,
+    /// The same for `HostExpiry` frames.
+    pub announced_host_expiry: Option<HostExpiry>,
     announced_demand: Option<OriginDemand>,
     is_announced_full: bool,
     pub received_at: Instant,
@@ -97,6 +100,7 @@ impl Link {
             is_dirty: false,
             is_edge_draining: false,
             announced_load: None,
+            announced_host_expiry: None,
             announced_demand: None,
             is_announced_full: false,
             received_at: now,
@@ -130,6 +134,18 @@ impl Link {
             && std::mem::replace(announced_load, load) != load
         {
             let frame = OriginFrame::Load(load);
+            self.peer.output.push(SentKind::Control, LINK_ID, frame);
+        }
+    }
+
+    /// Sends the hosts' expiry if it has changed. Call it when the edge gets an answer anyway.
+    pub fn announce_host_expiry(&mut self, certificates: &SiteCertificates) {
+        let expiry = certificates.get_host_expiry();
+        if let Some(announced) = &mut self.announced_host_expiry
+            && std::mem::replace(announced, expiry) != *announced
+        {
+            let payload = announced.encode_payload();
+            let frame = OriginFrame::HostExpiry(&payload);
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
     }

@@ -16,8 +16,8 @@ use std::{
 use rand::{SeedableRng, rngs::SmallRng};
 use slab::Slab;
 use splitkey_link::frame::{
-    Attach, ClientPrefix, CloseReason, ConnectionId, EdgeFrame, FrameError, INPUT_WINDOW, LINK_ID,
-    MAX_LITERAL_LENGTH, OriginFrame,
+    Attach, ClientPrefix, CloseReason, ConnectionId, EdgeFrame, FrameError, HostExpiry,
+    INPUT_WINDOW, LINK_ID, MAX_LITERAL_LENGTH, OriginFrame,
 };
 use splitkey_record::ContentType;
 
@@ -195,6 +195,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             .then_some(latency)
     }
 
+    pub(super) fn get_host_expiry(&self, link_index: usize) -> &HostExpiry {
+        &self.links[link_index].host_expiry
+    }
+
     /// Whether this worker lacks the CPU time for another connection.
     pub fn is_overloaded(&self) -> bool {
         self.write_backlog.is_overloaded
@@ -242,6 +246,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 }
                 OriginFrame::ReadTime(time) => {
                     self.links[link_index].read_schedule.record_sample(time)
+                }
+                OriginFrame::HostExpiry(payload) => {
+                    self.links[link_index].host_expiry = HostExpiry::decode_payload(payload)?
                 }
                 OriginFrame::Blob(content) => self.source.insert_pushed_blob(content),
                 OriginFrame::Holder { hash, edge } => self.source.record_holder(hash, edge),
@@ -296,6 +303,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             | OriginFrame::Status { .. }
             | OriginFrame::Pong(_)
             | OriginFrame::ReadTime(_)
+            | OriginFrame::HostExpiry(_)
             | OriginFrame::Load(_) => {
                 return Err(FrameError::Malformed);
             }
@@ -379,11 +387,21 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             .map(|(_, link)| link.get_health());
         let prefix = ClientPrefix::new(self.connections[index].address.ip());
         let health = healths.fold(min_health, LinkHealth::max);
+        let is_usable = |link_index, link: &Link| {
+            Some(link_index) != excluded_link
+                && link.get_health() == health
+                && link.backoff.allows_connection(prefix, now)
+        };
+        let needs_server_name =
+            (self.links.iter()).any(|(_, link)| link.host_expiry.has_expired_host());
+        let server_name = needs_server_name.then(|| self.connections[index].parse_server_name());
+        let server_name = server_name.flatten().unwrap_or_default();
+        let is_expired = |link: &Link| link.host_expiry.is_expired(&server_name);
+        let are_all_expired = (self.links.iter())
+            .all(|(link_index, link)| !is_usable(link_index, link) || is_expired(link));
         let candidates = (self.links.iter_mut())
             .filter(|(link_index, link)| {
-                Some(*link_index) != excluded_link
-                    && link.get_health() == health
-                    && link.backoff.allows_connection(prefix, now)
+                is_usable(*link_index, link) && (are_all_expired || !is_expired(link))
             })
             .map(|(link_index, link)| (link_index, &mut link.candidate));
         let Some(link_index) = choose_origin(candidates.collect()) else {

@@ -4,8 +4,8 @@ use std::{mem, net::SocketAddr, time::Instant};
 
 use slotmap::Key;
 use splitkey_link::frame::{
-    Attach, ConnectionId, EdgeFrame, LINK_ID, LINK_VERSION, LOAD_PING_FLAG, OriginFrame,
-    PACKING_PING_FLAG, PADDING_PING_FLAG, ReadTime, VERSION_PING_FLAG,
+    Attach, ConnectionId, EdgeFrame, HOST_EXPIRY_PING_FLAG, LINK_ID, LINK_VERSION, LOAD_PING_FLAG,
+    OriginFrame, PACKING_PING_FLAG, PADDING_PING_FLAG, ReadTime, VERSION_PING_FLAG,
 };
 
 use super::{Engine, LinkIndex};
@@ -52,6 +52,10 @@ impl Engine {
                     if value & LOAD_PING_FLAG != 0 {
                         link.announced_load.get_or_insert_default();
                     }
+                    if value & HOST_EXPIRY_PING_FLAG != 0 {
+                        link.announced_host_expiry.get_or_insert_default();
+                    }
+                    link.announce_host_expiry(&self.environment.certificates);
                     link.announce_load(self.load, &self.environment.handle);
                     link.peer
                         .output
@@ -72,6 +76,7 @@ impl Engine {
                 }
                 (EdgeFrame::Open { client_address }, _) => {
                     link.announce_load(self.load, &self.environment.handle);
+                    link.announce_host_expiry(&self.environment.certificates);
                     self.open_connection(index, id, client_address, now)?
                 }
                 (EdgeFrame::Attach(request), _) => {
