@@ -6,6 +6,6 @@
 - **Fix:** Its open poll for revocations already returns its own name. From then on, while it has no usable link, it ends each connection
   after 5 s without progress.
 - **Rejected:** Exiting, or ending every connection. A restore can lose the revocation, and the edge must then serve again.
-- **What remains:** An edge that reaches no origin at the moment of its revocation never learns of it, because origins tell a revoked peer nothing.
+- **A second fix:** An edge that had no poll open at its revocation never learned of it; see [H120](bug-h120-replaced-edges-miss-revocation.md).
 - **Cost:** None.
 - **Test:** tests/regressions/cases/h93.txt, which fails without the fix.

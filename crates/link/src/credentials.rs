@@ -225,7 +225,7 @@ impl Credentials {
         (self.revoked_keys.borrow()).contains(&role.format_revocation_key(name))
     }
 
-    /// Tells whether the latest revocation list from any origin names this node. Unlike
+    /// Tells whether the latest list or refusal from any origin says that this node is revoked. Unlike
     /// [`Self::is_revoked`], it becomes false again if a restore loses the revocation.
     pub fn is_own_name_revoked(&self) -> bool {
         *self.is_own_name_revoked.borrow()

@@ -113,7 +113,11 @@ impl Server {
     ) -> anyhow::Result<()> {
         let (protocol, peer, stream) = self.credentials.accept(socket).await?;
         drop(handshake_permit);
-        self.rpc.check_revocation(&peer)?;
+        // An edge learns of its revocation from the 403 that each request gets, until the
+        // connection's first periodic check closes it.
+        if (protocol, peer.role) != (Protocol::Http, Role::Edge) {
+            self.rpc.check_revocation(&peer)?;
+        }
         match (protocol, peer.role) {
             (Protocol::Relay, Role::Edge) | (Protocol::Consensus, Role::Origin) => {
                 (self.handle_stream)(protocol, peer, stream)

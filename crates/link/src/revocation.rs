@@ -5,11 +5,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Endpoint, Rate, Role,
-    rpc::{Client, Limits, Route, Rpc},
+    rpc::{Client, Error, Limits, Route, Rpc},
 };
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,10 +52,12 @@ pub async fn follow_revocations(client: &Client, origin: &Endpoint) {
     let credentials = client.credentials();
     let identity = credentials.identity();
     let own_key = identity.role.format_revocation_key(&identity.name);
-    let mut version = None;
+    let (mut version, mut was_forbidden) = (None, false);
     loop {
         let next_poll = tokio::time::sleep(MIN_POLL_INTERVAL);
-        match client.invoke(PollRevocations, origin, &version).await {
+        let result = client.invoke(PollRevocations, origin, &version).await;
+        was_forbidden &= result.is_err();
+        match result {
             Ok(Some(list)) => {
                 let is_revoked = list.keys.contains(&own_key);
                 let has_changed = !is_revoked && version != Some(list.version);
@@ -62,12 +65,22 @@ pub async fn follow_revocations(client: &Client, origin: &Endpoint) {
                 version = (!is_revoked).then_some(list.version);
                 credentials.is_own_name_revoked.send_replace(is_revoked);
                 credentials.add_revocations(list.keys);
-                // Only an open poll can report this node's own revocation.
+                // An open poll reports the next revocation without delay.
                 if has_changed {
                     continue;
                 }
             }
             Ok(None) => {}
+            Err(Error::Status {
+                status: StatusCode::FORBIDDEN,
+                ..
+            }) => {
+                // A connection from before a CA rotation gets it once too, and is then closed.
+                if std::mem::replace(&mut was_forbidden, true) {
+                    version = None;
+                    credentials.is_own_name_revoked.send_replace(true);
+                }
+            }
             // The caller's other requests report an unreachable origin.
             Err(_) => tokio::time::sleep(MIN_POLL_INTERVAL).await,
         }

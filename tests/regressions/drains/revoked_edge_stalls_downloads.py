@@ -2,7 +2,7 @@
 
 Trigger: the edge is revoked during a long download of a cached file, and a download of a file that it has not filled.
 Expected: both end, so that the clients resume at another edge. Got: they stall for 5 minutes.
---pause makes the edge miss its revocation. --control revokes nothing.
+--pause makes the edge miss its revocation. --distant adds a round trip of 500 ms. --control revokes nothing.
 """
 
 import asyncio
@@ -11,7 +11,17 @@ import signal
 import sys
 import time
 
-from harness import MIB, Cluster, SlowDownload, create_content, fetch_paths, report_result, require_condition
+from harness import (
+    MIB,
+    Cluster,
+    SlowDownload,
+    create_content,
+    delay_origin_links,
+    fetch_paths,
+    report_result,
+    require_condition,
+    reserve_base_port,
+)
 from storage_helpers import IS_CONTROL
 
 files = {"/cached": create_content(1, MIB) * 130, "/cold": create_content(2, 40 * MIB)}
@@ -21,6 +31,8 @@ with Cluster(3, 1) as cluster:
     cluster.publish_files(files)
     outcomes = asyncio.run(fetch_paths(cluster, edge, files, ["/cached"], timeout=120))
     require_condition(outcomes == {"ok": 1}, f"the first download gave {outcomes}")
+    if "--distant" in sys.argv:
+        delay_origin_links(cluster, [edge], reserve_base_port(), 0.25)
     downloads = {path: SlowDownload(cluster, edge, path, content) for path, content in files.items()}
     time.sleep(5)
     (pid,) = cluster.list_pids(edge)
