@@ -411,11 +411,18 @@ fn classify_omitted(
         .collect();
     let (mut kept_paths, mut withdrawn_paths) = (Vec::new(), Vec::new());
     let mut expiry_times = BTreeMap::new();
+    let published_archives: HashSet<_> = (directories.iter())
+        .filter(|directory| directory.has_files())
+        .map(|directory| archives.find_containing(&directory.catalog_path))
+        .collect();
     for (path, entry) in omitted {
         let is_directory = entry.content == Content::Directory;
         let parent_reason =
             (path.split_last()).and_then(|(parent, _)| reasons.get(&parent).copied());
-        let is_own = || !archives.is_nested(&path, scanner.prefix);
+        let is_own = || {
+            !archives.is_nested(&path, scanner.prefix)
+                || published_archives.contains(&archives.find_containing(&path))
+        };
         let inherited_reason = parent_reason
             .or_else(|| reasons.get(&path).copied())
             .filter(|reason| {
