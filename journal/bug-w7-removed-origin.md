@@ -30,5 +30,9 @@ rule, an edge kept origins if more than half went at once, and with two origins 
 removes any number of origins. An origin that the first report of a new history displaces is still polled. It returns if it continues
 the earlier history and has removed the displacer. [A broader rule](bug-w36-removed-origin-returns.md) was wrong.
 
+**A poll returns when the history changes.** It used to wait up to 6 s unless the members changed. An edge that was cut off that soon after
+the first commit in catalog format 4 knew no history, so the site never displaced the rehearsal. A developer (a model) saw two cases fail under
+load, and `--upgrade` reproduces it. The cost is one hash of the members for each open poll at each commit.
+
 **What cannot be fixed.** To an edge that missed the removal, a rehearsal on half of the origins is a real restore, until it hears the
 site again. An edge that starts with such a rehearsal in its configuration follows the cluster that answers first.

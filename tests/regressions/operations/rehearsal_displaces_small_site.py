@@ -3,6 +3,7 @@
 Trigger: the edge is cut off from the remaining origin from the removal of the other until that one rehearses `restore`.
 With --three-origins, the site has three and the edge misses the removal of two, which rehearse together.
 With --start-edge, the edge starts during the partition, with the removed origin still in its configuration.
+With --upgrade, the site comes from release 0.3.0, so its history gets a name only just before the partition.
 Expected: once the partition ends, the edge serves the confirmed version. Got: the backup's version.
 --control has no partition, and the edge's configuration is up to date. Needs its own network namespace.
 """
@@ -13,13 +14,28 @@ import subprocess
 import sys
 import time
 
-from harness import Cluster, delay_origin_links, report_result, reserve_base_port
-from procedures import IS_CONTROL, delete_origin_entry, fetch_when_available, run_checked
+from harness import BINARY, Cluster, delay_origin_links, report_result, reserve_base_port
+from procedures import (
+    IS_CONTROL,
+    delete_origin_entry,
+    fetch_when_available,
+    get_release_binary,
+    install_binary,
+    run_checked,
+)
 
 IS_EDGE_STARTED = "--start-edge" in sys.argv
+binary = get_release_binary("SPLITKEY_0_3") if "--upgrade" in sys.argv else BINARY
 
-with Cluster(origin_count=3 if "--three-origins" in sys.argv else 2) as cluster:
+with Cluster(origin_count=3 if "--three-origins" in sys.argv else 2, binary=binary) as cluster:
     (member, *spares), (edge,) = cluster.origins, cluster.edges
+    if "--upgrade" in sys.argv:
+        install_binary(cluster, BINARY)
+        for origin in cluster.origins:
+            cluster.kill_node(origin)
+            cluster.start_node(origin)
+            cluster.wait_until_ready(origin)
+        time.sleep(10)  # The origins raise the catalog format.
     port, backup_directory = reserve_base_port(), cluster.directory / "backup"
     delay_origin_links(cluster, cluster.edges, port, 0)
     cluster.publish_files({"package": b"old"})

@@ -193,31 +193,39 @@ async fn admit_reply(admission: &Admission, edge: &PeerIdentity, length: usize) 
     admission.admit_reply(&edge.name, length, is_charged).await;
 }
 
-/// Returns the members once their version differs from `known_version`, or the wait ends.
+/// Returns the members and the history once their version differs from `known_version`, or the wait ends.
 async fn wait_for_members(
     catalog: &Catalog,
     known_version: Option<u64>,
 ) -> Result<(u64, MemberReport), Rejection> {
-    let list_members = |view: &ClusterView| {
+    let create_report = |view: &ClusterView, state: &CatalogState| {
         let members = Vec::from_iter(view.members.iter().map(|member| member.endpoint.clone()));
+        let history = (state.get_first_nonce()).map(|nonce| (nonce, state.get_history_loss_date()));
         (
-            BuildHasherDefault::<DefaultHasher>::new().hash_one(&members),
-            members,
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((&members, history)),
+            MemberReport { members, history },
         )
     };
-    let mut views = catalog.subscribe_cluster();
+    let (mut views, mut states) = (catalog.subscribe_cluster(), catalog.subscribe());
     let change = async {
-        let has_changed = |view: &ClusterView| Some(list_members(view).0) != known_version;
-        views.wait_for(has_changed).await.is_ok()
+        loop {
+            let state = states.borrow_and_update().clone();
+            if Some(create_report(&views.borrow_and_update(), &state).0) != known_version {
+                return;
+            }
+            drop(state);
+            let result = tokio::select! {
+                result = views.changed() => result,
+                result = states.changed() => result,
+            };
+            if result.is_err() {
+                return;
+            }
+        }
     };
     let _ = tokio::time::timeout(PollOrigins::MAX_WAIT, change).await;
     let state = (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
-    let (version, members) = list_members(&views.borrow());
-    let report = MemberReport {
-        members,
-        history: (state.get_first_nonce()).map(|nonce| (nonce, state.get_history_loss_date())),
-    };
-    Ok((version, report))
+    Ok(create_report(&views.borrow(), &state))
 }
 
 /// Returns the revocations once their version differs from `known_version`.
