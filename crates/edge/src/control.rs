@@ -59,8 +59,8 @@ impl Default for ControlConfig {
 pub struct Control(Arc<ControlState>);
 
 struct ControlState {
-    configured_origins: Vec<Endpoint>,
-    /// The announced origins that are not configured.
+    configured_origins: watch::Sender<Vec<Endpoint>>,
+    /// The announced origins. A configured one with the same name takes precedence.
     discovered_origins: Mutex<Vec<Endpoint>>,
     origin_membership: OriginMembership,
     origins: watch::Sender<Vec<Endpoint>>,
@@ -81,7 +81,7 @@ impl Control {
     pub fn new(origins: Vec<Endpoint>, data_directory: &Path) -> Self {
         Self(Arc::new(ControlState {
             origins: watch::Sender::new(origins.clone()),
-            configured_origins: origins,
+            configured_origins: watch::Sender::new(origins),
             discovered_origins: Mutex::default(),
             origin_membership: OriginMembership::default(),
             members: watch::Sender::default(),
@@ -98,6 +98,17 @@ impl Control {
 
     pub fn subscribe_origins(&self) -> watch::Receiver<Vec<Endpoint>> {
         self.0.origins.subscribe()
+    }
+
+    /// Adds `origins`, or replaces their addresses. One that they omit stays until the cluster removes it.
+    pub fn update_configured_origins(&self, origins: &[Endpoint]) {
+        self.0.configured_origins.send_if_modified(|configured| {
+            let has_changed = origins.iter().any(|origin| !configured.contains(origin));
+            if has_changed {
+                *configured = merge_origins(origins, configured);
+            }
+            has_changed
+        });
     }
 
     /// Returns whether the edge has learned the fleet's membership.
@@ -147,6 +158,13 @@ impl Control {
                 revoking_sender.remove_revoked_nodes();
             }
         });
+        let (mut configured_origins, configuring_sender) =
+            (self.0.configured_origins.subscribe(), sender.clone());
+        splitkey_link::spawn_supervised(async move {
+            while configured_origins.changed().await.is_ok() {
+                configuring_sender.set_origins();
+            }
+        });
         let (mut reports, updating_sender) =
             (self.0.origin_membership.subscribe_reports(), sender.clone());
         splitkey_link::spawn_supervised(async move {
@@ -177,6 +195,13 @@ impl Control {
     pub fn stop_heartbeats(&self) {
         self.0.stop_signal.cancel();
     }
+}
+
+/// Returns `preferred`, followed by those of `others` that have another name.
+fn merge_origins(preferred: &[Endpoint], others: &[Endpoint]) -> Vec<Endpoint> {
+    let has_other_name =
+        |other: &&Endpoint| preferred.iter().all(|origin| origin.name != other.name);
+    Vec::from_iter((preferred.iter().chain(others.iter().filter(has_other_name))).cloned())
 }
 
 struct HeartbeatSender {
@@ -309,11 +334,9 @@ impl HeartbeatSender {
         (self.state.members).send_replace(Arc::new(membership.members.values().cloned().collect()));
     }
 
-    fn update_origins(&self, mut announced: Vec<Endpoint>) {
+    fn update_origins(&self, announced: Vec<Endpoint>) {
         // An origin that has not loaded the catalog yet announces an empty list.
         if self.config.discover_origins && !announced.is_empty() {
-            let configured = &self.state.configured_origins;
-            announced.retain(|origin| configured.iter().all(|known| known.name != origin.name));
             *self.state.discovered_origins.lock() = announced;
         }
         self.set_origins();
@@ -321,7 +344,7 @@ impl HeartbeatSender {
 
     fn set_origins(&self) {
         let discovered = self.state.discovered_origins.lock();
-        let mut origins = [&self.state.configured_origins[..], &discovered].concat();
+        let mut origins = merge_origins(&self.state.configured_origins.borrow(), &discovered);
         self.state.origin_membership.retain_members(&mut origins);
         origins.retain(|origin| {
             !self

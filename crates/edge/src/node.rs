@@ -174,6 +174,11 @@ impl EdgeNode {
         self.control.subscribe_origins().borrow().clone()
     }
 
+    /// See [`Control::update_configured_origins`].
+    pub fn update_configured_origins(&self, origins: &[Endpoint]) {
+        self.control.update_configured_origins(origins);
+    }
+
     pub fn check_capacity(&self) -> anyhow::Result<()> {
         ensure!(
             self.relay.has_origin_capacity(),

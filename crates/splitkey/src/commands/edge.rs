@@ -106,6 +106,10 @@ impl Daemon for EdgeNode {
         self.list_members()
     }
 
+    fn update_configured_origins(&self, origins: &[Endpoint]) {
+        self.update_configured_origins(origins);
+    }
+
     async fn check_ready(&self) -> anyhow::Result<()> {
         self.check_ready()
     }

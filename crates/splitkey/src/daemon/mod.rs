@@ -113,6 +113,9 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     /// Returns the cluster's origins, as far as the node knows them.
     fn list_members(&self) -> Vec<Endpoint>;
 
+    /// Gives a replaced process the current `origins` of the configuration file.
+    fn update_configured_origins(&self, _origins: &[Endpoint]) {}
+
     /// Returns a lock that keeps the files of an earlier process's responses after a takedown.
     fn lock_pin_file(&self) -> Option<std::fs::File> {
         None

@@ -261,11 +261,15 @@ impl<D: Daemon> Process<D> {
         }
     }
 
-    /// Keeps a replaced process's credential current, because only its successor gets reloads and
-    /// renews the certificate. Never returns.
+    /// Keeps a replaced process's credential and origins current, because only its successor gets reloads
+    /// and renews the certificate. Never returns.
     pub async fn follow_credential_files(&self) {
         loop {
             sleep(CREDENTIAL_POLL_INTERVAL).await;
+            if let Ok(config) = load_config(&self.file) {
+                self.node
+                    .update_configured_origins(D::get_common_keys(&config).origins);
+            }
             let config = self.load_current_config();
             let files = D::get_common_keys(&config).credentials;
             // The files are inconsistent while they are being copied.
