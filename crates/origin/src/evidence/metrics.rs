@@ -1,6 +1,9 @@
 //! The evidence as Prometheus metrics.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use prometheus::{
     CounterVec, IntCounterVec, IntGaugeVec, register_counter_vec, register_int_counter_vec,
@@ -14,6 +17,8 @@ use splitkey_link::fleet::EdgeStatus;
 use super::ledger::ByteCounts;
 
 const CRASH_ALLOWANCE_LABEL: &str = "crash_allowance";
+/// The longest useful scrape interval. Byte series outlast their edge or region by this long.
+const BYTE_SERIES_RETENTION: Duration = Duration::from_mins(5);
 
 pub(crate) struct EvidenceMetrics {
     responses: IntCounterVec,
@@ -25,6 +30,8 @@ pub(crate) struct EvidenceMetrics {
     excluded: IntGaugeVec,
     /// The `region` label of each edge that has series.
     regions: HashMap<String, String>,
+    /// When the byte series with each `edge` and `region` label are removed.
+    byte_series_deadlines: HashMap<[String; 2], Instant>,
 }
 
 impl EvidenceMetrics {
@@ -66,6 +73,7 @@ impl EvidenceMetrics {
                 &["edge", "region"]
             )?,
             regions: HashMap::new(),
+            byte_series_deadlines: HashMap::new(),
         })
     }
 
@@ -74,8 +82,6 @@ impl EvidenceMetrics {
         &mut self,
         edge: &EdgeStatus,
         counts: Option<&Counts>,
-        total_bytes: ByteCounts,
-        crash_allowance: u64,
         dns_state: Option<DnsState>,
     ) {
         let labels = [edge.name.as_str(), &edge.region];
@@ -87,19 +93,40 @@ impl EvidenceMetrics {
             self.add_counts(labels, &Counts::default());
         }
         counts.inspect(|counts| self.add_counts(labels, counts));
-        let totals = ByteKind::LABELS.into_iter().zip(total_bytes);
-        for (kind, total) in totals.chain([(CRASH_ALLOWANCE_LABEL, crash_allowance)]) {
-            let counter = self.bytes.with_label_values(&[labels[0], labels[1], kind]);
-            if total < counter.get() {
-                counter.reset();
-            }
-            counter.inc_by(total - counter.get());
-        }
         let is_excluded = dns_state == Some(DnsState::CutsDownloads);
         (self.excluded.with_label_values(&labels)).set(is_excluded.into());
     }
 
-    /// Removes the series of revoked and expired edges. `edges` is sorted by name.
+    /// `get_totals` returns an edge's byte counts and its crash allowance.
+    pub fn update_byte_series(
+        &mut self,
+        get_totals: impl Fn(&str) -> (ByteCounts, u64),
+        now: Instant,
+    ) {
+        for (name, region) in &self.regions {
+            let labels = [name.clone(), region.clone()];
+            (self.byte_series_deadlines).insert(labels, now + BYTE_SERIES_RETENTION);
+        }
+        self.byte_series_deadlines
+            .retain(|[name, region], deadline| {
+                let (total_bytes, crash_allowance) = get_totals(name);
+                let totals = ByteKind::LABELS.into_iter().zip(total_bytes);
+                for (kind, total) in totals.chain([(CRASH_ALLOWANCE_LABEL, crash_allowance)]) {
+                    let labels = [name.as_str(), region, kind];
+                    let counter = self.bytes.with_label_values(&labels);
+                    if total < counter.get() {
+                        counter.reset();
+                    }
+                    counter.inc_by(total - counter.get());
+                    if now >= *deadline {
+                        let _ = self.bytes.remove_label_values(&labels);
+                    }
+                }
+                now < *deadline
+            });
+    }
+
+    /// Removes all but the byte series of revoked and expired edges. `edges` is sorted by name.
     pub fn remove_other_edges(&mut self, edges: &[EdgeStatus]) {
         let removed: Vec<_> = (self.regions)
             .extract_if(|name, _| edges.binary_search_by(|edge| edge.name.cmp(name)).is_err())
@@ -129,9 +156,6 @@ impl EvidenceMetrics {
     fn remove_series(&self, name: &str, region: &str) {
         for outcome in Outcome::LABELS {
             let _ = self.responses.remove_label_values(&[name, region, outcome]);
-        }
-        for kind in ByteKind::LABELS.into_iter().chain([CRASH_ALLOWANCE_LABEL]) {
-            let _ = self.bytes.remove_label_values(&[name, region, kind]);
         }
         let _ = self.handshakes.remove_label_values(&[name, region]);
         let _ = self.handshake_seconds.remove_label_values(&[name, region]);

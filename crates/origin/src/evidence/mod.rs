@@ -142,19 +142,17 @@ impl Evidence {
             let mut record = record.lock();
             let counts = record.advance_time(now);
             let dns_state = record.dns_states.values().map(|(state, _)| *state).max();
-            let total_bytes = record.ledger_entry.exported;
-            let crash_allowance = record.ledger_entry.crash_allowance;
             drop(record);
-            metrics.update_edge(
-                edge,
-                counts.as_ref(),
-                total_bytes,
-                crash_allowance,
-                dns_state,
-            );
+            metrics.update_edge(edge, counts.as_ref(), dns_state);
             counts.inspect(|counts| sums += counts);
         }
         metrics.remove_other_edges(edges);
+        let get_totals = |name: &str| {
+            let record = self.get_record(name);
+            let entry = &record.lock().ledger_entry;
+            (entry.exported, entry.crash_allowance)
+        };
+        metrics.update_byte_series(get_totals, now);
         sums
     }
 
