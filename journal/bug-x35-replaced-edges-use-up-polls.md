@@ -12,5 +12,9 @@
   A rate of 128 alone worked too, but the test of the routes' limits allows at most 50.
 - **Rejected:** Ending a replaced process's polls. It still has content in memory, and peers that may be revoked.
 - **Cost:** A change of over 256 blobs makes each edge fetch the whole list once. An edge may send five times as many of those polls.
-  Its processes still share 64 connections, so beyond that their polls take turns; that delay was not measured.
+- **What remains:** The processes still share 64 connections, so beyond that their polls take turns. With 90 processes, 18 of 64 connections to a revoked peer
+  were open after 1 s, and none after 2 s. That case is expected to fail.
+- **Why it stays:** SEC-11 fixes the limit, so the processes would have to share what they learn. That was considered and not implemented. The serving process's poll
+  can be evicted too, so each would have to read from all others. A revocation that a restore has lost would then survive the edge's restart, and could exclude
+  an origin for good, which is worse than a second's delay.
 - **Test:** tests/regressions/cases/x35.txt, which fails without the fix.
