@@ -9,4 +9,11 @@
 | A failed start of `bench-fleet zipf` | 12 starts with a smaller corpus | All succeeded |
 | 57 downloads that used up their retries | None: that run had five outages of the whole site, and its record was not available | Not traced |
 
-**Tests.** None.
+**The restart's stall.** Files of up to 1 MiB are pushed with their tags and do not stall. A wrong guess was that fills wait for the new
+process's first read barrier: refusing them after 200 ms changed nothing. The old process releases its listener and closes its fill connections, and
+only then waits 2 s for its drain notice to reach the edges. New connections stay in the backlog meanwhile.
+
+It is not fixed. The stall is within the 8 s that the manual allows for a slow source. Accepting connections during the notice would give the
+edges' new relay links to the old process; that change was not built.
+
+**Test.** `cases/u7.txt` shows the restart's stall. The other items have none, because they have not been reproduced.

@@ -1,0 +1,46 @@
+"""U7: an origin's restart in place stalls downloads of files that no edge has.
+
+Clients download new files that are too large to be pushed, each once, while three origins restart in turn. Nearly
+every restart stalls the fills at that origin for 1.5 to 2 s. `--control` omits the restarts.
+"""
+
+import asyncio
+import sys
+import time
+
+from harness import Cluster, create_content, fetch_paths, log_line, report_result, require_condition
+
+MAX_SECONDS = 1
+
+
+async def measure_download(cluster, files, path):
+    start_time = time.monotonic()
+    outcomes = await fetch_paths(cluster, cluster.edges[0], files, [path], connection_count=1)
+    require_condition(not any(outcome.startswith("WRONG") for outcome in outcomes), f"{path}: {outcomes}")
+    return time.monotonic() - start_time if outcomes == {"ok": 1} else float("inf")
+
+
+async def measure_longest_download(cluster, origin, files):
+    is_control = "--control" in sys.argv
+    restart = asyncio.ensure_future(asyncio.sleep(3) if is_control else asyncio.to_thread(cluster.restart_node, origin))
+    downloads = []
+    for path in files:
+        downloads.append(asyncio.create_task(measure_download(cluster, files, path)))
+        await asyncio.sleep(0.1)
+        if restart.done():
+            break
+    result = await restart
+    require_condition(is_control or result.returncode == 0, f"restart: {result}")
+    return max(await asyncio.gather(*downloads))
+
+
+with Cluster(origin_count=3) as cluster:
+    durations = []
+    # The bug stalls downloads at most restarts, and a busy machine at some.
+    for round_index, origin in enumerate(cluster.origins * 2):
+        files = {f"/{round_index}/{index}": create_content((round_index, index), 1_100_000) for index in range(35)}
+        cluster.publish_files(files)
+        durations.append(round(asyncio.run(measure_longest_download(cluster, origin, files)), 2))
+        log_line(f"restart {round_index}: the longest download took {durations[-1]} s")
+    timely_count = sum(duration < MAX_SECONDS for duration in durations)
+    report_result(timely_count >= 4, f"the longest download of each restart took {durations} s")
