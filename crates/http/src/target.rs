@@ -17,7 +17,7 @@ pub(super) const VERSION_PARAMETER: &str = "version";
 pub(super) struct Target<'a> {
     /// Decoded and absolute, with no empty, `.` or `..` segment. A trailing slash is kept.
     pub path: Vec<u8>,
-    query: Option<&'a str>,
+    pub query: Option<&'a str>,
 }
 
 impl<'a> Target<'a> {

@@ -282,6 +282,7 @@ impl OriginNode {
             status_page: operations::create_page_router(
                 rpc::Client::new(credentials.clone()),
                 config.origins.clone(),
+                catalog.subscribe_cluster(),
             ),
             certificates,
             access_log,

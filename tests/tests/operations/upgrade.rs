@@ -182,6 +182,7 @@ fn assert_listing_has_later_validators(
     let condition = ("If-None-Match", response.get_header("etag").unwrap());
     let new_date = httpdate::parse_http_date(response.get_header("last-modified").unwrap())?;
     assert!(new_date > httpdate::parse_http_date(date)?, "{path}");
+    assert!(new_date <= std::time::SystemTime::now(), "{path}");
     let seconds = new_date.duration_since(std::time::UNIX_EPOCH)?.as_secs();
     assert_eq!(condition.1, format!("\"listing-v2-{seconds}\""), "{path}");
     assert_eq!(client.get(path, &[condition])?.status, 304, "{path}");

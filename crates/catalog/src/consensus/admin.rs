@@ -115,13 +115,24 @@ struct RequestContext {
 
 impl Node {
     async fn get_cluster_status(&self) -> ClusterStatus {
-        let survey = self.survey_origins(&[]).await;
+        let (mut survey, nonmembers) =
+            tokio::join!(self.survey_origins(&[]), self.survey_nonmembers());
         let leader = self.find_leader().map(|leader| leader.name);
         let membership = find_cluster_report(&survey.reports)
             .map(|report| report.membership.clone())
             .unwrap_or_default();
         let members = get_newest_members(&membership);
         let diverged = list_diverged_origins(&survey.reports);
+        for (endpoint, report) in nonmembers {
+            survey
+                .reports
+                .entry(endpoint.name.clone())
+                .or_insert(report);
+            survey
+                .endpoints
+                .entry(endpoint.name.clone())
+                .or_insert(endpoint);
+        }
         let get_status = |Endpoint { name, address }| {
             let report = survey.reports.get(&name);
             let role = match members.get(name.as_str()) {

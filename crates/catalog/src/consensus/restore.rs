@@ -63,10 +63,17 @@ pub async fn restore_catalog(
         metadata.epoch = 1;
         metadata.condition = DiskCondition::Intact;
     });
-    storage.log.flush().await;
-    let mut state_machine = storage.state.acquire_state_machine().await;
-    (state_machine.install_snapshot(&snapshot.meta, snapshot.snapshot)).await?;
-    storage.log.flush().await;
+    let write_files = async {
+        storage.log.flush().await;
+        let mut state_machine = storage.state.acquire_state_machine().await;
+        (state_machine.install_snapshot(&snapshot.meta, snapshot.snapshot)).await?;
+        storage.log.flush().await;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        result = write_files => result?,
+        error = storage.wait_for_write_error() => return Err(error),
+    }
     storage.close();
     Ok(())
 }

@@ -27,7 +27,7 @@ impl Selection<'_> {
                     .unwrap_or_else(|| create_redirect(status, url));
             }
         };
-        let (root, destination) = (self.settings.get_root(&host), self.select_url(&host, path));
+        let (root, mut destination) = (self.settings.get_root(&host), self.select_url(&host, path));
         let catalog_path = join_path(root, &destination.target.path);
         let blob = match self.state.resolve(&catalog_path) {
             Resolution::File(file) => Some(file.blob),
@@ -46,7 +46,17 @@ impl Selection<'_> {
         }
         let encoding = destination.rules.content_encoding;
         let find_etag = || Some(format_etag(&blob?, encoding, &mut [0; 64]).into());
-        self.redirect_with_version(status, url, find_etag)
+        let redirect = self.redirect_with_version(status, url, find_etag);
+        // A retrying wget loses its offset at a redirect, and then exits with 0 beside the partial file.
+        let is_wget_resume = (self.request.is_from_wget || self.request.may_be_direct_wget)
+            && self.get_resume_offset() > Some(0);
+        if !(is_wget_resume && blob.is_some() && redirect.status == status) {
+            return redirect;
+        }
+        destination.target.query = self.target.query;
+        let mut response = destination.create_response();
+        response.is_private = true;
+        response
     }
 
     /// Checks the `version` parameter against the destination's entity tag, and passes it on.

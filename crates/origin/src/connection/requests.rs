@@ -443,13 +443,20 @@ impl Established {
         (self.progressed_at, self.deferred_since) = (context.now, None);
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
         let (site, date) = (&context.environment.site, &context.environment.date);
+        // A text body becomes the end of `head`.
+        let text_length = match &response.body {
+            Body::Text(text) if request.method != "HEAD" => Some(text.len()),
+            _ => None,
+        };
         let (head, body) = site.finish_response(response, request, date);
+        let text_start = text_length
+            .map(|length| self.transport.get_queued_length() + (head.len() - length) as u64);
         let cost = estimate_cost(&body) + (head.len() as u64).saturating_sub(HEAD_COST);
         self.transport.write(head.into(), context);
         // A record's overhead in an ordinary session makes the real end slightly later.
         let end = self.transport.get_queued_length() + body.get_length();
-        let log_cost =
-            (self.outcomes).add_response(open_response, self.transport.get_queued_length());
+        let body_start = text_start.unwrap_or(self.transport.get_queued_length());
+        let log_cost = self.outcomes.add_response(open_response, body_start);
         self.unread.add_response(end, cost + log_cost);
         if is_refusal {
             self.transport

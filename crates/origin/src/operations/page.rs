@@ -12,7 +12,9 @@ use splitkey_admin_api::{
     summary::ProblemLine,
     view::Row,
 };
+use splitkey_catalog::ClusterView;
 use splitkey_link::{Endpoint, rpc};
+use tokio::sync::watch;
 
 use super::chart::render_charts;
 
@@ -21,7 +23,12 @@ const REFRESH_SECONDS: u32 = 10;
 /// A larger fleet's overview lists only edges with a problem, and at most this many.
 const MAX_OVERVIEW_EDGE_COUNT: usize = 30;
 
-pub fn create_page_router(client: rpc::Client, origins: Vec<Endpoint>) -> Router {
+/// The page asks the cluster's members, or the `configured` origins while it knows none.
+pub fn create_page_router(
+    client: rpc::Client,
+    configured: Vec<Endpoint>,
+    cluster: watch::Receiver<ClusterView>,
+) -> Router {
     let send_page = move |Query(query): Query<HashMap<String, String>>| async move {
         let headers = [
             (
@@ -30,6 +37,18 @@ pub fn create_page_router(client: rpc::Client, origins: Vec<Endpoint>) -> Router
             ),
             (CACHE_CONTROL, "no-store"),
         ];
+        let members = Vec::from_iter(
+            cluster
+                .borrow()
+                .members
+                .iter()
+                .map(|member| member.endpoint.clone()),
+        );
+        let origins = if members.is_empty() {
+            configured
+        } else {
+            members
+        };
         let status = collect_status(&client, &origins).await;
         let region = query.get("region").map(String::as_str);
         (headers, Html(render_page(&status, region).into_string()))

@@ -14,8 +14,8 @@ use splitkey_catalog::{
     CatalogState, Command, Resolution, restore_catalog,
     state::{CatalogPath, Change, FormatVersion, Provenance, PublicationId},
 };
-use splitkey_link::{Role, validate_name};
-use splitkey_origin::config::OriginConfig;
+use splitkey_link::{Endpoint, Role, validate_name};
+use splitkey_origin::{config::OriginConfig, store_revocations};
 use splitkey_publisher::{
     TakedownConfirmation, build_path_parser, create_progress_bar, format_unix_time,
 };
@@ -98,6 +98,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             state.apply(Command::Revoke { edge: key })?;
         }
     }
+    for Endpoint { name, .. } in &config.origins {
+        ensure!(
+            !state.is_revoked(&Role::Origin.format_revocation_key(name)),
+            "the backup has revoked the origin {name}: delete it from `origins` first"
+        );
+    }
     let mut takedowns = resolve_takedowns(&state, &arguments.takedown, arguments.yes)?;
     takedowns.extend(arguments.takedown_content);
     if !takedowns.is_empty() {
@@ -123,6 +129,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         damaged.len()
     );
     state.clear_request_order();
+    store_revocations(&config.data_directory, state.get_revoked_edges()).await?;
     // An interrupted run must leave no catalog directory.
     let temporary_directory = catalog_directory.with_extension("tmp");
     if fs::exists(&temporary_directory)? {

@@ -146,6 +146,7 @@ impl Site<'_> {
 }
 
 /// Replaces the certificate at `path`. Its key is in the same file, in the `.key` file beside it, or in both.
+/// A copy of the certificate in the `.key` file is replaced too.
 fn reissue_credential(
     authority: &Authority,
     path: &Path,
@@ -153,24 +154,34 @@ fn reissue_credential(
 ) -> anyhow::Result<()> {
     let old_text = read_pem(path)?;
     let is_combined = has_private_key(&old_text);
+    let key_path = path.with_extension("key");
+    let old_key_text = (key_path.exists().then(|| read_pem(&key_path))).transpose()?;
     let mut new_key = None;
     // Digest clients expect the key that an edge's open links began with.
     if identity.role != Role::Edge {
         let (private_key, public_key) = Authority::generate_node_key()?;
-        let key_path = path.with_extension("key");
-        if !is_combined || key_path.exists() {
-            write_file_durably(&key_path, &private_key, SECRET_MODE)?;
-        }
         (new_key, identity.public_key) = (Some(private_key), public_key);
     }
     let certificate = authority.reissue_certificate(&identity)?;
-    if !is_combined {
-        return write_file_durably(path, certificate, PUBLIC_MODE);
-    }
-    let text = match new_key {
-        Some(private_key) => certificate + &private_key,
-        None => replace_first_certificate(&old_text, &certificate)
-            .with_context(|| format!("{} holds no PEM certificate", path.display()))?,
+    let write_combined_file = |path: &Path, old_text: &str| {
+        let text = match &new_key {
+            Some(private_key) => format!("{certificate}{private_key}"),
+            None => replace_first_certificate(old_text, &certificate)
+                .with_context(|| format!("{} holds no PEM certificate", path.display()))?,
+        };
+        write_file_durably(path, text, SECRET_MODE)
     };
-    write_file_durably(path, text, SECRET_MODE)
+    match (&old_key_text, &new_key) {
+        (Some(text), _) if text.contains("-----BEGIN CERTIFICATE-----") => {
+            write_combined_file(&key_path, text)?
+        }
+        (_, Some(private_key)) if !is_combined || old_key_text.is_some() => {
+            write_file_durably(&key_path, private_key, SECRET_MODE)?
+        }
+        _ => {}
+    }
+    match is_combined {
+        true => write_combined_file(path, &old_text),
+        false => write_file_durably(path, &certificate, PUBLIC_MODE),
+    }
 }

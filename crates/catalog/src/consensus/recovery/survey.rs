@@ -82,15 +82,34 @@ impl Node {
         })
     }
 
-    /// Asks the members, the configured origins and `other_origins` for their reports, and then the
+    /// Returns the running origins that the configuration file listed at the start, but that a recovery
+    /// ignores: they may have been removed, and may run another cluster.
+    pub async fn survey_nonmembers(&self) -> Vec<(Endpoint, Report)> {
+        let awaited = self.build_report().details.configured;
+        let requests = (self.transport.configured.iter())
+            .filter(|origin| !awaited.contains(origin))
+            .map(async |origin| {
+                let report = self.fetch_report(origin).await.ok()?;
+                Some((self.transport.resolve_endpoint(origin), report))
+            });
+        join_all(requests).await.into_iter().flatten().collect()
+    }
+
+    /// Asks the members, the awaited origins and `other_origins` for their reports, and then the
     /// origins that those reports name.
     pub async fn survey_origins(&self, other_origins: &[Endpoint]) -> Survey {
-        let membership = self.build_report().membership;
-        let members = get_newest_members(&membership);
+        let own_report = self.build_report();
+        let members = get_newest_members(&own_report.membership);
         let mut unasked: BTreeMap<_, _> = (other_origins.iter())
             .chain(members.values().map(|(_, member)| &member.endpoint))
-            .chain(&self.transport.configured)
-            .map(|endpoint| (endpoint.name.clone(), endpoint.clone()))
+            .chain(&own_report.details.configured)
+            .chain([&self.endpoint])
+            .map(|endpoint| {
+                (
+                    endpoint.name.clone(),
+                    self.transport.resolve_endpoint(endpoint),
+                )
+            })
             .collect();
         let (mut endpoints, mut reports) = (BTreeMap::new(), Reports::new());
         let mut loading_origins = Vec::new();

@@ -8,6 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 use crate::{consensus::metrics::METRICS, state::FormatVersion};
 
@@ -23,6 +24,7 @@ pub struct Directory {
     /// Holds the lock.
     pub handle: File,
     pub snapshot_length: Mutex<u64>,
+    pub first_write_error: SetOnce<String>,
 }
 
 fn get_marker_path(directory: &Path, version: FormatVersion) -> PathBuf {
@@ -77,7 +79,8 @@ impl Directory {
 
     pub fn report_write_error(&self, name: &str, error: &io::Error) {
         METRICS.disk_errors.inc();
-        let path = self.path.join(name);
-        tracing::error!("cannot write {}: {error}; retrying", path.display());
+        let message = format!("cannot write {}: {error}", self.path.join(name).display());
+        tracing::error!("{message}; retrying");
+        let _ = self.first_write_error.set(message);
     }
 }

@@ -52,6 +52,11 @@ pub struct Storage {
 }
 
 impl Storage {
+    /// Returns the first error of a write that is being retried.
+    pub async fn wait_for_write_error(&self) -> anyhow::Error {
+        anyhow::Error::msg(self.directory.first_write_error.wait().await.clone())
+    }
+
     /// Locks `path` and checks its format version. The storage is empty until [`Self::load`].
     pub fn open(path: &Path, position: SharedPosition) -> anyhow::Result<Self> {
         directory::check_format_marker(path)?;
@@ -73,6 +78,7 @@ impl Storage {
             path: path.to_owned(),
             handle,
             snapshot_length: Default::default(),
+            first_write_error: Default::default(),
         });
         let log = LogStore::new(position.clone());
         Ok(Self {

@@ -75,13 +75,13 @@ impl ConfigFile for AnyConfig {
     }
 }
 
-/// Root can use files that the node cannot, so for `splitkey/ROLE/FILE` it becomes the user `splitkey-ROLE`.
+/// Root can use files that the node cannot, so for `etc/splitkey/ROLE/FILE` it becomes the user `splitkey-ROLE`.
 /// Like the package's unit, this thread keeps the right to bind ports below 1024.
 fn switch_to_node_user(file: &Path) -> anyhow::Result<()> {
     if geteuid().is_root()
         && let Some(directory) = std::path::absolute(file)?.parent()
         && let Some(role) = directory.file_name()
-        && directory.ends_with(Path::new("splitkey").join(role))
+        && directory.ends_with(Path::new("etc/splitkey").join(role))
         && let Ok(Some(user)) = User::from_name(&format!("splitkey-{}", role.display()))
     {
         let mut sets = capabilities(None)?;

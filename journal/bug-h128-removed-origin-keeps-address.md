@@ -1,0 +1,7 @@
+# H128: a removed origin cannot return at a new address without a reload (open)
+
+- **Found by:** the procedures tester (a model). Release 0.3.0 fails too.
+- **Symptom:** `origins add NAME NEW_ADDRESS` fails after `origins remove NAME`, and names the old address.
+- **Cause:** an address in the file overrides the stored one, and a process reads the file only at its start, `reload` and `restart`.
+- **Rejected:** forgetting the override at a removal. Origins that reach each other through different addresses, such as a NAT's, need it again when the origin returns. This was not built.
+- **Test:** `cases/h128.txt`.

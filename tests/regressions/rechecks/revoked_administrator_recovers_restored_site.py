@@ -1,0 +1,40 @@
+"""BAK-1, BAK-5, CRED-2 (X42): a backup's revocations, and those of `restore --revoke`, apply before the first request.
+
+Trigger: after a restore, two of three origins run and wait for the third. An administrator that the backup lists as revoked
+runs `recover --without`. Expected: a refusal. Got: exit 0, and the site starts without the third.
+`--option` revokes the name with `restore --revoke` instead. `--control` lets the restored site reach a quorum once before.
+"""
+
+import sys
+
+from consensus_helpers import ConsensusCluster, wait_until
+from harness import report_result, require_condition
+from procedures import IS_CONTROL, erase_origins, run_checked, start_origins
+
+with ConsensusCluster(3) as cluster:
+    restored_origin, empty_origin, stopped_origin = cluster.origins
+    config, backup_directory = cluster.directory / "former/admin.toml", cluster.directory / "backup"
+    run_checked(cluster, "enroll", "former", "--role", "admin", "--output", config.parent)
+    options = ["--revoke", "former"] if "--option" in sys.argv else []
+    if not options:
+        run_checked(cluster, "revoke", "former", "--force")
+    run_checked(cluster, "backup", backup_directory)
+    erase_origins(cluster)
+    run_checked(cluster, "restore", backup_directory, *options, config=restored_origin["config"])
+    if IS_CONTROL:
+        start_origins(cluster)
+        for origin in cluster.origins:
+            cluster.kill_node(origin)
+    cluster.start_node(restored_origin)
+    cluster.start_node(empty_origin)
+    advice = f"--without {stopped_origin['name']}`"
+    require_condition(
+        wait_until(lambda: advice in cluster.run_command("origins list").output, 30, 0.2),
+        "no recovery waits for the stopped origin alone",
+    )
+    result = cluster.run_command("recover", "--without", stopped_origin["name"], config=config)
+    status = cluster.fetch_until_answered("/hello.txt", 5)[0]
+report_result(
+    result.returncode != 0 and status != 200,
+    f"the revoked administrator's `recover` exited with {result.returncode} ({result.output[:200]!r}); status {status}",
+)
