@@ -11,11 +11,10 @@
 - **Tests:** `cases/w54.txt`, which fails without the fix; `whole_chunked_body_states_its_length`. conda-forge's wget 1.20.3 and 1.25.0
   were each cut with five sets of options, and all exited with 4.
 
-## A wget that replaced the values of its fields
+## Open: a wget that replaces the values of its fields
 
-With its own `User-Agent` and `Connection: keep-alive` or `Accept-Encoding`, wget was not recognized, so its connection stayed open and it got no length.
-Its options cannot change the order of `Accept`, `Accept-Encoding` and `Connection`. A request with that order that gets chunks now closes
-its connection. A Java program that sets `Accept` and then `Accept-Encoding` last has that order too, and takes a connection per request.
+With its own `User-Agent` and `Connection: keep-alive` or `Accept-Encoding`, wget is not recognized, so its connection stays open and it gets no length.
+From 1.21 on, it gets chunks only with the `User-Agent` of Java or a Python library.
 
-The case with `--keep-alive` fails without this. wget 1.20.3, 1.25.0 and Debian's each fetched six files with 24 sets of options: without a cut,
-with one, and with a resumption. 21 of those 216 runs were wrong before, and none after.
+Closing the connection of every chunked response to wget's order of `Accept`, `Accept-Encoding` and `Connection` fixed that, but caused
+[W69](bug-w69-squid-stores-length-field.md), and was undone. The case with `--keep-alive` is expected to fail.

@@ -76,8 +76,10 @@ impl Validators<'_> {
 
     /// Whether the client's tag is of another version, although its copy is not older than this one.
     /// squid sends its client's tag with the date of its own entry, which can be equal but not later.
+    /// An empty tag may belong to a current copy, which needs the date before a cache answers for it.
     pub fn has_outdated_tag(&self, request: &Request) -> bool {
         !request.if_none_match.is_empty()
+            && (request.may_be_direct_curl || !request.has_empty_tag())
             && !self.is_not_modified(request)
             && (request.if_modified_since.and_then(parse_date)).is_some_and(|date| {
                 date > self.last_modified

@@ -229,16 +229,19 @@ impl<'a> Request<'a> {
                     .all(take_name);
             request.framing = select_framing(head.headers, user_agent, request.is_proxied);
             // wget leaves the last chunk of a body with `Content-Range` unread, and would take it for the next response.
-            let may_be_wget = request.is_from_wget || request.may_be_direct_wget;
-            request.keep_alive &= !(may_be_wget && request.framing == Framing::Chunked);
+            request.keep_alive &= !(request.is_from_wget && request.framing == Framing::Chunked);
         }
         Ok(request)
     }
 
-    /// Whether this is `curl --etag-compare` without a saved tag. It saves one as soon as it arrives, also
-    /// from a trailer, which a proxy may drop.
+    /// Whether this is `curl --etag-compare` without a saved tag.
+    pub(super) fn has_empty_tag(&self) -> bool {
+        self.if_none_match == [b"\"\""]
+    }
+
+    /// curl saves a tag as soon as it arrives, also from a trailer, which a proxy may drop.
     pub(super) fn needs_etag_trailer(&self) -> bool {
-        self.if_none_match == [b"\"\""] && !self.is_http_1_0 && !self.is_proxied
+        self.has_empty_tag() && !self.is_http_1_0 && !self.is_proxied
     }
 
     /// Whether `User-Agent` starts with `prefix`, in any case.
