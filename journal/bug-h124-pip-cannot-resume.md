@@ -9,4 +9,4 @@
   can send the same request, and would accept a prefix.
 - **Cost:** none.
 - **Test:** `framing_is_chunked_only_for_clients_that_ignore_truncation`, which fails without the fix. The tester's script was rerun
-  with pip 26.0, 26.1 and 26.3; it is no case, because W19's needs an old pip.
+  with pip 26.0, 26.1 and 26.3; it is no case, because W19's needs an old pip. For the same reason, the limit has no case.

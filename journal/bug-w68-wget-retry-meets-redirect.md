@@ -5,5 +5,5 @@
 - **Cause:** wget loses its offset at a redirect, and the resume guard refuses a range only if the content has changed.
 - **Fix:** after the redirect's checks, wget's `bytes=N-` gets the target's response instead of the redirect.
 - **Rejected:** a 412. `wget -c` sends the same request at a permanent redirect, and resumes correctly there.
-- **Cost:** `wget -c --trust-server-names` continues a file that has the first URL's name, if one exists.
+- **Cost:** `wget -c --trust-server-names` continues a file that has the first URL's name, if one exists. See [W76](bug-w76-redirect-appends-to-other-file.md).
 - **Test:** `cases/w68.txt`, which fails without the fix.

@@ -65,10 +65,7 @@ pub(super) fn create_range_response(
         |range: &Range<u64>| format!("bytes {}-{}/{}", range.start, range.end - 1, blob.size);
     let (mut response, content_range) = match ranges {
         [] => (
-            Response::with_message(
-                StatusCode::RANGE_NOT_SATISFIABLE,
-                "No range overlaps the file.",
-            ),
+            create_unsatisfiable_response(content_type),
             format!("bytes */{}", blob.size),
         ),
         [range] => (
@@ -105,5 +102,19 @@ pub(super) fn create_range_response(
         response.add_field("Accept-Ranges", &[b"bytes"]);
     }
     response.add_field("Content-Range", &[content_range.as_bytes()]);
+    response
+}
+
+/// `wget -r -c` follows the links in a complete copy only if the 416 has a type that it parses.
+fn create_unsatisfiable_response(content_type: &str) -> Response {
+    let status = StatusCode::RANGE_NOT_SATISFIABLE;
+    let has_links = ["text/html", "application/xhtml+xml", "text/css"]
+        .iter()
+        .any(|prefix| content_type.starts_with(prefix));
+    if !has_links {
+        return Response::with_message(status, "No range overlaps the file.");
+    }
+    let mut response = Response::new(status, Body::Text(Vec::new()));
+    response.add_field("Content-Type", &[content_type.as_bytes()]);
     response
 }

@@ -22,6 +22,8 @@ pub(super) struct UrlHistory {
     /// The latest date at which one of the URL's rules was added or removed.
     changed_at: u64,
     catalog_paths: Vec<Vec<u8>>,
+    /// The number of leading `catalog_paths` that are the URL's own path under its roots.
+    root_path_count: usize,
     external_urls: Vec<String>,
     /// The catalog paths to which targets under another of the site's host names lead now. That name
     /// may have been another server's at the time.
@@ -118,6 +120,9 @@ impl UrlHistory {
                     }
                 }
             }
+            if url_index == 0 {
+                history.root_path_count = history.catalog_paths.len();
+            }
             // Without a root, a URL's path is its catalog path.
             history.catalog_paths.push(url.path);
             url_index += 1;
@@ -163,6 +168,15 @@ impl UrlHistory {
             }
         }
         redirects
+    }
+
+    /// If the URL with `url_path` may have served a file without a redirect, returns the date of the
+    /// latest change of its rules.
+    pub fn find_file_change_date(&self, state: &CatalogState, url_path: &[u8]) -> Option<u64> {
+        let root_paths = self.catalog_paths[..self.root_path_count].iter();
+        (root_paths.map(Vec::as_slice).chain([url_path]))
+            .any(|path| !path.ends_with(b"/") && state.has_held_file(path))
+            .then_some(self.changed_at)
     }
 
     /// If the settings may have given the URL other content than `source` does now, returns a date

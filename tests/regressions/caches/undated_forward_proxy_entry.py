@@ -10,17 +10,14 @@ Two options check the tagged client's own copy instead, behind a squid that keep
 --cached: it has no `-R`, and squid already has each version (W60).
 """
 
-import contextlib
 import os
-import signal
-import socket
-import subprocess
 import sys
 import time
 
 from client_support import IS_CONTROL, run_program
 from harness import Cluster, report_result, require_condition, reserve_base_port, write_files
 from procedures import run_checked
+from squid_support import run_squid
 
 SQUID_PORT = reserve_base_port()
 PROXY_URL = f"http://127.0.0.1:{SQUID_PORT}"
@@ -34,34 +31,6 @@ CLIENTS = {
     "wget": ["wget", "-e", "no_proxy=unused", "-e", f"http_proxy={PROXY_URL}", "-N"],
     "curl": [*CURL, "-R", "-z", "SHA256SUMS"],
 }
-
-
-@contextlib.contextmanager
-def run_squid(cluster):
-    (cluster.directory / "squid.conf").write_text(f"""
-http_port 127.0.0.1:{SQUID_PORT}
-{SQUID_DIRECTIVES}
-cache_peer 127.0.0.1 parent {cluster.edges[0]["port"]} 0 no-query no-digest no-netdb-exchange originserver tls tls-flags=DONT_VERIFY_PEER
-never_direct allow all
-http_access allow all
-visible_hostname localhost
-dns_nameservers 127.0.0.1
-pinger_enable off
-pid_filename none
-access_log none
-cache_log /dev/null
-""")
-    process = subprocess.Popen(
-        ["squid", "-N", "-n", f"test{SQUID_PORT}", "-f", cluster.directory / "squid.conf"], cwd="/"
-    )
-    cluster.children.append(process)
-    for _ in range(100):
-        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", SQUID_PORT)):
-            break
-        time.sleep(0.2)
-    yield
-    process.send_signal(signal.SIGINT)
-    process.wait(30)
 
 
 def publish_version(cluster, version):
@@ -82,7 +51,7 @@ def download_file(cluster, name, command):
 def download_with_restarts(cluster):
     for version in 1, 2, 3:
         publish_version(cluster, version)
-        with run_squid(cluster):
+        with run_squid(cluster, SQUID_DIRECTIVES, SQUID_PORT):
             download_file(cluster, "other", CONDITIONAL_CURL if version < 3 else CURL)
             for _ in range(2):
                 contents = {name: download_file(cluster, name, command) for name, command in CLIENTS.items()}
@@ -91,7 +60,7 @@ def download_with_restarts(cluster):
 
 def download_without_restarts(cluster):
     is_cached = "--cached" in sys.argv
-    with run_squid(cluster):
+    with run_squid(cluster, SQUID_DIRECTIVES, SQUID_PORT):
         for version in 1, 2, 3:
             publish_version(cluster, version)
             if is_cached or version < 3:

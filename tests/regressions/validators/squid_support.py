@@ -12,15 +12,14 @@ ANONYMOUS_DIRECTIVES = "via off\nforwarded_for delete"
 
 
 @contextlib.contextmanager
-def run_squid(cluster, directives="", http_parent_port=None):
-    """Yields squid's port. Its parent is the first edge, or the plain HTTP server at `http_parent_port`."""
-    port = reserve_base_port()
-    tls_options = "" if http_parent_port else "tls tls-flags=DONT_VERIFY_PEER"
+def run_squid(cluster, directives="", port=None):
+    """Yields squid's port. Its parent is the first edge."""
+    port = port or reserve_base_port()
     config_path = cluster.directory / f"squid-{port}.conf"
     config_path.write_text(f"""
 http_port 127.0.0.1:{port}
 {directives}
-cache_peer 127.0.0.1 parent {http_parent_port or cluster.edges[0]["port"]} 0 no-query no-digest no-netdb-exchange originserver {tls_options}
+cache_peer 127.0.0.1 parent {cluster.edges[0]["port"]} 0 no-query no-digest no-netdb-exchange originserver tls tls-flags=DONT_VERIFY_PEER
 never_direct allow all
 http_access allow all
 visible_hostname localhost

@@ -193,6 +193,37 @@ impl Site {
             return (true, 0, 0);
         }
         let ignored_fingerprint = ignored_blob.map(compute_fingerprint);
+        self.search_resolutions(request_path, counts_bytes, min_symlink_count, |path| {
+            let holds_content = match self.tree.0.get_node(path).map(|node| &node.kind) {
+                Some(Kind::File(blob, _)) => Some(blob) != ignored_blob,
+                Some(Kind::Directory(..)) => true,
+                Some(Kind::Symlink(..)) | None => path.is_empty(),
+            };
+            let former = self.former_contents.get(hash_path(path));
+            holds_content
+                || former.is_some_and(|former| Some(former.fingerprint) != ignored_fingerprint)
+        })
+    }
+
+    /// Like [`Self::has_held_content`], for files only, and only within the recorded history.
+    pub fn has_held_file(&self, request_path: &[u8]) -> bool {
+        let is_match = |path: &[u8]| {
+            let node = self.tree.0.get_node(path);
+            let former = self.former_contents.get(hash_path(path));
+            node.is_some_and(|node| matches!(node.kind, Kind::File(..)))
+                || former.is_some_and(|former| former.fingerprint != DIRECTORY_FINGERPRINT)
+        };
+        self.search_resolutions(request_path, true, 0, is_match).0
+    }
+
+    /// Like [`Self::search_history`], for a resolved path that satisfies `is_match`.
+    fn search_resolutions(
+        &self,
+        request_path: &[u8],
+        counts_bytes: bool,
+        min_symlink_count: usize,
+        is_match: impl Fn(&[u8]) -> bool,
+    ) -> (bool, usize, usize) {
         let mut step_count = 0;
         let count_steps = |length: usize| usize::from(counts_bytes) * length / BYTES_PER_STEP;
         // Linked lists of components with shared tails. Each item has the index of the next.
@@ -243,15 +274,7 @@ impl Site {
             if symlink_count < min_symlink_count {
                 continue;
             }
-            let holds_content = match self.tree.0.get_node(&path).map(|node| &node.kind) {
-                Some(Kind::File(blob, _)) => Some(blob) != ignored_blob,
-                Some(Kind::Directory(..)) => true,
-                Some(Kind::Symlink(..)) | None => path.is_empty(),
-            };
-            let former = self.former_contents.get(hash_path(&path));
-            if holds_content
-                || former.is_some_and(|former| Some(former.fingerprint) != ignored_fingerprint)
-            {
+            if is_match(&path) {
                 return (true, step_count, walks.len());
             }
         }

@@ -138,6 +138,11 @@ impl CatalogState {
         self.site.has_held_content(path.as_ref(), None, true).0
     }
 
+    /// Whether the request path may have been a file within the recorded history.
+    pub fn has_held_file(&self, path: impl AsRef<[u8]>) -> bool {
+        self.site.has_held_file(path.as_ref())
+    }
+
     pub fn is_revoked(&self, edge: &str) -> bool {
         self.coordination.revoked_edges.contains(edge)
     }

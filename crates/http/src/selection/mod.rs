@@ -62,6 +62,10 @@ impl Selection<'_> {
 
     /// Like [`UrlHistory::find_change_date`], for this URL.
     fn find_change_date(&self, source: Source) -> Option<u64> {
+        self.collect_history().find_change_date(self.state, source)
+    }
+
+    fn collect_history(&self) -> UrlHistory {
         let path = &self.target.path;
         UrlHistory::collect(
             self.state,
@@ -71,7 +75,6 @@ impl Selection<'_> {
             path.len(),
             u64::MAX,
         )
-        .find_change_date(self.state, source)
     }
 
     /// Whether the resume guard applies to a URL with `rules` that last changed at the Unix time `changed_at`.

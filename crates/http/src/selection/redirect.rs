@@ -5,7 +5,7 @@
 //! so the redirect refuses what that server could answer wrongly.
 
 use http::StatusCode;
-use splitkey_catalog::state::Resolution;
+use splitkey_catalog::state::{Listing, Resolution};
 
 use super::{Selection, create_version_mismatch, file::format_etag};
 use crate::{
@@ -34,7 +34,8 @@ impl Selection<'_> {
             // A directory's URL is always guarded, and its date follows the settings.
             Resolution::Directory(listing) => {
                 let find_etag = || Some(destination.find_directory_etag(root, &listing));
-                return self.redirect_with_version(status, url, find_etag);
+                return (self.refuse_directory_redirect(&listing))
+                    .unwrap_or_else(|| self.redirect_with_version(status, url, find_etag));
             }
             Resolution::NotFound => None,
         };
@@ -47,16 +48,33 @@ impl Selection<'_> {
         let encoding = destination.rules.content_encoding;
         let find_etag = || Some(format_etag(&blob?, encoding, &mut [0; 64]).into());
         let redirect = self.redirect_with_version(status, url, find_etag);
-        // A retrying wget loses its offset at a redirect, and then exits with 0 beside the partial file.
-        let is_wget_resume = (self.request.is_from_wget || self.request.may_be_direct_wget)
-            && self.get_resume_offset() > Some(0);
-        if !(is_wget_resume && blob.is_some() && redirect.status == status) {
+        if !(self.find_wget_retry_date().is_some() && blob.is_some() && redirect.status == status) {
             return redirect;
         }
         destination.target.query = self.target.query;
         let mut response = destination.create_response();
         response.is_private = true;
         response
+    }
+
+    /// A retrying wget loses its offset at a redirect, and then exits with 0 beside the partial file.
+    /// It retries only at a URL that has served a file. For such a request, returns the date of the
+    /// latest change of the URL's rules.
+    fn find_wget_retry_date(&self) -> Option<u64> {
+        let is_wget_resume = (self.request.is_from_wget || self.request.may_be_direct_wget)
+            && self.get_resume_offset() > Some(0);
+        let history = is_wget_resume.then(|| self.collect_history())?;
+        history.find_file_change_date(self.state, &self.target.path)
+    }
+
+    /// Refuses wget's resumption of a former file, since its range would not reach the directory's guard.
+    pub(super) fn refuse_directory_redirect(&self, listing: &Listing) -> Option<Response> {
+        if self.target.get_version().is_some() {
+            return None;
+        }
+        let date = self.find_wget_retry_date()?;
+        (self.is_guarded(&self.rules, date.max(listing.last_modified)))
+            .then(|| Hazard::EarlierVersion.create_response(self.request))
     }
 
     /// Checks the `version` parameter against the destination's entity tag, and passes it on.

@@ -1,0 +1,10 @@
+# W71: wget's retry followed a new redirect to a directory
+
+- **Found by:** the consumers tester (a model). Release 0.3.0 fails too.
+- **Symptom:** a file's URL began to lead to a directory, and a running download was then cut. wget exited with 0 and left the prefix, with `-O` followed by the index page.
+- **Cause:** both kinds of redirect relied on the guard at the directory's URL, but a retrying wget sends no range there.
+- **Fix:** wget's `bytes=N-` gets 412 if the URL has itself served a file. Other URLs redirect as before.
+- **Cost:** one search of the history for such a request.
+- **Open:** a cut index page or listing whose URL becomes a redirect. `wget -m -c` sends the same request for its copy of a moved directory,
+  and a refusal would stop that mirror. The case `index` is expected to fail. A file that a restore lost from the history is not known either.
+- **Test:** `cases/w71.txt`, whose first two cases fail without the fix.
