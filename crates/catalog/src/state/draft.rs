@@ -6,7 +6,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, FormatVersion, HistoryUsage,
-    Rejection,
+    Rejection, Tree,
     former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
@@ -59,6 +59,12 @@ impl Draft {
             is_opened_in_fifth_format: false,
             history_usage: HistoryUsage::default(),
         }
+    }
+
+    /// Returns the tree at `Begin`. The draft's size and its conflicts with confirmations depend on
+    /// the directories in it, also outside the publication's prefix.
+    pub fn get_base_tree(&self) -> &Tree {
+        &self.base.tree
     }
 
     /// Applies the rules that catalog format 3 adds for staging `change`. `removed_count` counts

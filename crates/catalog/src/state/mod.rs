@@ -199,7 +199,12 @@ impl CatalogState {
     pub fn apply(&mut self, command: Command) -> Outcome {
         let (had_third_format, had_fifth_format) =
             (self.has_third_format(), self.has_fifth_format());
+        let had_fourth_format = self.has_fourth_format();
         self.format_version = self.format_version.max(command.get_format_version());
+        if self.has_fourth_format() && !had_fourth_format {
+            // Earlier snapshots omit the drafts' base trees, so these can differ between origins.
+            self.rebuild_drafts(BTreeMap::new())?;
+        }
         if self.has_fifth_format() && !had_fifth_format {
             self.record_earlier_lifts();
         }

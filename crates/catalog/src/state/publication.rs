@@ -1,13 +1,13 @@
 //! Publications: from `Begin` through staged batches to a generation.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, CatalogState, Change, CommitRequest, FormatVersion, Generation, GenerationSummary,
-    MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection,
+    MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
     draft::Draft, extensions::Confirmation,
 };
 
@@ -225,7 +225,7 @@ impl CatalogState {
             }),
             ..Publication::default()
         };
-        publication.draft = Some(self.create_draft(&publication));
+        publication.draft = Some(self.create_draft(&publication, None));
         self.store_publication(id, publication)
     }
 
@@ -249,24 +249,37 @@ impl CatalogState {
         }
     }
 
-    fn create_draft(&self, publication: &Publication) -> Draft {
+    fn create_draft(&self, publication: &Publication, base_tree: Option<Tree>) -> Draft {
+        let mut base = self.site.clone();
+        if let Some(tree) = base_tree {
+            Arc::make_mut(&mut base).tree = tree;
+        }
         let time = (publication.details.as_ref()).map(|details| details.opened_at);
-        let mut draft = Draft::new(&self.site, publication.date, time);
+        let mut draft = Draft::new(&base, publication.date, time);
         draft.is_opened_in_fifth_format =
             (publication.details.as_ref()).is_some_and(|details| details.is_opened_in_fifth_format);
         draft
     }
 
-    /// Applies the batches of a snapshot's publications again. Nothing that they depend on has
-    /// changed since they were staged, or they would have conflicted.
-    pub(super) fn rebuild_drafts(&mut self) -> Result<(), Rejection> {
+    pub(super) fn iter_base_trees(&self) -> impl Iterator<Item = (PublicationId, &Tree)> {
+        (self.coordination.publications.iter())
+            .filter_map(|(id, own)| Some((*id, own.draft.as_ref()?.get_base_tree())))
+    }
+
+    /// Applies each publication's batches again, to its tree in `base_trees` or else to the current
+    /// one. Nothing else that they depend on has changed, or they would have conflicted.
+    pub(super) fn rebuild_drafts(
+        &mut self,
+        mut base_trees: BTreeMap<PublicationId, Tree>,
+    ) -> Result<(), Rejection> {
         for (id, _) in Vec::from_iter(self.iter_publications()) {
             let mut publication = self.copy_publication(id)?;
             let phase = publication.get_phase();
             if phase.map_or(id.base_generation == self.generation, |phase| {
                 phase == Phase::Staging
             }) {
-                let (mut draft, mut path_count) = (self.create_draft(&publication), 0);
+                let mut draft = self.create_draft(&publication, base_trees.remove(&id));
+                let mut path_count = 0;
                 for change in publication.batches.iter().flat_map(|batch| batch.iter()) {
                     publication.apply_change(&mut draft, change, &mut path_count)?;
                 }

@@ -1,10 +1,12 @@
 //! Snapshot format: a version, then length-prefixed batches of postcard records.
 //!
 //! Each generation is stored as its difference from the previous one, so a loaded state shares
-//! memory between generations as the saved one did.
+//! memory between generations as the saved one did. From format 4, the drafts' base trees follow
+//! in the same way, unless they equal the current tree.
 
 use std::{
-    collections::BTreeSet,
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
     ops::ControlFlow,
     sync::Arc,
@@ -26,7 +28,8 @@ use super::{
 const BATCH_SIZE: usize = 256 * 1024;
 
 /// The variants after `End` need format 2, those after `Extensions` format 3, those after
-/// `Holds` format 4, those after `ExtensionsV4` format 5, and those from `ExtensionsV6` format 6.
+/// `Holds` format 4, those after `ExtensionsV4` format 5, and `ExtensionsV6` format 6. `BaseTree` needs
+/// format 4.
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
     /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
@@ -75,6 +78,11 @@ enum Record<'a> {
     /// Applies to the previous `PublicationDetails`.
     OpenedInFifthFormat,
     ExtensionsV6(Box<ExtensionsV6>),
+    /// Like `Generation`, for the tree from which the draft of publication `id` started.
+    BaseTree {
+        id: PublicationId,
+        modified: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +95,9 @@ struct StoredNode {
 /// What earlier records have said about later ones.
 #[derive(Default)]
 struct LoadContext {
+    /// The result of all `Node` records so far.
+    tree: Tree,
+    base_trees: BTreeMap<PublicationId, Tree>,
     path: Vec<u8>,
     node_details: (u64, Option<[u8; 32]>),
     provenance: Option<Provenance>,
@@ -178,6 +189,23 @@ impl CatalogState {
                 generation: Generation::clone(retained),
                 modified: retained.tree.0.modified,
             })?;
+        }
+        let base_trees = self.iter_base_trees().filter(|_| self.has_fourth_format());
+        let mut base_trees = Vec::from_iter(base_trees.filter(|(_, tree)| {
+            (tree
+                .0
+                .visit_differences(&self.site.tree.0, &mut Vec::new(), &[], &mut |_, _, _| {
+                    ControlFlow::Break(())
+                }))
+            .is_break()
+        }));
+        // Newest first, so that each commit's changes are written once.
+        base_trees.sort_by_key(|(_, tree)| Reverse(tree.0.modified));
+        for (id, tree) in base_trees {
+            writer.write_differences(previous, tree)?;
+            previous = tree;
+            let modified = tree.0.modified;
+            writer.write_record(&Record::BaseTree { id, modified })?;
         }
         for (path_hash, former) in self.site.former_contents.iter() {
             let [path_hash, fingerprint] = [*path_hash, former.fingerprint].map(u64::to_le_bytes);
@@ -283,7 +311,7 @@ impl CatalogState {
                     (node.date, node.sha256) = (date, sha256.unwrap_or_default());
                     if let Kind::Directory(directory, _) = &mut node.kind {
                         if let Some(existing) =
-                            site.tree.0.get_node(path).and_then(Node::as_directory)
+                            context.tree.0.get_node(path).and_then(Node::as_directory)
                         {
                             *directory = existing.clone();
                         }
@@ -293,18 +321,23 @@ impl CatalogState {
                     }
                     node
                 });
-                Arc::make_mut(&mut site.tree.0).set_node(path, node, 0)?;
+                Arc::make_mut(&mut context.tree.0).set_node(path, node, 0)?;
             }
             Record::Generation {
                 mut generation,
                 modified,
             } => {
-                Arc::make_mut(&mut site.tree.0).modified = modified;
+                Arc::make_mut(&mut context.tree.0).modified = modified;
+                site.tree = context.tree.clone();
                 generation.provenance = context.provenance.take();
                 generation.retained_prefix = std::mem::take(&mut context.retained_prefix);
                 generation.tree = site.tree.clone();
                 self.generation = generation.summary.generation;
                 Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(generation));
+            }
+            Record::BaseTree { id, modified } => {
+                Arc::make_mut(&mut context.tree.0).modified = modified;
+                context.base_trees.insert(id, context.tree.clone());
             }
             Record::FormerContent(path_hash, fingerprint) => {
                 self.load_record(
@@ -380,7 +413,8 @@ impl CatalogState {
                 for (id, details) in context.publication_details.drain(..) {
                     Arc::make_mut(publications.get_mut(&id)?).details = Some(details);
                 }
-                self.rebuild_drafts().ok()?;
+                self.rebuild_drafts(std::mem::take(&mut context.base_trees))
+                    .ok()?;
             }
         }
         Some(())

@@ -15,6 +15,7 @@ mod limits;
 mod lineage;
 mod quotas;
 mod scopes;
+mod snapshots;
 
 const NOW: u64 = 1_800_000_000;
 

@@ -1,0 +1,191 @@
+//! A state that was loaded from a snapshot must apply each command as the saved state does.
+
+use super::*;
+
+const PREFIXES: [&str; 9] = ["", "a", "b", "a/a", "a/b", "b/a", "b/b", "c/a/a", "c/b/a"];
+
+fn generate_path(random: &mut StdRng, prefix: &CatalogPath) -> CatalogPath {
+    parse_path(&format!("{prefix}/{}", PREFIXES.choose(random).unwrap()))
+}
+
+fn generate_change(random: &mut StdRng, state: &CatalogState, id: PublicationId) -> Change {
+    let blob = hash_content(["0", "1", "2"].choose(random).unwrap());
+    let path = match state.get_publication_provenance(id).map(|own| &own.prefix) {
+        Some(Some(prefix)) => generate_path(random, prefix),
+        Some(None) => return Change::SetTakenDown(blob, random.random()),
+        None => {
+            let path = generate_path(random, &CatalogPath::default());
+            return Change::Put(path, Content::File(blob).into());
+        }
+    };
+    // A third of the publications become confirmations.
+    if state.has_fifth_format() && id.nonce.is_multiple_of(3) {
+        return match random.random_bool(0.9) {
+            true => Change::MarkUncompared(path),
+            false => Change::SetImmutable(path, false),
+        };
+    }
+    let content = match random.random_range(0..16) {
+        0..=2 => return Change::Remove(path),
+        3 => return Change::SetImmutable(path, random.random()),
+        4 => return Change::AllowReplacement(path),
+        5 if state.has_third_format() => return Change::SetHeld(path, random.random()),
+        6 if state.has_fifth_format() => return Change::MarkPrivate(path),
+        7 | 8 => Content::Directory,
+        9 | 10 => {
+            let target = ["a", "b/a", "../a", "../b"].choose(random).unwrap();
+            Content::Symlink(target.as_bytes().into())
+        }
+        _ => Content::File(blob),
+    };
+    let expires_at = NonZeroU32::new(*[0, 0, 0, 60, NOW as u32].choose(random).unwrap());
+    let attributes = FileAttributes {
+        modified: *[None, Some(0), Some(NOW - 9)].choose(random).unwrap(),
+        sha256: random.random_bool(0.5).then_some(blob.hash.0),
+    };
+    Change::PutFile(
+        path,
+        Entry {
+            content,
+            expires_at,
+        },
+        attributes,
+    )
+}
+
+fn generate_begin(random: &mut StdRng, state: &CatalogState, time: u64) -> Command {
+    let id = PublicationId {
+        base_generation: state
+            .generation
+            .saturating_sub(random.random_bool(0.2).into()),
+        nonce: random.random(),
+    };
+    if state.format_version == FormatVersion::FIRST {
+        return Command::Begin { id, time };
+    }
+    let provenance = Provenance {
+        author: random.random_range(0..2).to_string(),
+        prefix: (random.random_bool(0.95)).then(|| parse_path(PREFIXES.choose(random).unwrap())),
+        is_archive: random.random(),
+    };
+    let quota = Some(Quota::new(random.random_range(4..30))).filter(|_| random.random());
+    Command::BeginScoped {
+        id,
+        time,
+        provenance,
+        quota,
+    }
+}
+
+fn generate_command(random: &mut StdRng, state: &CatalogState) -> Command {
+    let time = NOW + random.random_range(0..100);
+    let open_ids =
+        (state.iter_publications().map(|(id, _)| id)).filter(|id| state.get_outcome(*id).is_none());
+    let Some(&id) = Vec::from_iter(open_ids).choose(random) else {
+        return generate_begin(random, state, time);
+    };
+    let batch_count = state.get_reserved_blobs(id).unwrap().len();
+    match random.random_range(0..100) {
+        0..=29 => generate_begin(random, state, time),
+        30 => Command::Begin { id, time },
+        31 => Command::Abort { id },
+        32 => Command::Abandon { id },
+        33 if random.random_bool(0.2) => Command::RecordHistoryLoss { time },
+        34 | 35 => Command::RaiseFormat(FormatVersion(
+            random.random_range(1..=FormatVersion::LATEST.0),
+        )),
+        36 => Command::ExpireGenerations {
+            oldest_retained: random.random_range(0..=state.generation),
+        },
+        37..=39 if state.has_third_format() => {
+            let prefixes = [0, 1].map(|_| parse_path(PREFIXES[1..].choose(random).unwrap()));
+            let expiry = match random.random_range(0..3) {
+                0 => Expiry::Whole,
+                1 if state.has_sixth_format() => Expiry::OutsideAll(prefixes.into()),
+                _ => Expiry::Outside(prefixes[0].clone()),
+            };
+            Command::ExpireListedGenerations(vec![(
+                random.random_range(0..=state.generation),
+                expiry,
+            )])
+        }
+        40..=89 if batch_count > 0 => Command::Commit {
+            id,
+            batch_count,
+            durability_epoch: state.get_durability_epoch(),
+            time,
+            description: String::new(),
+        },
+        _ => Command::Stage {
+            id,
+            batch_index: batch_count,
+            changes: (0..random.random_range(0..4))
+                .map(|_| generate_change(random, state, id))
+                .collect(),
+        },
+    }
+}
+
+#[test]
+fn random_snapshots_change_no_outcome_and_no_state() {
+    for seed in 0..1200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut state = CatalogState::default();
+        let format = FormatVersion(1 + seed % FormatVersion::LATEST.0);
+        state.apply(Command::RaiseFormat(format)).unwrap();
+        let mut replica = state.clone();
+        for _ in 0..80 {
+            if random.random_bool(0.3) {
+                replica = replica.reload_snapshot();
+            }
+            let command = generate_command(&mut random, &state);
+            let [expected, actual] =
+                [&mut state, &mut replica].map(|state| state.apply(command.clone()));
+            // Formats 2 and 3 keep the defect of `snapshot_in_third_format_keeps_staged_path_count`.
+            let exceeds_quota = |outcome| format!("{outcome:?}").contains("max_staged_paths");
+            if !state.has_fourth_format() && exceeds_quota(&expected) && actual.is_ok() {
+                replica = state.clone();
+                continue;
+            }
+            assert_eq!(actual, expected, "seed {seed}, {command:?}");
+        }
+        assert!(
+            replica.encode_snapshot() == state.encode_snapshot(),
+            "seed {seed}"
+        );
+    }
+}
+
+/// An expected failure: format 3 must apply commands and write snapshots as release 0.3.0 does.
+#[test]
+#[should_panic(expected = "staged_path_count differs")]
+fn snapshot_in_third_format_keeps_staged_path_count() {
+    let mut state = create_third_format_state();
+    let [open_id, committed_id] = [0, 1].map(|nonce| {
+        let id = PublicationId {
+            base_generation: 0,
+            nonce,
+        };
+        let provenance = Provenance {
+            author: String::new(),
+            prefix: Some(parse_path(&format!("parent/{nonce}"))),
+            is_archive: true,
+        };
+        let quota = Some(Quota::new(100));
+        state
+            .apply(Command::BeginScoped {
+                id,
+                time: NOW,
+                provenance,
+                quota,
+            })
+            .unwrap();
+        state
+            .stage_first_batch(id, parse_changes(&format!("parent/{nonce}/file=1")))
+            .unwrap()
+    });
+    state.apply(state.build_commit(committed_id)).unwrap();
+    let [actual, expected] = [state.reload_snapshot(), state]
+        .map(|state| state.coordination.publications[&open_id].staged_path_count);
+    assert_eq!(actual, expected, "staged_path_count differs");
+}
