@@ -5,5 +5,6 @@
 - **Cause:** a configured address overrides the announced one, and a replaced process kept the addresses with which it had started.
 - **Fix:** it takes new and changed entries of `origins` from the file, which it already reads every second for the credential. An invalid file changes nothing.
 - **Rejected:** also dropping the entries that the file omits. A replaced origin process may still serve downloads there, and the cluster announces removals.
-- **Cost:** a wrong address in the file reaches replaced processes without a restart, until it is corrected. Those of release 0.3.0 keep the old addresses.
+- **Failed attempt:** applying an address without a check ([H132](bug-h132-refused-file-reaches-replaced-edge.md)).
+- **Limit:** replaced processes of release 0.3.0 keep the old addresses.
 - **Test:** `cases/h129.txt`, which fails without the fix.

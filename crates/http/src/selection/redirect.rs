@@ -48,7 +48,9 @@ impl Selection<'_> {
         let encoding = destination.rules.content_encoding;
         let find_etag = || Some(format_etag(&blob?, encoding, &mut [0; 64]).into());
         let redirect = self.redirect_with_version(status, url, find_etag);
-        if !(self.find_wget_retry_date().is_some() && blob.is_some() && redirect.status == status) {
+        // In a loop of redirects, `destination` still has one.
+        let is_file = blob.is_some() && destination.rules.redirect.is_none();
+        if !(self.find_wget_retry_date().is_some() && is_file && redirect.status == status) {
             return redirect;
         }
         destination.target.query = self.target.query;

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use sd_notify::NotifyState;
-use splitkey_link::{CredentialFiles, Credentials, Endpoint, Listeners, Role};
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, Listeners, Protocol, Role};
 use tokio::{
     signal::unix::Signal,
     time::{Instant, sleep, timeout},
@@ -29,6 +29,7 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Added to a successor's own timeout, which it cannot enforce while it is blocked.
 const REPORT_MARGIN: Duration = Duration::from_secs(15);
 const CREDENTIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const ADDRESS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Process<D: Daemon> {
@@ -264,12 +265,37 @@ impl<D: Daemon> Process<D> {
     /// Keeps a replaced process's credential and origins current, because only its successor gets reloads
     /// and renews the certificate. Never returns.
     pub async fn follow_credential_files(&self) {
+        tokio::join!(self.poll_credential_files(), self.poll_origin_addresses());
+    }
+
+    /// Gives an edge each changed address once that origin answers there, because the file may be one
+    /// that `restart` has refused.
+    async fn poll_origin_addresses(&self) {
+        if D::ROLE != Role::Edge {
+            return;
+        }
+        let mut adopted = D::get_common_keys(&self.config).origins.to_vec();
         loop {
             sleep(CREDENTIAL_POLL_INTERVAL).await;
-            if let Ok(config) = load_config(&self.file) {
-                self.node
-                    .update_configured_origins(D::get_common_keys(&config).origins);
+            let Ok(config) = load_config(&self.file) else {
+                continue;
+            };
+            let mut changed = D::get_common_keys(&config).origins.to_vec();
+            changed.retain(|origin| !adopted.contains(origin));
+            for origin in changed {
+                let connection = (self.credentials).connect(&origin, Role::Origin, Protocol::Http);
+                if let Ok(Ok(_)) = timeout(ADDRESS_CHECK_TIMEOUT, connection).await {
+                    adopted.retain(|other| other.name != origin.name);
+                    adopted.push(origin);
+                    self.node.update_configured_origins(&adopted);
+                }
             }
+        }
+    }
+
+    async fn poll_credential_files(&self) {
+        loop {
+            sleep(CREDENTIAL_POLL_INTERVAL).await;
             let config = self.load_current_config();
             let files = D::get_common_keys(&config).credentials;
             // The files are inconsistent while they are being copied.

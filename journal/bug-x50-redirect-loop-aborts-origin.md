@@ -1,0 +1,8 @@
+# X50: wget's resumption at a redirect loop aborted origins
+
+- **Found by:** the recoveries tester (a model). It was a regression from W68's fix.
+- **Symptom:** one `wget -c` at a loop of redirects over a published file overflowed an origin's stack, and its retry the next origin's.
+- **Cause:** the URL at which following a loop stops still has a redirect, whose response W68's fix selected recursively.
+- **Fix:** such a request gets the redirect.
+- **Cost:** none.
+- **Test:** `cases/x50.txt`, which fails without the fix.
