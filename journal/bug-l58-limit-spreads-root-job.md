@@ -23,4 +23,4 @@ means reducing a smaller archive, which is this bug. `max_generations` overrides
 
 - **Cost:** none.
 - **Tests:** `cases/l58.txt`, and `generation_limit_reduces_the_largest_archive`, which checks rule 1 and the first half of rule 2 against the trees' contents for 300 seeds.
-  Both fail without the fix. `generation_limit_counts_a_generation_for_each_of_its_archives` has examples of the rest.
+  Both fail without the fix. `generation_limit_counts_a_generation_for_each_of_its_archives` has examples of the rest. The `xfail` case shows the limit.

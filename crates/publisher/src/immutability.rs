@@ -6,8 +6,9 @@ use splitkey_catalog::state::CatalogPath;
 use super::{Planner, PublishError, Result};
 
 impl Planner<'_> {
-    /// Returns the common parent of `prefix` and those of `mutable` and `immutable` that would
-    /// change the list. The others are left out, because the result is recorded as the archive.
+    /// Returns the common parent of `prefix` and the paths in `mutable` and `immutable`, which is
+    /// recorded as the archive. An ancestor of `prefix` is omitted if its option is already in
+    /// effect, because a command that reverses the option overlaps `prefix` anyway.
     pub async fn find_affected_prefix(
         self,
         prefix: &CatalogPath,
@@ -20,7 +21,10 @@ impl Planner<'_> {
         let (_, listed) = self.session.call(GetHistory {}).await?;
         let changed = (mutable.iter().filter(|path| listed.contains(path)))
             .chain(immutable.iter().filter(|path| !listed.contains(path)));
-        Ok(CatalogPath::find_common_prefix(changed.chain([prefix])))
+        let disjoint = (mutable.iter().chain(immutable)).filter(|path| !path.overlaps(prefix));
+        Ok(CatalogPath::find_common_prefix(
+            changed.chain(disjoint).chain([prefix]),
+        ))
     }
 
     /// `--mutable` removes only a listed prefix. Fails if one of `mutable` would stay below an

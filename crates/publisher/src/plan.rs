@@ -423,6 +423,11 @@ fn classify_omitted(
             !archives.is_nested(&path, scanner.prefix)
                 || published_archives.contains(&archives.find_containing(&path))
         };
+        // A pattern such as `/DIR/**` matches the name `*`, and one that names the secret does not.
+        let are_siblings_excluded = || {
+            let sibling = (path.split_last()).and_then(|(parent, _)| parent.join(b"*").ok());
+            sibling.is_some_and(|sibling| scanner.classify_name(&sibling, is_directory).is_some())
+        };
         let inherited_reason = parent_reason
             .or_else(|| reasons.get(&path).copied())
             .filter(|reason| {
@@ -435,7 +440,9 @@ fn classify_omitted(
                 Some(own)
             }
             (inherited, own) => match inherited.or(own) {
-                Some(SkipReason::Secret { is_excluded: true }) if !is_own() => {
+                Some(SkipReason::Secret { is_excluded: true })
+                    if !is_own() && are_siblings_excluded() =>
+                {
                     Some(SkipReason::Excluded)
                 }
                 reason => reason,

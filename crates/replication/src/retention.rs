@@ -165,9 +165,7 @@ fn list_expiries(
             let mut previous = generation;
             let successors = later.clone().filter(|(later, prefix)| {
                 prefix.is_some_and(|prefix| {
-                    if !prefix.overlaps(archive)
-                        || !(state.iter_retained_prefixes(later.generation))
-                            .any(|retained| retained.overlaps(archive))
+                    if !prefix.overlaps(archive) || !state.is_retained_at(later.generation, archive)
                     {
                         return false;
                     }

@@ -4,6 +4,7 @@ Trigger: two jobs publish at /releases/app and /releases/nightly, each with `--i
 Expected: they are two archives. `rollback N` without `--prefix` refuses to revert both, and each keeps its own history.
 Got: the rollback to a generation of /releases/app exits with 0 and removes the other job's later file. After 17 more
 nightly publishes and `minimum_retention` (1 s here), /releases/app has lost all of its generations.
+--sibling passes `--immutable /releases/pool`, which neither prefix overlaps.
 --control names each job's own prefix in `--immutable`.
 """
 
@@ -14,12 +15,13 @@ import time
 from harness import Cluster, report_result
 
 IS_CONTROL = "--control" in sys.argv
+IMMUTABLE_PREFIX = "/releases/pool" if "--sibling" in sys.argv else "/releases"
 
 with Cluster(origin_settings=["publishing.minimum_retention=1s"]) as cluster:
 
     def publish_release(prefix, version):
         files = {f"{version}.tar": f"{prefix} {version}".encode()}
-        options = ("--prefix", prefix, "--delete", "--immutable", prefix if IS_CONTROL else "/releases")
+        options = ("--prefix", prefix, "--delete", "--immutable", prefix if IS_CONTROL else IMMUTABLE_PREFIX)
         return int(re.search(r"generation (\d+) confirmed", cluster.publish_files(files, *options).stdout)[1])
 
     problems = []

@@ -3,12 +3,17 @@
 Trigger: ten directories are each published once at their own prefix. /debian has 8 generations. A job at / then makes 40,
 each of which changes /index and one of those directories. They count for the directories and not for /, so /debian is the
 largest archive and loses its oldest. `--control` first publishes the directories at / too.
+`--shared` checks /project-0 instead. It has only 5 generations, but shares one with the oldest of the job at /.
 """
 
+import sys
 import time
 
 from harness import Cluster, report_result
 from procedures import IS_CONTROL, run_checked
+
+IS_SHARED = "--shared" in sys.argv
+ARCHIVE = "/project-0" if IS_SHARED else "/debian"
 
 with Cluster(origin_settings=["publishing.max_generations=50"]) as cluster:
     for index in range(10):
@@ -20,6 +25,8 @@ with Cluster(origin_settings=["publishing.max_generations=50"]) as cluster:
             generation = run_checked(cluster, "history").stdout.splitlines()[-1].split()[0]
     for index in range(40):
         cluster.publish_files({"index": b"%d" % index, f"project-{index % 10}/file": b"%d" % index})
+        if index == 0 and IS_SHARED:
+            generation = run_checked(cluster, "history").stdout.splitlines()[-1].split()[0]
     time.sleep(4)
-    result = cluster.run_command("rollback", generation, "--prefix", "/debian")
-report_result(result.returncode == 0, f"`rollback {generation} --prefix /debian`: {result.output}")
+    result = cluster.run_command("rollback", generation, "--prefix", ARCHIVE)
+report_result(result.returncode == 0, f"`rollback {generation} --prefix {ARCHIVE}`: {result.output}")

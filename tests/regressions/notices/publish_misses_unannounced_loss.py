@@ -7,6 +7,7 @@ After the links have recovered, the tree is published again through the first or
 Expected: the publish uploads every file. Got: it exits with 0, and 500 files stay lost.
 `--many` loses 100,100 files, more than a report lists. `--stop` kills the last origin before the publish, so that only a
 repeated notice can inform the others. `--early` publishes without waiting for that notice.
+`--refused` never restores the links, so that no notice arrives.
 `--control` refuses no connection.
 """
 
@@ -59,13 +60,15 @@ with ConsensusCluster(3, 1) as cluster, socket.socket() as refusing_socket:
     require_condition(wait_until(lambda: count_missing_blobs(cluster, last), 30), "no loss is known")
     # A round of repair waits up to 3 s for each of two sets of reports, and for the notice.
     time.sleep(12)
-    for proxy, port in target_ports.items():
-        proxy.target_port = port
-    if "--early" not in sys.argv and "--many" not in sys.argv:
+    restores_links = "--refused" not in sys.argv or IS_CONTROL
+    if restores_links:
+        for proxy, port in target_ports.items():
+            proxy.target_port = port
+    if restores_links and "--early" not in sys.argv and "--many" not in sys.argv:
         cluster.wait_until_ready(last)
         # Rounds are at most 10 s apart, so a repeated notice would arrive in this time.
         time.sleep(12)
-    if "--many" in sys.argv or "--stop" in sys.argv:
+    if restores_links and ("--many" in sys.argv or "--stop" in sys.argv):
         wait_until(lambda: all(count_missing_blobs(cluster, origin) == file_count for origin in cluster.origins), 90)
     missing_counts = [count_missing_blobs(cluster, origin) for origin in cluster.origins]
     if "--stop" in sys.argv:

@@ -4,8 +4,10 @@ Trigger: /pub/docs is published once at its own prefix. Afterwards only the job 
 that first generation has expired. The job publishes docs/.env with `--include-secret`, and then runs with `--exclude .env`.
 Expected, as in release 0.3.0: 404. Got: 200, because the job's own generations are retained for /pub/docs, which therefore
 counts as another job's archive. `--control` changes /pub/docs in every run, as X46's case does.
+`--directory` excludes /docs instead of the secret.
 """
 
+import sys
 import time
 
 from harness import Cluster, report_result, require_condition
@@ -23,6 +25,6 @@ with Cluster(origin_settings=["publishing.minimum_retention=1s"]) as cluster:
     files["docs/.env"] = b"TOKEN=example"
     cluster.publish_files(files, "--prefix", "/pub", "--include-secret", ".env")
     earlier_status = fetch_path(cluster, "/pub/docs/.env")[0]
-    cluster.publish_files(files, "--prefix", "/pub", "--exclude", ".env")
+    cluster.publish_files(files, "--prefix", "/pub", "--exclude", "/docs" if "--directory" in sys.argv else ".env")
     statuses = [earlier_status, fetch_path(cluster, "/pub/docs/.env")[0]]
 report_result(statuses == [200, 404], f"statuses before and after the exclusion: {statuses}")

@@ -1,0 +1,20 @@
+"""PUB-13 (L60): `rollback N` without `--prefix` removes another job's archive.
+
+Trigger: generation N is the first `publish --prefix /releases/app --immutable /releases`. Another job then publishes
+/releases/nightly.
+Expected: the rollback is refused, because it changes paths outside /releases/app. Got: it exits with 0 and removes them.
+--control passes `--immutable /releases/app`.
+"""
+
+import re
+
+from harness import Cluster, report_result
+from procedures import IS_CONTROL, fetch_path
+
+with Cluster() as cluster:
+    options = ("--prefix", "/releases/app", "--immutable", "/releases/app" if IS_CONTROL else "/releases")
+    generation = re.search(r"generation (\d+)", cluster.publish_files({"1.tar": b"app"}, *options).stdout)[1]
+    cluster.publish_files({"1.tar": b"nightly"}, "--prefix", "/releases/nightly")
+    result = cluster.run_command("rollback", generation)
+    status = fetch_path(cluster, "/releases/nightly/1.tar")[0]
+report_result(status == 200, f"rollback exited with {result.returncode}; the other job's file has status {status}")
