@@ -3,8 +3,8 @@
 - **Found by:** the runbooks tester (a model).
 - **Symptom:** an origin that was down during a restore returned and showed as diverged. At the next recovery the restored voters were marked as damaged, and the advised `recover --accept-data-loss` adopted the catalog from before the restore.
 - **Cause:** a restored log starts in epoch 1, and a recovery compared the log IDs of two clusters.
-- **Fix:** a recovery leaves out a disk of another cluster that has already seen this one's quorum, if this one has run without it on a majority of that disk's voters ([L61](bug-l61-abandoned-restore-supersedes-site.md)).
+- **Fix:** a recovery leaves out a disk of another cluster that has already seen this one's quorum, if this one has run without it.
 - **Rejected:** starting a restored log in an epoch taken from the clock. A mistaken restore on one origin would then outrank the others' intact, newer disks.
-- **Limit:** if the old disk returns while no quorum runs, nothing shows which history is later. The recovery refuses and names both sides. It also refuses beside the disk of an abandoned restore that had only its own origins as voters (`--returned`, open). Leaving that one out caused L61; an exact rule needs a new mark in the log's metadata and in reports.
+- **Limit:** if the old disk returns while no quorum runs, nothing shows which history is later. The recovery refuses and names both sides.
 - **Cost:** none.
 - **Test:** `cases/h95.txt`, which fails without the fix.

@@ -3,6 +3,6 @@
 - **Found by:** the recoveries tester (a model). It was a regression from W68's fix.
 - **Symptom:** one `wget -c` at a loop of redirects over a published file overflowed an origin's stack, and its retry the next origin's.
 - **Cause:** the URL at which following a loop stops still has a redirect, whose response W68's fix selected recursively.
-- **Fix:** such a request gets the redirect.
+- **Fix:** W68's fix now refuses the request, and selects no other URL's response.
 - **Cost:** none.
 - **Test:** `cases/x50.txt`, which fails without the fix.

@@ -25,6 +25,8 @@ pub(super) enum Hazard {
     Gap,
     /// Another server would compare the date of a copy from before the redirect with its own file's.
     EarlierDate,
+    /// wget would write the redirect's target after, or beside, its partial file.
+    LostOffset,
 }
 
 impl Hazard {
@@ -35,6 +37,10 @@ impl Hazard {
                  resumes, so the result could mix two versions.\n\
                  Delete the partial file and download it again with one connection, or identify the \
                  version: send If-Range or If-Match, or append ?version=ETAG to the URL."
+            }
+            Self::LostOffset => {
+                "This URL has become a redirect, after which a retrying wget writes a wrong file.\n\
+                 Resume at the new URL, or delete the partial file and download it again."
             }
             Self::Gap => {
                 "This client's segments could produce a wrong file after a cut connection.\n\

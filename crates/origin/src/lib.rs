@@ -18,5 +18,3 @@ pub mod relay;
 pub mod restart_intent;
 mod saved_pins;
 mod successor;
-
-pub use operations::store_revocations;

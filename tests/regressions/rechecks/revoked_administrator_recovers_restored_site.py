@@ -32,6 +32,7 @@ with ConsensusCluster(3) as cluster:
         wait_until(lambda: advice in cluster.run_command("origins list").output, 30, 0.2),
         "no recovery waits for the stopped origin alone",
     )
+    cluster.delete_origin_entry(config, restored_origin["name"])  # The command must reach the empty origin.
     result = cluster.run_command("recover", "--without", stopped_origin["name"], config=config)
     status = cluster.fetch_until_answered("/hello.txt", 5)[0]
 report_result(

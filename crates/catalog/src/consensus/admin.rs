@@ -115,15 +115,14 @@ struct RequestContext {
 
 impl Node {
     async fn get_cluster_status(&self) -> ClusterStatus {
-        let (mut survey, nonmembers) =
-            tokio::join!(self.survey_origins(&[]), self.survey_nonmembers());
+        let mut survey = self.survey_origins(&[]).await;
         let leader = self.find_leader().map(|leader| leader.name);
         let membership = find_cluster_report(&survey.reports)
             .map(|report| report.membership.clone())
             .unwrap_or_default();
         let members = get_newest_members(&membership);
         let diverged = list_diverged_origins(&survey.reports);
-        for (endpoint, report) in nonmembers {
+        for (endpoint, report) in survey.ignored_origins {
             survey
                 .reports
                 .entry(endpoint.name.clone())
@@ -540,13 +539,40 @@ pub async fn declare_stopped(
     .await
 }
 
+/// Returns the one of `origins` with the highest log index, among those that are not lost and answer.
+async fn find_longest_log<'a>(
+    client: &Client,
+    origins: &'a [Endpoint],
+    options: &RecoveryOverride,
+) -> Option<&'a Endpoint> {
+    let survivors = (origins.iter()).filter(|origin| !options.lost_origins.contains(&origin.name));
+    let requests = Vec::from_iter(survivors.map(|origin| async move {
+        let call = call_origin(client, origin, GetStatus, &());
+        let status = run_with_timeout(CONNECT_TIMEOUT, call).await.ok()?;
+        let own = (status.origins.iter())
+            .find(|entry| entry.name == origin.name && entry.role != OriginRole::Nonmember)?;
+        Some((own.last_log_index?, origin))
+    }));
+    let replies = futures::future::join_all(requests)
+        .await
+        .into_iter()
+        .flatten();
+    Some(replies.max_by_key(|(index, _)| *index)?.1)
+}
+
 /// Forces a recovery and waits until the cluster serves.
 pub async fn recover(
     client: &Client,
     origins: &[Endpoint],
     options: &RecoveryOverride,
 ) -> anyhow::Result<Recovered> {
-    let origin = choose_origin(client, origins).await?;
+    let mut origin = choose_origin(client, origins).await?;
+    if options.accept_data_loss && !options.lost_origins.is_empty() {
+        // An origin with a shorter log may not know of a survivor that was added later.
+        origin = find_longest_log(client, origins, options)
+            .await
+            .unwrap_or(origin);
+    }
     match allow_unknown_route(call_origin(client, origin, GetNodeId, &()).await)? {
         Some(node_id) => {
             let id = call_origin(client, origin, CreateRequestId, &()).await.ok();

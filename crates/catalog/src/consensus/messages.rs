@@ -35,6 +35,9 @@ pub enum Request {
     /// Returns whether the origin knows this revocation key as revoked. A release without catalog
     /// format 6 closes the connection at this request.
     CheckRevocation(String),
+    /// Returns whether the origin has seen another cluster's quorum since its log last changed. A
+    /// release without catalog format 6 closes the connection at this request.
+    HasSeenOtherCluster,
 }
 
 /// Keeps the index of a variant that no supported release sends.

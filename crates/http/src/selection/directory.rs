@@ -32,9 +32,11 @@ impl Selection<'_> {
         if !self.target.path.ends_with(b"/") {
             let url = format!("{}/", percent_encode(&self.target.path, URL_ESCAPES));
             let find_etag = || Some(self.find_directory_etag(root, &listing));
-            return self.refuse_directory_redirect(&listing).unwrap_or_else(|| {
-                self.redirect_with_version(StatusCode::MOVED_PERMANENTLY, &url, find_etag)
-            });
+            return self
+                .refuse_wget_retry(listing.last_modified)
+                .unwrap_or_else(|| {
+                    self.redirect_with_version(StatusCode::MOVED_PERMANENTLY, &url, find_etag)
+                });
         }
         let mut response = match self.select_index(root, &listing) {
             Some(index) => self.serve_representation(index),

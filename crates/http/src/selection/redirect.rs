@@ -5,7 +5,7 @@
 //! so the redirect refuses what that server could answer wrongly.
 
 use http::StatusCode;
-use splitkey_catalog::state::{Listing, Resolution};
+use splitkey_catalog::state::Resolution;
 
 use super::{Selection, create_version_mismatch, file::format_etag};
 use crate::{
@@ -27,14 +27,14 @@ impl Selection<'_> {
                     .unwrap_or_else(|| create_redirect(status, url));
             }
         };
-        let (root, mut destination) = (self.settings.get_root(&host), self.select_url(&host, path));
+        let (root, destination) = (self.settings.get_root(&host), self.select_url(&host, path));
         let catalog_path = join_path(root, &destination.target.path);
         let blob = match self.state.resolve(&catalog_path) {
             Resolution::File(file) => Some(file.blob),
             // A directory's URL is always guarded, and its date follows the settings.
             Resolution::Directory(listing) => {
                 let find_etag = || Some(destination.find_directory_etag(root, &listing));
-                return (self.refuse_directory_redirect(&listing))
+                return (self.refuse_wget_retry(listing.last_modified))
                     .unwrap_or_else(|| self.redirect_with_version(status, url, find_etag));
             }
             Resolution::NotFound => None,
@@ -47,36 +47,20 @@ impl Selection<'_> {
         }
         let encoding = destination.rules.content_encoding;
         let find_etag = || Some(format_etag(&blob?, encoding, &mut [0; 64]).into());
-        let redirect = self.redirect_with_version(status, url, find_etag);
-        // In a loop of redirects, `destination` still has one.
-        let is_file = blob.is_some() && destination.rules.redirect.is_none();
-        if !(self.find_wget_retry_date().is_some() && is_file && redirect.status == status) {
-            return redirect;
-        }
-        destination.target.query = self.target.query;
-        let mut response = destination.create_response();
-        response.is_private = true;
-        response
+        (blob.and_then(|_| self.refuse_wget_retry(0)))
+            .unwrap_or_else(|| self.redirect_with_version(status, url, find_etag))
     }
 
     /// A retrying wget loses its offset at a redirect, and then exits with 0 beside the partial file.
-    /// It retries only at a URL that has served a file. For such a request, returns the date of the
-    /// latest change of the URL's rules.
-    fn find_wget_retry_date(&self) -> Option<u64> {
+    /// It retries only at a URL that has served a file. `target_date` can extend the guard.
+    pub(super) fn refuse_wget_retry(&self, target_date: u64) -> Option<Response> {
         let is_wget_resume = (self.request.is_from_wget || self.request.may_be_direct_wget)
-            && self.get_resume_offset() > Some(0);
+            && self.get_resume_offset() > Some(0)
+            && self.target.get_version().is_none();
         let history = is_wget_resume.then(|| self.collect_history())?;
-        history.find_file_change_date(self.state, &self.target.path)
-    }
-
-    /// Refuses wget's resumption of a former file, since its range would not reach the directory's guard.
-    pub(super) fn refuse_directory_redirect(&self, listing: &Listing) -> Option<Response> {
-        if self.target.get_version().is_some() {
-            return None;
-        }
-        let date = self.find_wget_retry_date()?;
-        (self.is_guarded(&self.rules, date.max(listing.last_modified)))
-            .then(|| Hazard::EarlierVersion.create_response(self.request))
+        let date = history.find_file_change_date(self.state, &self.target.path)?;
+        (self.is_guarded(&self.rules, date.max(target_date)))
+            .then(|| Hazard::LostOffset.create_response(self.request))
     }
 
     /// Checks the `version` parameter against the destination's entity tag, and passes it on.

@@ -18,7 +18,6 @@ use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
 use splitkey_link::rpc::{Rejection, RequestId, Routes};
 use splitkey_replication::Replicator;
 
-pub use self::revocation::store_revocations;
 pub(crate) use self::{
     archive::Archive,
     page::create_page_router,

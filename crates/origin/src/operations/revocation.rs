@@ -55,44 +55,6 @@ fn format_list(keys: &BTreeSet<String>) -> String {
     keys.iter().map(|key| format_line(key)).collect()
 }
 
-/// Returns the file's text and the keys of its intact lines.
-fn read_list(path: &Path) -> anyhow::Result<(String, BTreeSet<String>)> {
-    let text = match std::fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        result => result.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let stored_text = String::from_utf8_lossy(&text).into_owned();
-    let mut keys = BTreeSet::new();
-    for line in stored_text.split_inclusive('\n') {
-        match parse_line(line) {
-            Some(key) => drop(keys.insert(key)),
-            None => tracing::warn!("ignoring the damaged line {line:?} of {}", path.display()),
-        }
-    }
-    Ok((stored_text, keys))
-}
-
-async fn write_list(path: &Path, keys: &BTreeSet<String>) -> io::Result<()> {
-    let temporary_path = path.with_extension("new");
-    tokio::fs::write(&temporary_path, format_list(keys)).await?;
-    tokio::fs::File::open(&temporary_path)
-        .await?
-        .sync_all()
-        .await?;
-    tokio::fs::rename(&temporary_path, path).await
-}
-
-/// Makes a stopped origin refuse `keys` before its first quorum. The caller syncs `data_directory`.
-pub async fn store_revocations(
-    data_directory: &Path,
-    keys: &BTreeSet<String>,
-) -> anyhow::Result<()> {
-    let path = data_directory.join(LIST_FILE);
-    let (_, stored_keys) = read_list(&path)?;
-    (write_list(&path, &(keys | &stored_keys)).await)
-        .with_context(|| format!("cannot write {}", path.display()))
-}
-
 impl Revocations {
     pub fn start(
         data_directory: &Path,
@@ -100,7 +62,18 @@ impl Revocations {
         catalog: &Catalog,
     ) -> anyhow::Result<Self> {
         let path = data_directory.join(LIST_FILE);
-        let (stored_text, mut keys) = read_list(&path)?;
+        let text = match std::fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let stored_text = String::from_utf8_lossy(&text).into_owned();
+        let mut keys = BTreeSet::new();
+        for line in stored_text.split_inclusive('\n') {
+            match parse_line(line) {
+                Some(key) => drop(keys.insert(key)),
+                None => tracing::warn!("ignoring the damaged line {line:?} of {}", path.display()),
+            }
+        }
         credentials.add_revocations(keys.iter().cloned());
         let revocations = Self {
             credentials: credentials.clone(),
@@ -109,6 +82,8 @@ impl Revocations {
             path: path.clone(),
         };
         let mut states = catalog.subscribe();
+        // The snapshot may have been loaded already, and a restored one is all that has its keys.
+        states.mark_changed();
         let mut is_stored = stored_text == format_list(&keys);
         splitkey_link::spawn_supervised(async move {
             while states.changed().await.is_ok() {
@@ -118,12 +93,19 @@ impl Revocations {
                 }
                 keys.extend(state.get_revoked_edges().iter().cloned());
                 credentials.add_revocations(keys.iter().cloned());
+                let text = format_list(&keys);
+                let temporary_path = path.with_extension("new");
+                let store = async {
+                    tokio::fs::write(&temporary_path, text).await?;
+                    tokio::fs::File::open(&temporary_path)
+                        .await?
+                        .sync_all()
+                        .await?;
+                    tokio::fs::rename(&temporary_path, &path).await
+                };
                 let report_error =
                     |error: &_| tracing::warn!("cannot write {}: {error}", path.display());
-                is_stored = write_list(&path, &keys)
-                    .await
-                    .inspect_err(report_error)
-                    .is_ok();
+                is_stored = store.await.inspect_err(report_error).is_ok();
             }
         });
         Ok(revocations)

@@ -15,7 +15,7 @@ use splitkey_catalog::{
     state::{CatalogPath, Change, FormatVersion, Provenance, PublicationId},
 };
 use splitkey_link::{Endpoint, Role, validate_name};
-use splitkey_origin::{config::OriginConfig, store_revocations};
+use splitkey_origin::config::OriginConfig;
 use splitkey_publisher::{
     TakedownConfirmation, build_path_parser, create_progress_bar, format_unix_time,
 };
@@ -129,7 +129,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         damaged.len()
     );
     state.clear_request_order();
-    store_revocations(&config.data_directory, state.get_revoked_edges()).await?;
     // An interrupted run must leave no catalog directory.
     let temporary_directory = catalog_directory.with_extension("tmp");
     if fs::exists(&temporary_directory)? {

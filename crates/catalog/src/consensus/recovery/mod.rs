@@ -23,7 +23,10 @@ use tokio::time::Instant;
 
 use self::{
     plan::{Plan, RecoveryError, plan_bootstrap, plan_recovery},
-    report::{Report, Reports, describe_divergence, has_missed_commands, list_diverged_origins},
+    report::{
+        Report, Reports, describe_divergence, find_cluster_report, has_missed_commands,
+        list_diverged_origins,
+    },
     survey::Survey,
 };
 use super::{
@@ -118,6 +121,12 @@ impl Node {
                     }
                     _ => false,
                 };
+                let is_other_cluster_running = plan == Err(RecoveryError::QuorumIsRunning)
+                    && (find_cluster_report(&survey.reports)
+                        .zip(survey.reports.get(&self.endpoint.name)))
+                    .is_some_and(|(cluster, own)| {
+                        !(cluster.details.history).has_same_bootstrap(&own.details.history)
+                    });
                 let is_announcement_due = (survey.reports.iter())
                     .any(|(name, report)| self.needs_announcement(name, report));
                 failure = match plan {
@@ -139,6 +148,11 @@ impl Node {
                 // Clients have seen a history that this disk lacks, so a recovery that depends on the
                 // disk must record the loss.
                 if has_missed_history && failure.is_some() && !is_announcement_due {
+                    if is_other_cluster_running
+                        && let Err(error) = self.storage.record_other_cluster()
+                    {
+                        tracing::warn!("cannot record that another cluster is running: {error}");
+                    }
                     (self.storage.log).update_metadata(|metadata| {
                         if metadata.condition == DiskCondition::Intact {
                             metadata.condition = DiskCondition::Damaged;

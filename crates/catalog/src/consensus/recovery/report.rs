@@ -8,8 +8,8 @@ use splitkey_link::Endpoint;
 use crate::consensus::{
     storage::DiskCondition,
     types::{
-        LogHistory, LogId, Membership, NodeId, get_name, get_newest_members, get_voter_names,
-        is_majority, is_placeholder_id, is_quorum,
+        LogHistory, LogId, Membership, NodeId, get_name, get_newest_members, is_placeholder_id,
+        is_quorum,
     },
 };
 
@@ -36,6 +36,9 @@ pub struct ReportDetails {
     /// No later entry holds a command.
     pub last_command: Option<LogId>,
     pub region: Option<String>,
+    /// The reply to `Request::HasSeenOtherCluster`.
+    #[serde(skip)]
+    pub has_seen_other_cluster: bool,
 }
 
 /// Reports by origin name.
@@ -122,8 +125,8 @@ impl Report {
 }
 
 /// Returns whether the disk of the origin `name` is from a cluster that a restored one has replaced:
-/// a majority of its own voters now have that one's disks and have run without it, and it has learned
-/// that clients saw a history which it lacks. The log IDs of two clusters do not tell which is later.
+/// that one has run without it, and it has seen that one's quorum. The log IDs of two clusters do not
+/// tell which is later, and without a quorum both sides of a divergence mark their disks as damaged.
 pub fn is_superseded(reports: &Reports, name: &str) -> bool {
     let report = &reports[name];
     let has_run_without_origin = |other: &Report| {
@@ -131,17 +134,12 @@ pub fn is_superseded(reports: &Reports, name: &str) -> bool {
             && (get_newest_members(&other.membership).get(name))
                 .is_none_or(|(node_id, _)| is_placeholder_id(*node_id))
     };
-    let is_replaced = |voter: &String| {
-        reports.get(voter).is_some_and(|other| {
+    report.details.has_seen_other_cluster
+        && reports.values().any(|other| {
             other.condition == DiskCondition::Intact
                 && !(other.details.history).has_same_bootstrap(&report.details.history)
                 && has_run_without_origin(other)
         })
-    };
-    // Both sides of a divergence mark their disks as damaged, so that alone does not order them.
-    report.condition == DiskCondition::Damaged
-        && (get_voter_names(&report.membership).iter())
-            .any(|voters| is_majority(voters, is_replaced))
 }
 
 /// Returns the report with the most up-to-date log. Among equal logs it prefers a voter's.

@@ -1,6 +1,6 @@
 //! Collects the origins' reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
@@ -10,8 +10,12 @@ use super::{
     plan::list_known_origins,
     report::{Report, ReportDetails, Reports},
 };
-use crate::consensus::{
-    errors::RequestError, messages::Request, node::Node, types::get_newest_members,
+use crate::{
+    consensus::{
+        errors::RequestError, messages::Request, node::Node, storage::DiskCondition,
+        types::get_newest_members,
+    },
+    state::FormatVersion,
 };
 
 /// The origins that one origin knows of, by name, and the reports of those that answered.
@@ -20,6 +24,8 @@ pub struct Survey {
     pub reports: Reports,
     /// They run, but have no report yet.
     pub loading_origins: Vec<String>,
+    /// Running nonmembers that take no part in a recovery.
+    pub ignored_origins: Vec<(Endpoint, Report)>,
 }
 
 impl Node {
@@ -65,6 +71,8 @@ impl Node {
                 history,
                 last_command,
                 region: self.config.region.clone(),
+                has_seen_other_cluster: metadata.condition == DiskCondition::Damaged
+                    && self.storage.has_seen_other_cluster(),
             },
         }
     }
@@ -76,26 +84,18 @@ impl Node {
         let (request, timeout) = (Request::GetDetailedReport, self.transport.request_timeout);
         let (report, details): (Report, Option<_>) =
             self.transport.call(endpoint, &request, timeout).await?;
-        Ok(Report {
-            details: details.context("the report has no details")?,
-            ..report
-        })
+        let mut details: ReportDetails = details.context("the report has no details")?;
+        if report.condition == DiskCondition::Damaged {
+            let transport = &self.transport;
+            let latest: FormatVersion =
+                (transport.call(endpoint, &Request::GetLatestFormat, timeout)).await?;
+            details.has_seen_other_cluster = latest >= FormatVersion::SIXTH
+                && (transport.call(endpoint, &Request::HasSeenOtherCluster, timeout)).await?;
+        }
+        Ok(Report { details, ..report })
     }
 
-    /// Returns the running origins that the configuration file listed at the start, but that a recovery
-    /// ignores: they may have been removed, and may run another cluster.
-    pub async fn survey_nonmembers(&self) -> Vec<(Endpoint, Report)> {
-        let awaited = self.build_report().details.configured;
-        let requests = (self.transport.configured.iter())
-            .filter(|origin| !awaited.contains(origin))
-            .map(async |origin| {
-                let report = self.fetch_report(origin).await.ok()?;
-                Some((self.transport.resolve_endpoint(origin), report))
-            });
-        join_all(requests).await.into_iter().flatten().collect()
-    }
-
-    /// Asks the members, the awaited origins and `other_origins` for their reports, and then the
+    /// Asks the members, the configured origins and `other_origins` for their reports, and then the
     /// origins that those reports name.
     pub async fn survey_origins(&self, other_origins: &[Endpoint]) -> Survey {
         let own_report = self.build_report();
@@ -111,12 +111,33 @@ impl Node {
                 )
             })
             .collect();
+        // Any other configured origin may have been removed since this process read the file. It counts
+        // only if a report names it, or its log shows that it was added after this one's last entry.
+        let mut optional_names = BTreeSet::new();
+        for origin in &self.transport.configured {
+            unasked.entry(origin.name.clone()).or_insert_with(|| {
+                optional_names.insert(&origin.name);
+                self.transport.resolve_endpoint(origin)
+            });
+        }
+        let is_later_member = |name: &str, report: &Report| {
+            report.last_log_id > own_report.last_log_id
+                && get_newest_members(&report.membership).contains_key(name)
+                && (report.details.history).has_same_bootstrap(&own_report.details.history)
+        };
         let (mut endpoints, mut reports) = (BTreeMap::new(), Reports::new());
-        let mut loading_origins = Vec::new();
+        let (mut loading_origins, mut ignored_origins) = (Vec::new(), Vec::new());
         while !unasked.is_empty() {
             let results =
                 join_all(unasked.values().map(|endpoint| self.fetch_report(endpoint))).await;
-            for (name, result) in unasked.keys().cloned().zip(results) {
+            for ((name, endpoint), result) in unasked.into_iter().zip(results) {
+                if optional_names.remove(&name)
+                    && !(result.as_ref()).is_ok_and(|report| is_later_member(&name, report))
+                {
+                    ignored_origins.extend(result.ok().map(|report| (endpoint, report)));
+                    continue;
+                }
+                endpoints.insert(name.clone(), endpoint);
                 match result {
                     Ok(report) => drop(reports.insert(name, report)),
                     Err(error) if error.downcast_ref() == Some(&RequestError::Loading) => {
@@ -125,7 +146,6 @@ impl Node {
                     Err(_) => {}
                 }
             }
-            endpoints.append(&mut unasked);
             unasked = (list_known_origins(&reports).into_iter())
                 .filter(|(name, _)| !endpoints.contains_key(*name))
                 .map(|(name, endpoint)| (name.to_owned(), endpoint.clone()))
@@ -135,6 +155,7 @@ impl Node {
             endpoints,
             reports,
             loading_origins,
+            ignored_origins,
         }
     }
 }
