@@ -105,13 +105,17 @@ pub(super) fn create_range_response(
     response
 }
 
+/// Whether `wget -r` parses a file of this type.
+pub(super) fn may_have_links(content_type: &str) -> bool {
+    ["text/html", "application/xhtml+xml", "text/css"]
+        .iter()
+        .any(|prefix| content_type.starts_with(prefix))
+}
+
 /// `wget -r -c` follows the links in a complete copy only if the 416 has a type that it parses.
 fn create_unsatisfiable_response(content_type: &str) -> Response {
     let status = StatusCode::RANGE_NOT_SATISFIABLE;
-    let has_links = ["text/html", "application/xhtml+xml", "text/css"]
-        .iter()
-        .any(|prefix| content_type.starts_with(prefix));
-    if !has_links {
+    if !may_have_links(content_type) {
         return Response::with_message(status, "No range overlaps the file.");
     }
     let mut response = Response::new(status, Body::Text(Vec::new()));

@@ -26,7 +26,7 @@ with Cluster() as cluster:
     url = f"https://localhost:{proxy.port}/downloads.html"
     results = [run_program(*command, "-P", output_directory, url) for _ in range(2)]
     require_condition(results[0].returncode == 4, results[0].output)
-    saved = (output_directory / "image").read_bytes()
+    saved = b"".join(path.read_bytes() for path in output_directory.glob("image"))
 report_result(
     saved == CONTENT or results[1].returncode != 0,
     f"the rerun exited {results[1].returncode} with {len(saved)} of {len(CONTENT)} bytes, starting with {saved[:9]}",

@@ -3,6 +3,7 @@
 Trigger: the directory has `SHA256SUMS` from /a, and /b/SHA256SUMS has always redirected to /b/SHA256SUMS-2.
 Expected, as in release 0.3.0: that file is unchanged, and `SHA256SUMS-2` is saved. --control leaves out `-c`.
 With --moved, /b/SHA256SUMS served that content itself before it became a redirect.
+--accept-refusal also accepts a failure that leaves the first file unchanged.
 """
 
 import sys
@@ -22,4 +23,8 @@ with Cluster() as cluster:
     command = ["wget", "--trust-server-names", "--ca-certificate", cluster.ca_certificate, "--no-proxy"]
     result = run_program(*command, *["-c"] * (not IS_CONTROL), "-P", output_directory, *urls)
     saved = {path.name: path.read_bytes() for path in output_directory.iterdir()}
-report_result(saved == EXPECTED_FILES, f"wget exited {result.returncode} with {saved}")
+is_refused = result.returncode != 0 and saved == {"SHA256SUMS": b"aaaa"}
+report_result(
+    saved == EXPECTED_FILES or (is_refused and "--accept-refusal" in sys.argv),
+    f"wget exited {result.returncode} with {saved}",
+)

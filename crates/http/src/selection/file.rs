@@ -11,7 +11,7 @@ use super::Selection;
 use crate::{
     Body, Response,
     conditions::{RangeVersion, Validators, has_copy_before, to_http_date},
-    file::{create_blob_response, create_range_response, get_content_type},
+    file::{create_blob_response, create_range_response, get_content_type, may_have_links},
     resume_guard::{Hazard, find_hazard, is_aria2, is_wget2},
     url_history::{Source, UrlHistory},
 };
@@ -150,9 +150,12 @@ impl Selection<'_> {
             ),
             last_modified: to_http_date(file.last_modified),
             is_date_unique: representation.is_date_unique,
-            may_match_partial_copy: file.last_modified + CLOCK_MARGIN
-                >= self.state.get_earliest_commit_time(file.changed_at)
-                && self.get_resume_offset() != Some(file.blob.size),
+            // wget follows no link after a 304.
+            may_match_partial_copy: request.is_from_wget
+                && may_have_links(&representation.content_type)
+                || file.last_modified + CLOCK_MARGIN
+                    >= self.state.get_earliest_commit_time(file.changed_at)
+                    && self.get_resume_offset() != Some(file.blob.size),
             // A cache sends its entry's date with its tag.
             is_curl_copy_complete: request.may_be_direct_curl
                 && request.has_user_agent("curl/")
