@@ -97,6 +97,14 @@ impl EvidenceMetrics {
         (self.excluded.with_label_values(&labels)).set(is_excluded.into());
     }
 
+    /// Adds byte series with an empty region, unless the edge has some.
+    pub fn add_revoked_edge(&mut self, name: &str, now: Instant) {
+        let deadlines = &mut self.byte_series_deadlines;
+        if deadlines.keys().all(|[other_name, _]| other_name != name) {
+            deadlines.insert([name.into(), String::new()], now + BYTE_SERIES_RETENTION);
+        }
+    }
+
     /// `get_totals` returns an edge's byte counts and its crash allowance.
     pub fn update_byte_series(
         &mut self,

@@ -5,7 +5,7 @@ mod ledger;
 mod metrics;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     ops::AddAssign,
     sync::Arc,
@@ -128,10 +128,11 @@ impl Evidence {
     }
 
     /// Takes in what the workers have flushed, and returns its sum over all edges. The counts of an
-    /// edge that is not in `edges` stay pending, because its region is unknown.
+    /// edge that is not in `edges` stay pending until it is revoked, because its region is unknown.
     pub(crate) fn advance_time(
         &self,
         edges: &[EdgeStatus],
+        revoked_names: &BTreeSet<String>,
         metrics: &mut EvidenceMetrics,
         now: Instant,
     ) -> Counts {
@@ -147,6 +148,16 @@ impl Evidence {
             counts.inspect(|counts| sums += counts);
         }
         metrics.remove_other_edges(edges);
+        // An edge can be revoked before any call has had it in `edges`.
+        for name in revoked_names {
+            let record = self.edges.lock().get(name).cloned();
+            if let Some(record) = record
+                && edges.iter().all(|edge| edge.name != *name)
+                && record.lock().advance_time(now).is_some()
+            {
+                metrics.add_revoked_edge(name, now);
+            }
+        }
         let get_totals = |name: &str| {
             let record = self.get_record(name);
             let entry = &record.lock().ledger_entry;
@@ -268,6 +279,25 @@ mod tests {
         assert_eq!(advance_time(30, 2), (3, 3, None));
         assert_eq!(advance_time(60, 4), (7, 6, None));
         assert_eq!(advance_time(120, 0), (7, 0, None));
+    }
+
+    #[test]
+    fn edge_that_is_revoked_before_it_is_listed_has_byte_series_for_5_minutes() {
+        let (evidence, start) = (Evidence::default(), Instant::now());
+        let mut metrics = EvidenceMetrics::register().unwrap();
+        (evidence.create_recorder("edge").get_observations().counts).bytes[0] = 7;
+        evidence.get_record("edge").lock().ledger_entry.exported[0] = 7;
+        let revoked_names = BTreeSet::from(["edge".into()]);
+        let byte_counts = [0, 299, 300, 301].map(|seconds| {
+            let now = start + Duration::from_secs(seconds);
+            evidence.advance_time(&[], &revoked_names, &mut metrics, now);
+            (prometheus::gather().iter())
+                .filter(|family| family.name() == "splitkey_origin_edge_bytes_total")
+                .flat_map(|family| family.get_metric())
+                .map(|metric| metric.get_counter().get_value() as u64)
+                .sum::<u64>()
+        });
+        assert_eq!(byte_counts, [7, 7, 0, 0]);
     }
 
     #[test]

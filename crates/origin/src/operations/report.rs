@@ -122,7 +122,14 @@ impl Reporter {
                 // Until then this origin takes no heartbeats, so its rates would be a false 0.
                 has_joined |= view.leader.is_some() || edges.iter().any(|edge| edge.is_live);
                 let now = Instant::now();
-                let counts = (self.evidence).advance_time(&edges, &mut evidence_metrics, now);
+                let revoked_names =
+                    (self.client.credentials().subscribe_revocations().borrow()).clone();
+                let counts = (self.evidence).advance_time(
+                    &edges,
+                    &revoked_names,
+                    &mut evidence_metrics,
+                    now,
+                );
                 self.record_sample(
                     &edges,
                     &counts,
