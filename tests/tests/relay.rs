@@ -27,7 +27,7 @@ fn no_handshake_fails_while_an_origin_is_paused_or_killed() -> Result<()> {
     let cluster = Cluster::start_with(options)?;
     for origin in &cluster.origins {
         wait_for_edge_metric(&cluster, "splitkey_edge_links", 6.0)?;
-        origin.pause();
+        origin.pause_and_wait()?;
         let mut durations = Vec::new();
         for mode in Mode::ALL.repeat(4) {
             let start_time = Instant::now();
@@ -127,7 +127,7 @@ fn established_download_completes_while_its_origin_is_paused() -> Result<()> {
             metrics.sum("splitkey_origin_tagged_bytes_total") >= tagged_before + SIZE as f64
         })
     })?;
-    cluster.origins[0].pause();
+    cluster.origins[0].pause_and_wait()?;
     wait_until("the edge notices the silence", || {
         !cluster.edges[0].is_ready()
     })?;

@@ -199,7 +199,7 @@ fn publish_right_after_a_lifted_takedown_uploads_the_file() -> Result<()> {
         .iter()
         .rfind(is_follower)
         .context("no follower")?;
-    follower.pause();
+    follower.pause_and_wait()?;
     (cluster.create_admin_command(&format!("takedown --lift {hash}"))).run_checked()?;
     cluster.publish_files(&[("/file", "content")])?;
     assert_ne!(count_copies(), 0);

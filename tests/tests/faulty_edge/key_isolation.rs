@@ -365,7 +365,7 @@ fn edge_holds_the_encryption_key_and_no_other_secret_in_any_mode() -> Result<()>
     wait_until("the edge has written the content to disk", || {
         !secrets.search(&read_files(&edge.data_directory)).is_empty()
     })?;
-    edge.pause();
+    edge.pause_and_wait()?;
 
     let expected: BTreeSet<_> = expected.iter().map(String::as_str).collect();
     assert_eq!(
@@ -447,7 +447,7 @@ fn takeover_puts_the_server_mac_key_only_in_the_memory_of_origins() -> Result<()
     assert!((holders.iter()).any(|holder| exceeds(holder, "splitkey_origin_takeovers_total", 0.0)));
 
     let edge = &cluster.edges[0];
-    edge.pause();
+    edge.pause_and_wait()?;
     let search_memory =
         |node: &Node| anyhow::Ok(secrets.search(&read_memory(node.get_process().pid)?));
     assert_eq!(search_memory(edge)?, ["the server write key"].into());

@@ -65,7 +65,7 @@ fn status_and_its_page_show_traffic_and_failures() -> Result<()> {
     );
 
     cluster.origins[1].kill()?;
-    cluster.origins[2].pause();
+    cluster.origins[2].pause_and_wait()?;
     let output = cluster
         .create_admin_command("status --json")
         .run_unchecked()?;

@@ -148,7 +148,7 @@ fn a_starting_edge_serves_a_client_that_arrives_before_its_first_link() -> Resul
         .create_context_builder(&cluster.ca_certificate)?
         .build();
     cluster.edges[0].kill()?;
-    cluster.origins[0].pause();
+    cluster.origins[0].pause_and_wait()?;
     cluster.edges[0].start()?;
     let mut socket = None;
     wait_until("the edge listens", || {

@@ -54,7 +54,7 @@ fn running_downloads_leave_a_dead_or_paused_origin_and_move_to_it_when_it_return
     wait_for_balance(&origins[1..])?;
     origins[0].restart()?;
     wait_for_balance(origins)?;
-    origins[2].pause();
+    origins[2].pause_and_wait()?;
     wait_for_balance(&origins[..2])?;
 
     assert_eq!(load.count_active_responses(), DOWNLOAD_COUNT);

@@ -208,7 +208,7 @@ fn publishes_commit_exactly_once_while_each_origin_is_paused() -> Result<()> {
         };
         let faults = cluster.origins.iter().try_for_each(|origin| {
             wait_for_publishes()?;
-            origin.pause();
+            origin.pause_and_wait()?;
             wait_for_publishes()?;
             origin.resume();
             origin.wait_until_ready()
@@ -234,7 +234,7 @@ fn upload_succeeds_while_a_voter_runs_an_earlier_transfer_that_fails() -> Result
     let source = Source::create(&cluster, &[("a", "content")])?;
     source.publish("")?;
     (cluster.origins.iter()).try_for_each(|origin| wait_until_stored(origin, "content", true))?;
-    cluster.origins[2].pause();
+    cluster.origins[2].pause_and_wait()?;
     wait_until("origins 0 and 1 repair the blob", || {
         // One origin may copy the blob from the other between the two deletions.
         let origins = &cluster.origins[..2];
@@ -269,7 +269,7 @@ fn learners_receive_blobs_before_the_commit() -> Result<()> {
         Source::create(&cluster, &[("a", "image")])?,
     );
     // The prefetch to a paused edge delays the commit.
-    cluster.edges[0].pause();
+    cluster.edges[0].pause_and_wait()?;
     std::thread::scope(|scope| {
         let publisher = scope.spawn(|| source.publish("--prefetch"));
         cluster

@@ -70,7 +70,7 @@ fn upload_survives_the_death_of_its_origin_and_a_paused_peer() -> Result<()> {
     let publisher = std::thread::spawn(move || command.args(["--timeout", "2m"]).run_checked());
     let index = wait_for_forwarding(&cluster, &proxies)?;
     let (killed, paused) = (&cluster.origins[index], &cluster.origins[(index + 2) % 5]);
-    paused.pause();
+    paused.pause_and_wait()?;
     killed.kill()?;
     proxies
         .iter()

@@ -304,8 +304,7 @@ impl<'a, 'w> Injector<'a, 'w> {
                 KillOrigin | KillEdge | KillAllNodes => machines.save_disk(node)?,
                 PauseOrigin | PauseEdge => node.pause(),
                 SuspendOrigin | SuspendRegion if !self.stopped_indexes.contains(&index) => {
-                    node.pause();
-                    node.get_process().wait_until_stopped()?;
+                    node.pause_and_wait()?;
                     self.suspension_times
                         .entry(index)
                         .or_insert_with(Instant::now);

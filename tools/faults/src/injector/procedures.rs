@@ -165,8 +165,7 @@ impl Injector<'_, '_> {
     pub(super) fn restart_after_voter_change(&mut self, random: &mut StdRng) -> Result<()> {
         let machines = self.machines;
         for node in &machines.cluster.origins[..machines.origin_count] {
-            node.pause();
-            node.get_process().wait_until_stopped()?;
+            node.pause_and_wait()?;
             machines.save_disk(node)?;
             node.resume();
         }

@@ -80,6 +80,12 @@ impl Node {
         self.get_process().send_signal(Signal::STOP);
     }
 
+    /// Unlike `pause`, returns only once no thread of the node runs.
+    pub fn pause_and_wait(&self) -> Result<()> {
+        self.pause();
+        self.get_process().wait_until_stopped()
+    }
+
     pub fn resume(&self) {
         self.get_process().send_signal(Signal::CONT);
     }
