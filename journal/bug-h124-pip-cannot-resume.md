@@ -8,5 +8,4 @@
 - **Limit:** pip 25.2 to 26.0 could resume too, but only their downloader checks the length. Another program that uses their session
   can send the same request, and would accept a prefix.
 - **Cost:** none.
-- **Test:** `framing_is_chunked_only_for_clients_that_ignore_truncation`, which fails without the fix. The tester's script was rerun
-  with pip 26.0, 26.1 and 26.3; it is no case, because W19's needs an old pip. For the same reason, the limit has no case.
+- **Tests:** `framing_is_chunked_only_for_clients_that_ignore_truncation` and the first case of `cases/h124.txt`, which fail without the fix.
