@@ -7,8 +7,8 @@ use super::{Planner, PublishError, Result};
 
 impl Planner<'_> {
     /// Returns the common parent of `prefix` and the paths in `mutable` and `immutable`, which is
-    /// recorded as the archive. An ancestor of `prefix` is omitted if its option is already in
-    /// effect, because a command that reverses the option overlaps `prefix` anyway.
+    /// recorded as the archive. An ancestor of `prefix` is omitted if it is already
+    /// immutable, because a command that reverses the option overlaps `prefix` anyway.
     pub async fn find_affected_prefix(
         self,
         prefix: &CatalogPath,
@@ -19,11 +19,10 @@ impl Planner<'_> {
             return Ok(prefix.clone());
         }
         let (_, listed) = self.session.call(GetHistory {}).await?;
-        let changed = (mutable.iter().filter(|path| listed.contains(path)))
-            .chain(immutable.iter().filter(|path| !listed.contains(path)));
-        let disjoint = (mutable.iter().chain(immutable)).filter(|path| !path.overlaps(prefix));
+        let immutable =
+            (immutable.iter()).filter(|path| !(listed.contains(path) && path.overlaps(prefix)));
         Ok(CatalogPath::find_common_prefix(
-            changed.chain(disjoint).chain([prefix]),
+            immutable.chain(mutable).chain([prefix]),
         ))
     }
 
