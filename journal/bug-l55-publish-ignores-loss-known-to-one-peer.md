@@ -6,7 +6,7 @@
 - **Fix:** a publish reads the report of every member that is not silent. After each round of repair, an origin also has each peer check its copies of the
   unrepaired blobs, however many, until that peer has acknowledged them. This covers reports that are too long to list, and an origin that is down at the publish.
 - **First fix, replaced:** that notice alone, sent once and for at most 100,000 blobs. The notices tester (a model) lost it with a refused connection.
-- **Cost:** a publish of a directory waits for the farthest origin: about 0.6 s for one that is not yet known to be silent, and 3 s for one whose disk hangs or that is cut off from the leader ([B79](bug-b79-publish-waits-for-lagging-origin.md)). Each peer gets one
+- **Cost:** a publish of a directory waits for the farthest origin: about 0.6 s for one that is not yet known to be silent, and 3 s for one whose disk hangs. Each peer gets one
   request for every 4,096 unrepaired blobs, also after an interrupted catch-up, and the origin keeps one more set of them in memory.
 - **Limits:** a loss that no origin has noticed waits for a request or an audit. So does one that only a silent origin knows of. A loss of over 100,000 blobs
   counts once the notice and the round of repair that it starts have ended.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use splitkey_admin_api::publishing::{GetAttributes, GetPrivatePaths, GetProvenances, Scope};
+use splitkey_admin_api::publishing::{
+    GetAttributes, GetHistory, GetPrivatePaths, GetProvenances, Scope,
+};
 use splitkey_catalog::state::{CatalogPath, Change, Content};
 
 use super::{
@@ -280,8 +282,17 @@ impl Planner<'_> {
         let request = GetProvenances {
             first_generation: target_generation,
         };
-        let published = (self.session.call(request).await?.remove(&target_generation))
+        let mut published = (self.session.call(request).await?.remove(&target_generation))
             .and_then(|provenance| provenance.prefix.filter(|_| provenance.is_archive));
+        if let Some(recorded) = &mut published {
+            let (summaries, _) = self.session.call(GetHistory {}).await?;
+            let target = (summaries.iter()).find(|summary| summary.generation == target_generation);
+            if let Some(prefix) = target.and_then(|summary| summary.parse_published_prefix())
+                && recorded.contains(&prefix)
+            {
+                *recorded = prefix;
+            }
+        }
         let paths = iter_changed_paths(plan);
         let outside_published = published.as_ref().and_then(|archive| {
             Some((archive, paths.clone().find(|path| !path.overlaps(archive))?))

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Replicator,
-    inventory::{PART_COUNT, get_part},
+    inventory::{PART_COUNT, get_part, select_retained},
     peer_api::{ExamineStore, ReportMissing, ReportMissingPart},
     replicator::ReplicatorState,
 };
@@ -463,7 +463,7 @@ pub(super) async fn find_unrepairable_blobs(
 ) -> Vec<BlobRef> {
     let missing = match report_missing(replicator, generation).await {
         Some(known) => {
-            let mut blobs = find_unnoticed_losses(replicator, generation, &known).await;
+            let mut blobs = find_unnoticed_losses(replicator, &known).await;
             blobs.extend(known);
             blobs
         }
@@ -491,10 +491,10 @@ async fn wait_until_others_are_silent(replicator: &Replicator, reporter_names: &
 /// except `known`.
 async fn find_unnoticed_losses(
     replicator: &Replicator,
-    generation: u64,
     known: &FxHashSet<BlobRef>,
 ) -> Vec<BlobRef> {
-    let mut replies = request_reports(replicator, generation, false).filter_map(std::future::ready);
+    // With generation 0, a member that is cut off from the leader reports for the one that it has.
+    let mut replies = request_reports(replicator, 0, false).filter_map(std::future::ready);
     let (mut reporter_names, mut candidates) = (BTreeSet::new(), FxHashSet::default());
     while let Some((name, report)) = tokio::select! {
         biased;
@@ -507,10 +507,15 @@ async fn find_unnoticed_losses(
     let missing = replicator
         .find_missing(Vec::from_iter(&candidates - known))
         .await;
+    // Such a member may list blobs that have since expired or been taken down.
+    let state = replicator.0.catalog.subscribe().borrow().clone();
+    let missing = replicator
+        .run_blocking(move |_| select_retained(FxHashSet::from_iter(missing), &state))
+        .await;
     for blob in &missing {
         replicator.0.store.report_damage(*blob);
     }
-    missing
+    Vec::from_iter(missing)
 }
 
 pub(super) async fn select_missing_at_peers(

@@ -193,6 +193,20 @@ fn list_expiries(
             .filter(|inner| prefix.is_some_and(|prefix| prefix.contains(inner)))
             .filter(|inner| state.is_retained_at(generation, inner))
             .filter(is_changed);
+        // Catalog format 3 knows an archive only by its generations, so its last own publish stays.
+        // The root needs none, because its newest generations are retained whole.
+        let is_last_record_of = |archive: &CatalogPath| {
+            let is_own_publish = |generation: &u64| {
+                (state.get_provenance(*generation))
+                    .is_some_and(|own| own.is_archive && own.prefix.as_ref() == Some(archive))
+            };
+            let mut generations = history.iter().map(|(summary, _)| summary.generation);
+            state.has_third_format()
+                && !state.has_fourth_format()
+                && !archive.is_root()
+                && state.get_current_tree().get_entry(archive).is_some()
+                && generations.rfind(is_own_publish) == Some(generation)
+        };
         if !is_retained(later.clone().map(|(summary, _)| *summary), config, now) {
             // It is a generation of each archive that contains its prefix, so it is narrowed to
             // the outermost that still retains it.
@@ -200,7 +214,7 @@ fn list_expiries(
                 .filter_map(|parent| archives.0.get(&parent));
             let retaining_archives = (archive.into_iter().chain(enclosing_archives))
                 .filter(|archive| state.is_retained_at(generation, archive))
-                .filter(is_retained_for_archive);
+                .filter(|archive| is_retained_for_archive(archive) || is_last_record_of(archive));
             if let Some(archive) = retaining_archives.min() {
                 if !state.iter_retained_prefixes(generation).eq([archive]) {
                     expiries.insert(generation, Expiry::Outside(archive.clone()));
@@ -412,6 +426,7 @@ pub(super) mod tests {
                 (2, 0, 99),
                 "2/a/s 6/a 10/a 11 12",
             ),
+            ("a a/s a/s a/s b b b", (2, 0, 99), "1/a 3/a 4/a 6 7"),
             ("a a / / /", (2, 0, 99), "1/a 2/a 4 5"),
             (
                 "b/1 b/1 b/2 b/2 b/3 b/3 a a a a a",

@@ -24,6 +24,20 @@ pub struct GenerationSummary {
     pub totals: Totals,
 }
 
+impl GenerationSummary {
+    /// Returns the `--prefix` of a `publish`. It is below [`Provenance::prefix`] if `--immutable` or
+    /// `--mutable` named a path outside it. Returns `None` for other commands, and if `description`
+    /// may be truncated, is ambiguous, or has escapes in the prefix.
+    pub fn parse_published_prefix(&self) -> Option<CatalogPath> {
+        let is_complete = self.description.chars().count() < MAX_DESCRIPTION_LENGTH;
+        let arguments = self.description.strip_prefix("publish \"")?;
+        match Vec::from_iter(arguments.split("\" at /"))[..] {
+            [_, prefix] if is_complete && !prefix.contains('\\') => CatalogPath::parse(prefix).ok(),
+            _ => None,
+        }
+    }
+}
+
 /// Returns at most `MAX_DESCRIPTION_LENGTH` characters of `description`, with those escaped that
 /// could start a line or control a terminal.
 pub fn sanitize_description(description: &str) -> String {
@@ -275,5 +289,32 @@ impl CatalogState {
         }
         self.expire_confirmations(last_expired);
         self.expire_private_paths();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn published_prefix_is_parsed_only_if_unambiguous() {
+        let truncated = format!("publish \"/src\" at /{}", "a/".repeat(600));
+        for (description, expected) in [
+            (r#"publish "/src at /x" at /a/b c"#, Some("/a/b c")),
+            (r#"publish "/src\" at /x" at /a"#, None),
+            (r#"publish "/src" at /a\nb"#, None),
+            ("rollback to generation 1 at /a", None),
+            (&truncated, None),
+        ] {
+            let summary = GenerationSummary {
+                generation: 1,
+                published_at: 0,
+                description: sanitize_description(description),
+                change_count: 1,
+                totals: Totals::default(),
+            };
+            let expected = expected.map(|prefix| CatalogPath::parse(prefix).unwrap());
+            assert_eq!(summary.parse_published_prefix(), expected, "{description}");
+        }
     }
 }
