@@ -150,12 +150,9 @@ impl Selection<'_> {
             ),
             last_modified: to_http_date(file.last_modified),
             is_date_unique: representation.is_date_unique,
-            // wget follows no link after a 304.
-            may_match_partial_copy: request.is_from_wget
-                && may_have_links(&representation.content_type)
-                || file.last_modified + CLOCK_MARGIN
-                    >= self.state.get_earliest_commit_time(file.changed_at)
-                    && self.get_resume_offset() != Some(file.blob.size),
+            may_match_partial_copy: file.last_modified + CLOCK_MARGIN
+                >= self.state.get_earliest_commit_time(file.changed_at)
+                && self.get_resume_offset() != Some(file.blob.size),
             // A cache sends its entry's date with its tag.
             is_curl_copy_complete: request.may_be_direct_curl
                 && request.has_user_agent("curl/")
@@ -171,8 +168,18 @@ impl Selection<'_> {
                         .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
         };
         validators.omits_date |= validators.has_outdated_tag(request);
+        // wget follows no link after a 304. A current page gets 200, whatever its range.
+        let is_current_page = request.is_from_wget
+            && may_have_links(&representation.content_type)
+            && validators.is_not_modified(request);
+        validators.may_match_partial_copy |= is_current_page;
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
         let mut response = self.respond_conditionally(&validators, |range_version| {
+            let range_version = if is_current_page {
+                RangeVersion::Other
+            } else {
+                range_version
+            };
             let mut response = self.select_content(&representation, range_version);
             response.needs_digest =
                 wants_digest && file.sha256.is_none() && response.status.is_success();

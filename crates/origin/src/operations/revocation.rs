@@ -84,18 +84,6 @@ impl Revocations {
         let mut states = catalog.subscribe();
         // The snapshot may have been loaded already, and a restored one is all that has its keys.
         states.mark_changed();
-        // The snapshot may have been loaded already, and a restored one is all that has its keys.
-        states.mark_changed();
-        // The snapshot may have been loaded already, and a restored one is all that has its keys.
-        states.mark_changed();
-        // The snapshot may have been loaded already, and a restored one is all that has its keys.
-        states.mark_changed();
-        // The snapshot may have been loaded already, and a restored one is all that has its keys.
-        states.mark_changed();
-        // The snapshot may have been loaded already, and a restored one is all that has its keys.
-        states.mark_changed();
-        // The snapshot may have been loaded already, and a restored one is all that has its keys.
-        states.mark_changed();
         let mut is_stored = stored_text == format_list(&keys);
         splitkey_link::spawn_supervised(async move {
             while states.changed().await.is_ok() {
