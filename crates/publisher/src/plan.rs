@@ -441,7 +441,9 @@ fn classify_omitted(
             }
             (inherited, own) => match inherited.or(own) {
                 Some(SkipReason::Secret { is_excluded: true })
-                    if !is_own() && are_siblings_excluded() =>
+                    if !is_own()
+                        && (are_siblings_excluded()
+                            || archives.find_containing(&path) == Some(&path)) =>
                 {
                     Some(SkipReason::Excluded)
                 }
