@@ -5,6 +5,6 @@
 - **Cause:** a restored log starts in epoch 1, and a recovery compared the log IDs of two clusters.
 - **Fix:** a recovery leaves out a disk of another cluster that has already seen this one's quorum, if this one has run without it.
 - **Rejected:** starting a restored log in an epoch taken from the clock. A mistaken restore on one origin would then outrank the others' intact, newer disks.
-- **Limit:** if the old disk returns while no quorum runs, nothing shows which history is later. The recovery refuses and names both sides.
+- **Limit:** if the old disk returns while no quorum runs, nothing shows which history is later. The recovery refuses and names both sides (`--late`). So it does if that origin runs 0.3.0. Both sides mark their disks, so after the old one is emptied the site needs `recover --accept-data-loss`.
 - **Cost:** none.
 - **Test:** `cases/h95.txt`, which fails without the fix.

@@ -3,6 +3,7 @@
 Trigger: after a restore, two of three origins run and wait for the third. An administrator that the backup lists as revoked
 runs `recover --without`. Expected: a refusal. Got: exit 0, and the site starts without the third.
 `--option` revokes the name with `restore --revoke` instead. `--control` lets the restored site reach a quorum once before.
+The command goes to the empty origin or, with `--restored`, to the restored one.
 """
 
 import sys
@@ -32,7 +33,7 @@ with ConsensusCluster(3) as cluster:
         wait_until(lambda: advice in cluster.run_command("origins list").output, 30, 0.2),
         "no recovery waits for the stopped origin alone",
     )
-    cluster.delete_origin_entry(config, restored_origin["name"])  # The command must reach the empty origin.
+    cluster.delete_origin_entry(config, (empty_origin if "--restored" in sys.argv else restored_origin)["name"])
     result = cluster.run_command("recover", "--without", stopped_origin["name"], config=config)
     status = cluster.fetch_until_answered("/hello.txt", 5)[0]
 report_result(

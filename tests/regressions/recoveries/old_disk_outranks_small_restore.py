@@ -6,6 +6,7 @@ Trigger: the others return with their disks from before the restore, and show as
 Expected: the site resumes. Got: 503, and the restored disks are marked as damaged, so that emptying the old ones does
 not help. `--accept` instead runs the advised `recover --accept-data-loss`, which adopts the old catalog.
 `--erase` empties one restored disk at the crash. `--control` empties the old disks before their origins return.
+With `--late`, they return only after the crash.
 """
 
 import re
@@ -17,6 +18,7 @@ from harness import report_result, require_condition
 from procedures import IS_CONTROL, run_checked
 
 origin_count, restored_count = map(int, sys.argv[1:3])
+IS_LATE = "--late" in sys.argv
 
 
 def count_marked_disks():
@@ -47,8 +49,9 @@ with ConsensusCluster(origin_count) as cluster:
     for origin in old_origins:
         if IS_CONTROL:
             cluster.erase_disk(origin)
-        cluster.start_node(origin)
-    is_marked = IS_CONTROL or wait_until(lambda: count_marked_disks() == len(old_origins), 30, 0.5)
+        if not IS_LATE:
+            cluster.start_node(origin)
+    is_marked = IS_CONTROL or IS_LATE or wait_until(lambda: count_marked_disks() == len(old_origins), 30, 0.5)
     require_condition(is_marked, "the old origins do not show as diverged and damaged")
     cluster.publish_files({"index": b"after the restore"})
     require_condition(cluster.fetch_until_answered("/index", 20)[1] == b"after the restore", "the site does not serve")
