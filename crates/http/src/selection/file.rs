@@ -168,10 +168,9 @@ impl Selection<'_> {
                         .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
         };
         validators.omits_date |= validators.has_outdated_tag(request);
-        // wget follows no link after a 304. It takes a 200 that is shorter than its copy for a cut one.
+        // wget follows no link after a 304. A current page gets 200, whatever its range.
         let is_current_page = request.is_from_wget
             && may_have_links(&representation.content_type)
-            && self.get_resume_offset() <= Some(file.blob.size)
             && validators.is_not_modified(request);
         validators.may_match_partial_copy |= is_current_page;
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
