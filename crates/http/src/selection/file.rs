@@ -168,9 +168,10 @@ impl Selection<'_> {
                         .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
         };
         validators.omits_date |= validators.has_outdated_tag(request);
-        // wget follows no link after a 304. A current page gets 200, whatever its range.
+        // wget follows no link after a 304. It would append the end of a 200 to a shorter copy.
         let is_current_page = request.is_from_wget
             && may_have_links(&representation.content_type)
+            && (self.get_resume_offset()).is_none_or(|offset| offset >= file.blob.size)
             && validators.is_not_modified(request);
         validators.may_match_partial_copy |= is_current_page;
         let wants_digest = request.want_digest.is_some() || is_aria2(request);
