@@ -23,3 +23,13 @@ a taken-down blob stayed on an origin for 91 s; a digest lease may explain that,
 and upgrades were not checked.
 
 Seed 5 of `scripts/test-faults` had 13 violations of continuity on a9c4a01, at a load average of 267. On 76bf661, at about 35, it had none.
+
+## The final check
+
+The audit tester (a model) extended that checker with power losses on ext4 and XFS and a model of the commands. On commit 3a53407, its ten runs with and without
+regions passed, with 160,446 responses checked against the model, 1,770 generations and 224 faults. It detected all 41 planted violations.
+
+- It checks P1, P3, REP-1 to REP-4 and about half of the PUB promises in full, and most others in part. It does not check P6, P7, P9 to P11, hostile edges, overload, clock faults or upgrades.
+- The same tester found L59, L60, L64 and B71 with directed scripts. The random workloads showed none of them.
+- The fixes of L69 and W81, of one condition each, came after this check, the schedules and the benchmark.
+- The last testers still found bugs, mostly side effects of the newest fixes.
