@@ -31,4 +31,4 @@ The real origin and edge engines and OpenSSL clients run on a virtual clock, wit
 
 Six targets ran under libFuzzer for 60 s each: frames 6.5 million inputs, HTTP requests 5.5 million, manifests 3.0 million, snapshots 1.0 million, CIDR maps 0.9 million and verified streams 44,000. None made the product panic.
 
-The one finding was a wrong assumption of the snapshot target: that whatever loads can be saved and loaded again. A mutated snapshot with well-formed but contradictory records loads, and its saved copy is refused. The parser leaves integrity to its caller, so the target then checked only that such a state causes no panic. The assertion was [restored later](bug-t6-weakened-checks.md).
+The one finding was a wrong assumption of the snapshot target: that whatever loads can be saved and loaded again. A mutated snapshot with well-formed but contradictory records loads, and its saved copy is refused. The parser leaves integrity to its caller, so the target then checked only that such a state causes no panic. The assertion was [restored later](bugs/t6-weakened-checks.md).

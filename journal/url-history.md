@@ -34,7 +34,7 @@ The client repeats its conditions at the target, which does not know where the c
 | Answer 412 to date conditions at the redirect | `wget -N` would fail for ever |
 | Serve the file at the redirect's URL | Breaks relative links |
 | Always add the date to the target's query | `wget --trust-server-names` and scripts that read the final URL would name files after it |
-| **Add it for clients that compare dates** | Chosen in 0.3.0, and [wrong](bug-w5-moved-redirect.md). A client that first came without it transfers the file once more |
+| **Add it for clients that compare dates** | Chosen in 0.3.0, and [wrong](bugs/w5-moved-redirect.md). A client that first came without it transfers the file once more |
 
 The resume guard needs no parameter: the redirect answers 412 itself. It also checks `?version=`, which it used to drop.
 

@@ -1,7 +1,7 @@
 //! Finds the URLs that redirect, or have redirected, to a given URL.
 //!
 //! A client applies its copy of such a URL to the target, often without showing its `Range` or its
-//! date to the redirect. See journal/bug-w5-moved-redirect.md.
+//! date to the redirect. See journal/bugs/w5-moved-redirect.md.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},

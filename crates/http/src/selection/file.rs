@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Seconds by which a client's clock may be behind the origins'. Each file within it costs wget a
-/// connection per check, and can cause fill. See journal/bug-w24-wget-partial-date.md.
+/// connection per check, and can cause fill. See journal/bugs/w24-wget-partial-date.md.
 const CLOCK_MARGIN: u64 = 300;
 /// Seconds by which a commit can follow the date of its publish.
 const COMMIT_MARGIN: u64 = 120;

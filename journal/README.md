@@ -1,0 +1,115 @@
+# Journal
+
+One file per design decision: the problem, every option with its numbers, the failures and the wrong guesses.
+An entry describes the code of its time; the [manual](../README.md#documentation) describes today's.
+
+[bugs/](bugs) has one file per bug, named after its ID. The letters are L (lost data), W (wrong answers), X (security
+holes and crashes), H (hangs, outages and cut downloads), B (other broken promises), U (suspected from reading or
+seen once) and T (faults of the tests).
+
+## Data path
+
+- [The origin's TLS library: OpenSSL, BoringSSL and AWS-LC](tls-library.md)
+- [SIMD kernels for HMAC and CBC](simd-kernels.md)
+- [Connection states](connection-states.md)
+- [Thread-per-core against work stealing at the origin](origin-threading.md)
+- [Small requests and mixed traffic at the origin](small-requests.md)
+- [An origin below saturation](light-load.md)
+- [Pipelines that do not drain](pipelines.md)
+- [Tag scheduler](tag-scheduler.md)
+- [Tagging content that is not in memory](verified-loading.md)
+- [The verified stream and the blob store](verified-stream.md)
+- [Sending a small blob with its tags](push.md)
+- [Digest mode](digest-mode.md)
+
+## Edges and fill
+
+- [Threads, system calls and content access at the edge](edge-threading-and-io.md)
+- [Socket writes at the edge](edge-socket-writes.md)
+- [The edge on real traffic](edge-efficiency.md)
+- [Reading clients on the origins' schedule](read-schedule.md)
+- [The edge cache](edge-cache.md)
+- [Peer fill](peer-fill.md)
+- [Fill that knows distance](fill-placement.md)
+- [The edge's cold path: one scheduler, packs for everything, holders](fill-scheduler.md)
+- [Fill as frames, and one copy in memory](fill-transport.md)
+- [Hedging as a state machine, and fill units](hedging.md)
+- [Origins name the holder of every segment](segment-holders.md)
+- [Stalls in a cold fill, and after an edge's death](cold-fill-stalls.md)
+
+## Overload and failures
+
+- [Admission control](admission.md)
+- [Goodput under overload](overload.md)
+- [Charging what a request costs](resource-limits.md)
+- [Moving downloads, and balancing origins by committed demand](balancing.md)
+- [Which origin takes a connection](origin-choice.md)
+- [How an edge notices a failed origin](origin-failover.md)
+- [Riding out link outages](outages.md)
+- [Any origin can tag a long response](takeover.md)
+- [One link or several](links-under-loss.md)
+- [Restart in place](restart-in-place.md)
+- [Restarting and reloading without losing downloads](rolling-restart.md)
+
+## Consensus
+
+- [Read barrier](read-barrier.md)
+- [Regional barriers](regional-barriers.md)
+- [Leader failover and large catalogs](leader-failover.md)
+- [Rejoin and recovery](rejoin-and-recovery.md)
+- [Delayed administrative requests](request-order.md)
+- [Extending the replicated state during a rolling upgrade](catalog-format.md)
+
+## Catalog, storage and publishing
+
+- [The catalog's tree](catalog-tree.md)
+- [Publishes by prefix, takedowns and failed publishes](several-archives.md)
+- [Keeping one archive from harming another](archive-isolation.md)
+- [A mount that disappears](deletion-guard.md)
+- [Speed of publishing](publish-speed.md)
+- [Replication and garbage collection of blobs](blob-lifecycle.md)
+- [Packs for small blobs at the origin](origin-packs.md)
+- [Backup and restore](backup.md)
+
+## HTTP and clients
+
+- [Serving the same site as nginx](site-settings.md)
+- [Listings of huge directories](listings.md)
+- [Keeping resumed downloads to one version](resume-guard.md)
+- [Clients that accept a truncated body](truncation.md)
+- [Source modification times as validators](source-dates.md)
+- [Dates and history per request path](request-path-history.md)
+- [A URL's content changes without a publish](url-history.md)
+
+## Fleet and operations
+
+- [Transport between nodes](node-transport.md)
+- [Identity comes from enrolment](identity.md)
+- [Enrolling, renewing and revoking nodes](credential-lifecycle.md)
+- [Fleet membership](membership.md)
+- [Steering](steering.md)
+- [Finding an edge that cuts downloads](edge-evidence.md)
+- [A status that says whether clients can download](status-verdict.md)
+
+## Tests and reviews
+
+- [Fault suite and history checker](fault-suite.md)
+- [Drawing membership changes, old backups and rolling restarts](membership-faults.md)
+- [Testing against a faulty edge](faulty-edge-and-simulation.md)
+- [Testing the deployment page](deployment-test.md)
+- [Tests went on before SIGSTOP had taken effect](test-pause-race.md)
+- [Review of descriptors, the upgrade from 0.2.0 and the changed tests](descriptor-review.md)
+- [Independent check of release 0.2.0](independent-check-0.2.0.md)
+- [Independent checks of release 0.3.0](independent-check.md)
+- [Independent check of the fixes after release 0.3.0](independent-check-after-0.3.0.md)
+
+## Benchmarks
+
+- [Benchmark method](benchmark-method.md)
+- [Baseline](baseline.md)
+- [Emulating a wide-area network on one machine](wide-area-benchmark.md)
+- [Scale test](scale-test.md)
+- [Release day at its real rate](release-day.md)
+- [One saturated worker: the figures of commit 0bbc685](one-worker-figures.md)
+- [Figures of release 0.2.0](release-0.2.0-figures.md)
+- [Earlier and repeated figures](performance-history.md)

@@ -1,3 +1,0 @@
-# B29: Digest responses kept their charge for new content
-
-It shares its mechanism with [H4](bug-h4-no-refusal-after-edges-die.md), whose entry has its finder, cause, outcome and test.

@@ -1,8 +1,0 @@
-# H107: an origin without room for a repair refused a file that its peers had
-
-- **Found by:** the disks tester (a model). No release has it.
-- **Symptom:** after one flipped bit, every request for that file through a full origin got 503.
-- **Cause:** the fix of [H96](bug-h96-lost-file-gives-reset.md) took each failed repair for a loss.
-- **Fix:** a blob counts as lost only if every answering origin reports it as missing.
-- **Cost:** one more report from each origin after a round of repair that fails.
-- **Test:** `cases/h107.txt`.

@@ -1,3 +1,0 @@
-# H52: An idle origin refused one apt client
-
-It shares its mechanism with [H4](bug-h4-no-refusal-after-edges-die.md), whose entry has its finder, cause, outcome and test.

@@ -1,8 +1,0 @@
-# H87: After a sole origin's restart, a crash of the new process cut downloads
-
-- **Found by:** the drains tester (a model).
-- **Symptom:** Downloads that had moved to the successor were cut, although the replaced process still ran.
-- **Cause:** X36's first fix made it drop every descriptor that it did not use.
-- **Fix:** It [drops only those](bug-x36-replaced-origin-offers-descriptor.md) whose downloads have ended.
-- **Cost:** That of X36.
-- **Test:** tests/regressions/cases/h87.txt, which fails without the fix.

@@ -1,15 +1,0 @@
-# U6: admitted downloads stalled on an overloaded origin
-
-- **Found** in the release-day runs: 1,176 downloads stalled for up to 8 s in a new origin's first 30 s.
-- **Cause.** Admission trusted the nominal 6 GB/s for each thread until the threads had been busy for 5 s. A slower origin admitted twice what it could tag meanwhile. An origin that runs 5% of the time reproduces it, and setting the nominal rate to its real one removes most of it.
-- **Fix.** Once tags are late, the measurement replaces the nominal rate within half a busy second.
-- **Rejected.** A shorter time for every origin refused clients that could be served ([release day](release-day.md#admission-follows-the-reserves)).
-- **What remains.** Downloads admitted before the first late tag can still stall for 2 to 3 s. The stalls at 300 cold edges were not reproduced: they need more machines, and coincided with a region that lacked CPU time.
-- **Test.** `tests/regressions/cases/u6.txt`, still an expected failure.
-
-| Two runs each, on a busy machine | Admitted | Stalled for over 2 s | Longest stall, s |
-|---|---|---|---|
-| Before | 332, 334 | 323, 311 | 5.7, 4.6 |
-| The real rate as the nominal one | 135, 135 | 27, 26 | 2.6, 2.7 |
-| 1 busy second for every origin | 126, 146 | 16, 35 | 2.4, 2.9 |
-| The fix | 131, 143 | 0, 8 | 1.7, 2.3 |

@@ -1,3 +1,0 @@
-# W37: Edges returned to removed origins that resumed from a pause
-
-It shares its mechanism with [W36](bug-w36-removed-origin-returns.md), whose entry has its finder, cause, outcome and test.

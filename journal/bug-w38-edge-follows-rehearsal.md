@@ -1,3 +1,0 @@
-# W38: An edge that was cut off followed a rehearsal
-
-It shares its mechanism with [W36](bug-w36-removed-origin-returns.md), whose entry has its finder, cause, outcome and test.

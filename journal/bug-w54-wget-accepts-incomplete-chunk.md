@@ -1,20 +1,0 @@
-# W54: wget with OpenSSL exited with 0 after a cut of a chunked body
-
-- **Found by:** a developer (a model), who ran W52's case with wget 1.20.3. Release 0.3.0 passes.
-- **Symptom:** wget 1.25.0 with `Connection: close`, and 1.20.3 with only `--user-agent`, saved a prefix and exited with 0.
-- **Cause:** since W17, W41 and W46, those requests count as urllib's or Java's. Without a length, wget takes the end of its input inside a
-  chunk for the end of the body. No test showed it, because GnuTLS in Debian's build reports the missing `close_notify`.
-- **Fix:** a chunked 200 states its length in `Content-Range`. wget reads that field with any status. RFC 9110, section 14.4, gives it
-  no meaning in a 200, so other clients ignore it. Since [W56](bug-w56-wget-saves-last-chunk.md), the connection must close.
-- **Rejected:** `Content-Length` for wget's fields, since W46's urllib sends the same bytes; both framing fields (see [truncation](truncation.md)).
-- **Cost:** about 40 bytes in each such head. A client other than wget that asked for a range does not get it, as it might append the body.
-- **Tests:** `cases/w54.txt`, which fails without the fix; `whole_chunked_body_states_its_length`. conda-forge's wget 1.20.3 and 1.25.0
-  were each cut with five sets of options, and all exited with 4.
-
-## Open: a wget that replaces the values of its fields
-
-With its own `User-Agent` and `Connection: keep-alive` or `Accept-Encoding`, wget is not recognized, so its connection stays open and it gets no length.
-From 1.21 on, it gets chunks only with the `User-Agent` of Java or a Python library.
-
-Closing the connection of every chunked response to wget's order of `Accept`, `Accept-Encoding` and `Connection` fixed that, but caused
-[W69](bug-w69-squid-stores-length-field.md), and was undone. The case with `--keep-alive` is expected to fail.

@@ -1,10 +1,0 @@
-# W70: `curl -R -z --etag-compare` kept an old version behind squid
-
-- **Found by:** the validators tester (a model). No release has the bug.
-- **Symptom:** a job whose first copy came from `cp` discarded the next version on every run, and exited with 0.
-- **Cause:** W63's fix omitted `Last-Modified` behind proxies too, and took the empty tag for another version's. `-R` could not correct the
-  copy's late date, and squid then served the next version with an earlier one.
-- **Fix:** behind a proxy, an empty tag no longer counts as outdated, as in release 0.3.0.
-- **Cost:** a copy of an older version without a tag sends the same request, so [W60](bug-w60-dated-and-tagged-copy.md) remains for it behind a proxy.
-- **Limit:** a current copy beside an outdated saved tag still gets no date. Sending it would bring W60 back for ordinary jobs, which is worse.
-- **Test:** `cases/w70.txt`, which fails without the fix.

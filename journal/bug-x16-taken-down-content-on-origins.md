@@ -1,17 +1,0 @@
-# X16: taken-down content stayed on origins
-
-**Found by** the storage, operations and history testers (models). The renewals were a known limit.
-
-| Symptom | Cause | Fix |
-|---|---|---|
-| Origins stored it again | A fill's failed read started a repair, and each takedown was deleted only once | Repair skips it, and after any commit to the store the takedowns are checked again |
-| An edge renewed its lease for ever | It still counted as published, so each renewal was a new grant | A blob is unpublished from its takedown |
-| It stayed for an hour after `restart` | Saved pins had a fixed expiry | Such a pin ends once no replaced process runs, which a lock on the file shows. The lease that a restart gives a descriptor's blob ends too |
-
-For an edge that keeps it by reading, see [X15](bug-x15-replication-permits-fill.md).
-
-**What remains.** If a response was reading the blob at the restart, it stays until the replaced process exits, even if that response ends sooner.
-
-**Cost.** The takedown comes before a download: one whose origin process was replaced and has exited is cut if its edge lacks the rest.
-
-**Tests.** `cases/x16.txt`.

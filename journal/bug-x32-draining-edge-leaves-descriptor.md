@@ -1,3 +1,0 @@
-# X32: A draining edge left a finished download's descriptor
-
-It shares its mechanism with [X21](bug-x21-descriptor-outlives-download.md), whose entry has its finder, cause, outcome and test.

@@ -1,0 +1,17 @@
+# H65: Publishes without changes starved an overlapping job
+
+- **Found by:** the consumers tester (a model).
+- **Symptom:** beside a frequent, unchanged publish at `/` that excluded `/debian`, a slower one at `/debian` exited with 3 on every run.
+- **Cause:** since [L16's fix](l16-unchanged-publish-undone.md), a confirmation conflicted with every overlapping prefix.
+- **Fix:** it records up to 4 KiB of paths that it has not compared: the excluded ones and, without `--delete`, the archives that its source
+  lacks. If it has not compared all of another publication's prefix, that one conflicts at its commit, and only if it changes a compared
+  path. That also covers a frequent job inside a slow one's prefix.
+- **Rejected:** letting a job ignore confirmations after some lost attempts would reopen L16.
+- **An archive's first publish** still lost, because only published paths were recorded. The publisher now also records the paths that its
+  anchored patterns spell out, such as `/debian`.
+- **Open:** without `--delete`, a confirmation still conflicts with a job that it does not exclude in that way, if that job has the same prefix or
+  publishes a new archive. Recording the compared paths instead would work only for a source of up to 4 KiB of names. Making the confirmation
+  wait for a job that has lost would stall it for that job's whole upload, and two unchanged jobs for each other.
+- **Cost:** one more log entry for such a publish, and a new field in catalog format 5. The 16,384 confirmations that the catalog keeps take at most 8 KiB of paths each.
+- **Test:** `cases/h65.txt`, which fails without the fix; `confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared`;
+  `oldest_confirmation_is_discarded_with_the_drafts_that_depend_on_it`.
