@@ -88,6 +88,6 @@ The comparison was of each test function's text at both commits, and of the diff
 | Uses another edge's ID, is revoked, or asks an origin without a quorum | Nothing. Each takeover follows a read barrier |
 | Asks for a file that has been taken down | No takeover. The origin that is serving the download finishes it |
 | Keeps a download open | Its blob for at most an hour plus the body's length at 4 kB/s; for 10 minutes once no origin serves it |
-| Asks for the same tags again | Them, counted in its [invoice bound](../docs/operations.md#bounding-an-invoice). From the fifth time at an origin, each request costs it a handshake |
+| Asks for the same tags again | Them, counted in its [invoice bound](../docs/monitoring.md#bounding-an-invoice). From the fifth time at an origin, each request costs it a handshake |
 | Claims a position, a rate or a queue of tags | No outage reserve. Credits for tags from another origin earn one at no more than 100 Mbit/s |
 | Starts very many downloads | At most a fifth of the 1 GiB that each origin allows for descriptors. Every other edge keeps room for 2 MiB, about 4,000 downloads |

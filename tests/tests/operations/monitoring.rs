@@ -103,7 +103,7 @@ fn every_metric_is_documented_and_every_alert_and_panel_has_its_metrics() -> Res
         .iter()
         .map(|(series, _)| series.split('{').next().unwrap())
         .collect();
-    let manual = include_str!("../../../docs/operations.md");
+    let manual = include_str!("../../../docs/metrics.md");
     for name in &names {
         assert!(name.starts_with("splitkey_"), "{name}");
         let histogram_name = ["_bucket", "_count", "_sum"]
@@ -112,7 +112,7 @@ fn every_metric_is_documented_and_every_alert_and_panel_has_its_metrics() -> Res
         let family = histogram_name.unwrap_or(name);
         assert!(
             manual.contains(&format!("`{family}")),
-            "docs/operations.md lacks {family}"
+            "docs/metrics.md lacks {family}"
         );
     }
     let dashboard = include_str!("../../../packaging/grafana-dashboard.json");
