@@ -13,7 +13,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, Serializer};
 use splitkey_admin_api::evidence::Outcome;
-use splitkey_link::LogWriter;
+use splitkey_logging::LogWriter;
 
 use crate::metrics::METRICS;
 

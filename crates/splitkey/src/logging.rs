@@ -11,7 +11,8 @@ use std::{
 use anyhow::Context;
 use parking_lot::Mutex;
 use prometheus::{IntCounter, register_int_counter};
-use splitkey_link::{LogWriter, Rate, RateLimiter};
+use splitkey_link::{Rate, RateLimiter};
+use splitkey_logging::LogWriter;
 use tracing::{Event, Level, Subscriber, callsite};
 use tracing_subscriber::{EnvFilter, Layer, layer, prelude::*};
 
