@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod admin;
+mod audit;
 mod catch_up;
 mod clock;
 mod disk_probe;
@@ -16,7 +17,10 @@ mod progress;
 mod repair;
 mod replicator;
 mod retention;
+mod scrub;
+mod takedown_deletion;
 mod unconfirmed_blobs;
+mod voter_check;
 
 use std::time::Duration;
 

@@ -33,6 +33,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::{
     PublishingConfig,
     admin::{CommitQueue, RequestError},
+    audit,
     clock::{self, SavedClock},
     disk_probe::DiskProbe,
     exchange::Exchange,
@@ -43,7 +44,7 @@ use super::{
         ExamineStore, GetClocks, GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs,
     },
     progress::{self, RepairProgress},
-    repair, unconfirmed_blobs,
+    repair, scrub, takedown_deletion, unconfirmed_blobs, voter_check,
 };
 
 /// Packs that an origin pulls at once for publishes and background repair.
@@ -156,18 +157,17 @@ impl Replicator {
             runtime: tokio::runtime::Handle::current(),
         }));
         let checker = replicator.clone();
-        replicator
-            .0
-            .catalog
-            .set_blob_check(move |request| repair::check_voters(checker.clone(), request).boxed());
+        replicator.0.catalog.set_blob_check(move |request| {
+            voter_check::check_voters(checker.clone(), request).boxed()
+        });
         for task in [
             repair::repair_missing_blobs(replicator.clone()).boxed(),
             repair::repair_reported_blobs(replicator.clone()).boxed(),
             repair::announce_unrepaired_blobs(replicator.clone()).boxed(),
-            repair::recheck_damage_periodically(replicator.clone()).boxed(),
-            repair::audit_periodically(replicator.clone()).boxed(),
-            repair::delete_taken_down_blobs(replicator.clone()).boxed(),
-            repair::scrub_periodically(replicator.clone()).boxed(),
+            scrub::recheck_damage_periodically(replicator.clone()).boxed(),
+            audit::audit_periodically(replicator.clone()).boxed(),
+            takedown_deletion::delete_taken_down_blobs(replicator.clone()).boxed(),
+            scrub::scrub_periodically(replicator.clone()).boxed(),
             expiry::expire_periodically(replicator.clone()).boxed(),
             progress::find_paths_periodically(replicator.clone()).boxed(),
             unconfirmed_blobs::confirm_periodically(replicator.clone()).boxed(),
@@ -610,13 +610,13 @@ impl Replicator {
                 Ok(storing.await.map_err(RequestError::Storage)?)
             })
             .add_rpc(ReportMissing, async move |_, generation| {
-                Ok(repair::report_missing(&reporter, generation).await)
+                Ok(voter_check::report_missing(&reporter, generation).await)
             })
             .add_rpc(ReportMissingPart, async move |_, (generation, part)| {
-                Ok(repair::report_missing_part(&part_reporter, generation, part).await)
+                Ok(voter_check::report_missing_part(&part_reporter, generation, part).await)
             })
             .add_rpc(ExamineStore, async move |_, ()| {
-                Ok(repair::examine_store(&examiner)
+                Ok(voter_check::examine_store(&examiner)
                     .await
                     .map_err(RequestError::Storage)?)
             })

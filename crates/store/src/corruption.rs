@@ -13,7 +13,7 @@ use rustix::io::Errno;
 
 use crate::{
     BlobRef,
-    blob_store::{format_file_name, list_directory},
+    layout::{format_file_name, list_directory},
     ownership::ChangeGuard,
 };
 

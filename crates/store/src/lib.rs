@@ -11,6 +11,7 @@ mod damaged_directory;
 mod encoder;
 mod format_version;
 mod io_mode;
+mod layout;
 mod lease;
 mod ownership;
 mod pack;

@@ -13,7 +13,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{blob_store::create_directory_if_writable, damaged_directory::has_damaged_inode};
+use crate::{damaged_directory::has_damaged_inode, layout::create_directory_if_writable};
 
 /// Creates `directory` if necessary, and gives only its owner access. Whoever can read a directory
 /// can lock it, and so block the node that uses it.

@@ -27,10 +27,10 @@ use rustix::{
 
 use crate::{
     BlobRef,
-    blob_store::{create_directory_if_writable, ignore_not_found},
     corruption::is_damage,
     damaged_directory::has_damaged_inode,
     io_mode::IoMode,
+    layout::{create_directory_if_writable, ignore_not_found},
 };
 
 pub(crate) const PACK_DIRECTORY: &str = "packs";

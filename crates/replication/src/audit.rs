@@ -1,0 +1,54 @@
+//! Deletes the blobs that nothing refers to, and finds those whose files have vanished.
+
+use std::time::{Duration, Instant};
+
+use splitkey_catalog::{CatalogState, Command};
+use tokio::time::{sleep, timeout};
+
+use super::{Replicator, replicator::ReplicatorState};
+
+const MIN_AUDIT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An early audit waits this many times as long as the previous audit took.
+const AUDIT_PAUSE_FACTOR: u32 = 4;
+
+/// Releases the uploads that were kept for a retry, so that any origin's audit can delete them.
+async fn abort_abandoned_publications(replicator: &Replicator) {
+    let catalog = &replicator.0.catalog;
+    let state = catalog.subscribe().borrow().clone();
+    let ids = Vec::from_iter(state.iter_publications().map(|(id, _)| id));
+    for id in ids.into_iter().filter(|id| state.is_abandoned(*id)) {
+        if let Err(error) = catalog.propose(Command::Abort { id }).await {
+            return tracing::warn!("cannot release the uploads of a failed publish: {error}");
+        }
+    }
+}
+
+pub(super) fn read_fresh_state(inner: &ReplicatorState) -> anyhow::Result<CatalogState> {
+    let state = futures::executor::block_on(inner.catalog.read_barrier())?;
+    Ok(CatalogState::clone(&state))
+}
+
+/// Also audits at once when disk space is short.
+pub(super) async fn audit_periodically(replicator: Replicator) {
+    let mut audit_duration = Duration::ZERO;
+    loop {
+        let wait_for_early_audit = async {
+            sleep(MIN_AUDIT_INTERVAL.max(AUDIT_PAUSE_FACTOR * audit_duration)).await;
+            replicator.0.free_space.shortage_signal.notified().await;
+            abort_abandoned_publications(&replicator).await;
+        };
+        let interval = replicator.0.config.audit_interval.max(MIN_AUDIT_INTERVAL);
+        let _ = timeout(interval, wait_for_early_audit).await;
+        let started_at = Instant::now();
+        let audit =
+            replicator.run_blocking(|inner| inner.inventory.run_audit(|| read_fresh_state(inner)));
+        match audit.await {
+            Ok(0) => {}
+            Ok(deleted_count) => tracing::info!(deleted_count, "deleted unreferenced blobs"),
+            Err(error) => tracing::warn!("cannot audit the blob store: {error:#}"),
+        }
+        audit_duration = started_at.elapsed();
+        replicator.0.repair_signal.notify_one();
+    }
+}

@@ -1,0 +1,80 @@
+//! Tells which blobs the store has.
+
+use std::io;
+
+use rustix::{
+    fs::{AtFlags, statat},
+    io::Errno,
+};
+
+use super::BlobStore;
+use crate::{
+    BlobRef,
+    blob_file::get_file_size,
+    io_mode::IoMode,
+    layout::{format_relative_path, list_directory},
+};
+
+impl BlobStore {
+    /// Tells, with at most one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
+    pub fn contains(&self, blob: BlobRef) -> bool {
+        let has_full_length = match self.0.packs.find_blob(blob) {
+            Some(location) => (self.read_size(&location.format_pack_path()))
+                .is_ok_and(|size| size >= location.get_offset() + get_file_size(blob)),
+            None => self.read_file_size(blob) == Ok(get_file_size(blob)),
+        };
+        has_full_length && self.is_reliable(blob)
+    }
+
+    /// Tells whether `blob` is stored, even if it is corrupt.
+    pub fn has_copy(&self, blob: BlobRef) -> bool {
+        self.0.packs.find_blob(blob).is_some() || self.read_file_size(blob) != Err(Errno::NOENT)
+    }
+
+    fn read_file_size(&self, blob: BlobRef) -> Result<u64, Errno> {
+        self.read_size(&format_relative_path(blob))
+    }
+
+    /// `path` is relative to the store's directory.
+    fn read_size(&self, path: &str) -> Result<u64, Errno> {
+        Ok(statat(&self.0.directory_file, path, AtFlags::empty())?.st_size as u64)
+    }
+
+    /// Returns true if [`Self::contains`] would, and the kernel's caches show it. Does not wait for the
+    /// disk.
+    pub fn is_known_present(&self, blob: BlobRef) -> bool {
+        let has_file = || {
+            (IoMode::Nonblocking.open_file(&self.0.directory_file, &format_relative_path(blob)))
+                .and_then(|file| file.metadata())
+                .is_ok_and(|metadata| metadata.len() == get_file_size(blob))
+        };
+        (self.0.packs.find_blob(blob).is_some() || has_file()) && self.is_reliable(blob)
+    }
+
+    /// Lists every copy of a blob, corrupt ones included, one directory or pack at a time.
+    pub fn list(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
+        self.list_files().chain(self.0.packs.list_blobs())
+    }
+
+    /// Lists the blobs for which [`Self::contains`] holds, with one `stat` for each pack.
+    pub fn list_intact(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
+        let files =
+            (self.list_files()).filter(|blob| !matches!(blob, Ok(blob) if !self.contains(*blob)));
+        let packed = (self.0.packs.list_blobs())
+            .filter(|blob| !matches!(blob, Ok(blob) if !self.is_reliable(*blob)));
+        files.chain(packed)
+    }
+
+    fn list_files(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
+        (0..=u8::MAX).flat_map(
+            |prefix| match list_directory(&self.get_shard_directory(prefix)) {
+                Ok(blobs) => blobs.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            },
+        )
+    }
+
+    fn is_reliable(&self, blob: BlobRef) -> bool {
+        !self.0.corrupt.contains(blob) && !self.0.unsynced.read().contains(&blob)
+    }
+}

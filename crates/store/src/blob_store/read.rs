@@ -1,0 +1,225 @@
+//! Verified reads of the local copies.
+
+use std::{io, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::Stream;
+
+use super::BlobStore;
+use crate::{
+    BlobRef, GROUP_SIZE, Proof, Segment, align_to_groups, blob_file::BlobFile,
+    corruption::is_damage, encoder::Encoder, io_mode::IoMode, layout::format_relative_path,
+    stream::list_parts,
+};
+
+pub(crate) const READ_SIZE: u64 = 4 * GROUP_SIZE;
+
+/// Failure of a verified read.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("blob {} is missing", .0.hash)]
+    Missing(BlobRef),
+    #[error("blob {} is corrupt", .0.hash)]
+    Corrupt(BlobRef),
+    /// A failure that says nothing about the blob, such as a lack of file descriptors.
+    #[error("cannot read blob: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl ReadError {
+    pub(crate) fn from_io(blob: BlobRef, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::Missing(blob),
+            kind if kind == io::ErrorKind::UnexpectedEof || is_damage(&error) => {
+                Self::Corrupt(blob)
+            }
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// The verified proof of the segment that was read last.
+#[derive(Default)]
+pub struct ProofCache(Option<(Segment, Proof)>);
+
+impl BlobStore {
+    /// Fills `buffer` from `offset` and verifies it against the blob's hash. Both ends of the range
+    /// must be multiples of [`GROUP_SIZE`] or the end of the blob. After an error, `buffer` holds
+    /// unverified bytes.
+    pub fn read_verified(
+        &self,
+        blob: BlobRef,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<(), ReadError> {
+        self.read_verified_with(blob, offset, buffer, &mut ProofCache::default())
+    }
+
+    /// Like [`Self::read_verified`], but consecutive reads of one segment share `proof_cache`'s proof.
+    pub fn read_verified_with(
+        &self,
+        blob: BlobRef,
+        offset: u64,
+        buffer: &mut [u8],
+        proof_cache: &mut ProofCache,
+    ) -> Result<(), ReadError> {
+        self.read_groups(blob, offset, buffer, proof_cache, IoMode::Blocking)
+    }
+
+    /// Returns the verified bytes of `range`, which must be whole groups, if they are in the kernel's
+    /// page cache. Does not wait for the disk. After `None`, only a blocking read tells the cause.
+    pub fn try_read_verified(&self, blob: BlobRef, range: Range<u64>) -> Option<Vec<u8>> {
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        let proof_cache = &mut ProofCache::default();
+        let result = self.read_groups(
+            blob,
+            range.start,
+            &mut buffer,
+            proof_cache,
+            IoMode::Nonblocking,
+        );
+        result.ok().map(|()| buffer)
+    }
+
+    fn read_groups(
+        &self,
+        blob: BlobRef,
+        offset: u64,
+        buffer: &mut [u8],
+        proof_cache: &mut ProofCache,
+        mode: IoMode,
+    ) -> Result<(), ReadError> {
+        let range = offset..offset.saturating_add(buffer.len() as u64);
+        if !range.is_empty() && align_to_groups(blob, &range) != range {
+            let message = format!(
+                "range {range:?} is not whole groups of a blob of {} bytes",
+                blob.size
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
+        }
+        self.read_file(blob, mode, |file| {
+            if range == (0..blob.size) {
+                return file.read_all(buffer, mode);
+            }
+            list_parts(blob, range.clone()).try_for_each(|part| {
+                let target =
+                    &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize];
+                let segment = Segment::from_offset(blob, part.start);
+                let (_, proof) = match &mut proof_cache.0 {
+                    Some(entry) if entry.0 == segment => entry,
+                    entry => entry.insert((segment, file.read_proof(&segment.range(), mode)?)),
+                };
+                file.read_data(proof, part.start, target, mode)
+            })
+        })
+    }
+
+    /// Reads and verifies all of `blob`, including its stored tree nodes. After a success, `blob` no
+    /// longer counts as corrupt.
+    pub fn verify_blob(&self, blob: BlobRef) -> Result<(), ReadError> {
+        self.0.open_files.remove(&blob);
+        self.read_file(blob, IoMode::Blocking, |_| Ok(()))?;
+        self.encode_range(blob, 0..blob.size)
+            .try_for_each(|chunk| chunk.map(drop))?;
+        if let Ok(guard) = self.0.ownership.begin_change() {
+            self.0.corrupt.remove(blob, &guard);
+        }
+        Ok(())
+    }
+
+    /// Returns the [verified stream](crate::stream) of `range` in chunks of about 256 KiB, each
+    /// verified as it is read. Stop at its first error. It does not pin `blob`, because a pin lets
+    /// edges fill it and delays its takedown.
+    pub fn encode_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Result<Bytes, ReadError>> + Send + use<> {
+        let mut encoder = Encoder::new(self.clone(), blob, range);
+        std::iter::from_fn(move || encoder.encode_next(IoMode::Blocking).transpose())
+    }
+
+    /// Like [`Self::encode_range`], one chunk per poll, but does not wait for the disk: a chunk that is
+    /// not in the kernel's page cache is read on one of tokio's blocking threads.
+    pub fn stream_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+    ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
+        self.stream_rotated_range(blob, range, 0)
+    }
+
+    /// Like [`Self::stream_range`]. If `first_offset` is past the start of `range`, it must start a group,
+    /// and `range` must lie in one segment. The data before `first_offset` then comes last.
+    pub fn stream_rotated_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+        first_offset: u64,
+    ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
+        let encoder = Encoder::new(self.clone(), blob, range).rotate_to(first_offset);
+        futures::stream::try_unfold(encoder, |mut encoder| async move {
+            tokio::task::coop::consume_budget().await;
+            if let Ok(chunk) = encoder.encode_next(IoMode::Nonblocking) {
+                return Ok(chunk.map(|chunk| (chunk, encoder)));
+            }
+            tokio::task::spawn_blocking(move || {
+                Ok((encoder.encode_next(IoMode::Blocking)?).map(|chunk| (chunk, encoder)))
+            })
+            .await
+            .map_err(io::Error::from)?
+        })
+    }
+
+    pub(crate) fn read_file<T>(
+        &self,
+        blob: BlobRef,
+        mode: IoMode,
+        mut read: impl FnMut(&BlobFile) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        let location = self.0.packs.find_blob(blob);
+        if location.is_none()
+            && let Some(file) = self.0.open_files.get(&blob)
+        {
+            match read(&file) {
+                Ok(value) => return Ok(value),
+                Err(error) if mode == IoMode::Nonblocking => return Err(error),
+                // The descriptor may refer to a file that a repair has replaced.
+                Err(_) => drop(self.0.open_files.remove(&blob)),
+            }
+        }
+        let directory = &self.0.directory_file;
+        let file = match location {
+            Some(location) => (self.0.packs.open_pack(directory, location, mode))
+                .map(|pack| BlobFile::from_pack(pack, location.get_offset(), blob))
+                .map_err(|error| ReadError::from_io(blob, error)),
+            None => BlobFile::open(directory, &format_relative_path(blob), blob, mode),
+        };
+        let result = file.and_then(|file| {
+            let value = read(&file)?;
+            // A small blob is read in one call, so its descriptor would only displace others.
+            if blob.size > READ_SIZE {
+                self.0.open_files.insert(blob, Arc::new(file));
+            }
+            Ok(value)
+        });
+        if mode == IoMode::Nonblocking {
+            return result;
+        }
+        // The copy was replaced or removed during the read.
+        if result.is_err() && location != self.0.packs.find_blob(blob) {
+            return self.read_file(blob, mode, read);
+        }
+        if let (Err(ReadError::Corrupt(_)), _) | (Err(ReadError::Missing(_)), Some(_)) =
+            (&result, location)
+        {
+            self.0
+                .corrupt
+                .insert(blob, self.0.ownership.begin_change().ok());
+        }
+        if let Err(ReadError::Corrupt(_) | ReadError::Missing(_)) = result {
+            self.report_damage(blob);
+        }
+        result
+    }
+}
