@@ -26,7 +26,7 @@ use tokio::{net::TcpStream, sync::watch, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{
-    Endpoint, OutgoingSocket, PeerIdentity, Role, digest,
+    Endpoint, OutgoingSocket, PeerIdentity, Role, UPGRADE_INSTRUCTION, digest,
     resolver::{connect_to_any, resolve_address},
     trust::TrustStore,
 };
@@ -242,7 +242,6 @@ impl Credentials {
 
     /// Connects to `endpoint` and verifies that it has `role` and the endpoint's name. The stream
     /// fails once the peer is revoked or its CA is dropped, or the current runtime shuts down.
-    /// The error has the kind `Unsupported` if the peer does not know `protocol`.
     pub async fn connect(
         &self,
         endpoint: &Endpoint,
@@ -327,16 +326,14 @@ impl Credentials {
             timeout(HANDSHAKE_TIMEOUT, run_handshake(addresses)).await?
         };
         connect.await.map_err(|error| {
-            let kind = match error.get_ref().and_then(|error| error.downcast_ref()) {
+            let cause = match error.get_ref().and_then(|error| error.downcast_ref()) {
                 Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-                    io::ErrorKind::Unsupported
+                    format!("its release lacks this protocol; {UPGRADE_INSTRUCTION}")
                 }
-                _ => error.kind(),
+                _ => error.to_string(),
             };
-            io::Error::new(
-                kind,
-                format!("cannot open {} to {endpoint}: {error}", protocol.alpn()),
-            )
+            let message = format!("cannot open {} to {endpoint}: {cause}", protocol.alpn());
+            io::Error::new(error.kind(), message)
         })
     }
 

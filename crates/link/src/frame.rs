@@ -46,19 +46,19 @@ pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
 pub const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_mins(2);
 /// The least window of a pipeline: a response starts when fewer uncredited bytes are ahead of it.
 pub const PIPELINE_WINDOW: u64 = 512 << 10;
-/// Set in the value of a `Ping` by an edge that understands `Load` frames.
-pub const LOAD_PING_FLAG: u64 = 1 << 63;
-/// Set in the value of a `Ping` by an edge that understands the frames of version 2. The origin
-/// answers the first such ping with `Demand`.
-pub const VERSION_PING_FLAG: u64 = 1 << 62;
+/// Set in the value of each `Ping` of an edge. An origin of release 0.4.0 sends several kinds of
+/// frames only after a `Ping` with these bits.
+pub const RELEASE_PING_FLAGS: u64 = 1 << 63 | 1 << 62 | 1 << 59;
 /// Set in the value of a `Ping` on a wide-area link. The origin may answer with `Padding` too.
 pub const PADDING_PING_FLAG: u64 = 1 << 61;
-/// Set in the value of a `Ping` by an edge that understands `PackedLiteral` frames.
+/// Set in the value of a `Ping` to ask for `PackedLiteral` frames.
 pub const PACKING_PING_FLAG: u64 = 1 << 60;
-/// Set in the value of a `Ping` by an edge that understands `HostExpiry` frames.
-pub const HOST_EXPIRY_PING_FLAG: u64 = 1 << 59;
-/// Version 1 is that of release 0.2.0, which closes a link on any frame of version 2.
-pub const LINK_VERSION: u8 = 2;
+
+/// Whether a `Ping` with `value` is from a release before 0.4.0, which sets only some of
+/// [`RELEASE_PING_FLAGS`].
+pub fn is_outdated_ping(value: u64) -> bool {
+    ![0, RELEASE_PING_FLAGS].contains(&(value & RELEASE_PING_FLAGS))
+}
 
 /// Names a descriptor: the remaining records of a long response, which any origin can tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,11 +100,11 @@ pub enum EdgeFrame<'a> {
     Ping(u64),
     /// Link frame: the edge is shutting down, so close each connection after its current response.
     Drain,
-    /// Version 2. Opens a connection that carries only a descriptor's records.
+    /// Opens a connection that carries only a descriptor's records.
     Attach(Attach),
-    /// Version 2. Like `Close`, but the download continues from another origin.
+    /// Like `Close`, but the download continues from another origin.
     Detach,
-    /// Version 2, link frame: the edge's clock in microseconds. Asks for a `ReadTime`.
+    /// Link frame: the edge's clock in microseconds. Asks for a `ReadTime`.
     Timestamp(u64),
 }
 
@@ -243,32 +243,32 @@ pub enum OriginFrame<'a> {
     },
     /// Link frame.
     Pong(u64),
-    /// Link frame, sent only after a `Ping` with [`LOAD_PING_FLAG`].
+    /// Link frame.
     Load(OriginLoad),
-    /// Version 2, link frame.
+    /// Link frame.
     Demand(OriginDemand),
-    /// Version 2, link frame: the whole content of a blob that no edge has, ahead of its `Splice`.
+    /// Link frame: the whole content of a blob that no edge has, ahead of its `Splice`.
     Blob(&'a [u8]),
-    /// Version 2, link frame: this many bytes, which the edge ignores.
+    /// Link frame: this many bytes, which the edge ignores.
     Padding(usize),
-    /// Version 2, link frame: names the edge that has received a blob in a `Blob` frame.
+    /// Link frame: names the edge that has received a blob in a `Blob` frame.
     Holder {
         hash: BlobHash,
         edge: RendezvousSeed,
     },
-    /// Version 2, link frame: a response with all of this blob has started, so the edge may start its fill.
+    /// Link frame: a response with all of this blob has started, so the edge may start its fill.
     FillHint(BlobRef),
-    /// Version 2. The connection's later records, close_notify included, are those of descriptor
+    /// The connection's later records, close_notify included, are those of descriptor
     /// `id` from index 0.
     Descriptor {
         id: DescriptorId,
         record_count: u64,
     },
-    /// Version 2. Accepts an `Attach`, and precedes its records.
+    /// Accepts an `Attach`, and precedes its records.
     Attached,
-    /// Version 2, link frame.
+    /// Link frame.
     ReadTime(ReadTime),
-    /// Link frame from [`HostExpiry::encode_payload`], only after a `Ping` with [`HOST_EXPIRY_PING_FLAG`].
+    /// Link frame from [`HostExpiry::encode_payload`].
     HostExpiry(&'a [u8]),
 }
 

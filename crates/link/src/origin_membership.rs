@@ -18,6 +18,8 @@ use crate::{
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REMOVED_POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// For an origin whose release lacks [`PollOrigins`]. Each such poll logs an error.
+const OUTDATED_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Takes the version of the last reply from this origin, if any. The origin replies with the version
 /// and the members once they differ or after [`Self::MAX_WAIT`], and only with a quorum.
@@ -142,6 +144,10 @@ impl OriginMembership {
                 Ok((new_version, report)) => {
                     version = Some(new_version);
                     self.apply_report(origin, report, &list_trusted());
+                }
+                Err(error) if error.is_unknown_route() => {
+                    tracing::error!("{error}");
+                    sleep(OUTDATED_POLL_INTERVAL).await;
                 }
                 // The caller's other requests report an unreachable origin.
                 Err(_) => sleep(MIN_POLL_INTERVAL).await,

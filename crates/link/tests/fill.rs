@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use http::StatusCode;
 use splitkey_link::{
     Authority, ClientStream, Credentials, Endpoint, NodeListener, Protocol, Role,
+    UPGRADE_INSTRUCTION,
     fill::{Client, Layout, Purpose, SEGMENT_ROUTE, SegmentRequest, SegmentResponse},
     rpc::{Error, Rejection, Routes},
 };
@@ -368,28 +369,18 @@ async fn content_is_encrypted() -> Result<()> {
 }
 
 #[tokio::test]
-async fn node_that_refuses_the_protocol_is_asked_over_one_http_connection() -> Result<()> {
+async fn node_that_refuses_the_protocol_fails_with_the_upgrade_instruction() -> Result<()> {
     const NO_APPLICATION_PROTOCOL_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
-    static CONNECTION_COUNT: AtomicUsize = AtomicUsize::new(0);
     let mut server = Server::start()?;
-    let proxy = server.start_proxy(|mut client, mut server| async move {
-        CONNECTION_COUNT.fetch_add(1, SeqCst);
-        let (mut hello, alpn) = ([0; 4096], Protocol::Fill.alpn().as_bytes());
-        let length = client.read(&mut hello).await?;
-        if hello.windows(alpn.len()).any(|window| window == alpn) {
-            return client.write_all(&NO_APPLICATION_PROTOCOL_ALERT).await;
-        }
-        server.write_all(&hello[..length]).await?;
-        tokio::io::copy_bidirectional(&mut client, &mut server)
-            .await
-            .map(drop)
+    let proxy = server.start_proxy(|mut client, _| async move {
+        client.write_all(&NO_APPLICATION_PROTOCOL_ALERT).await?;
+        client.read_to_end(&mut Vec::new()).await.map(drop)
     });
     proxy.await?;
-    let client = server.create_client();
-    for size in [1, 600_000, 5 << 30] {
-        server.assert_completes(&client, size).await;
-    }
-    assert_eq!(CONNECTION_COUNT.load(SeqCst), 2);
+    let request = create_request(Behavior::Complete, 1);
+    let result = server.send_request(&server.create_client(), request).await;
+    let message = result.err().expect("the request fails").to_string();
+    assert!(message.contains(UPGRADE_INSTRUCTION), "{message}");
     Ok(())
 }
 

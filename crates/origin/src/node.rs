@@ -276,7 +276,6 @@ impl OriginNode {
                 }
             },
         ));
-        // Started last, so that the caller can lock the pin file before the first check.
         splitkey_link::spawn_supervised(saved_pins.clone().expire_pins(catalog.subscribe()));
         Ok(Self {
             status_page: operations::create_page_router(
@@ -341,15 +340,6 @@ impl OriginNode {
 
     pub fn check_successor_certificates(&self, config: &OriginConfig) -> anyhow::Result<()> {
         (self.certificates.check_replacement(&config.tls)).context("key `tls.certificates`")
-    }
-
-    pub fn duplicate_removal_lock(&self) -> std::io::Result<std::fs::File> {
-        self.store.duplicate_removal_lock()
-    }
-
-    /// Returns `None` if no replaced process has saved its pins.
-    pub fn lock_pin_file(&self) -> Option<std::fs::File> {
-        self.saved_pins.lock_file().ok()
     }
 
     pub fn reopen_access_log(&self) -> anyhow::Result<()> {

@@ -31,7 +31,7 @@ impl Rpc for ExchangeRestartIntent {
     type Reply = bool;
 }
 
-/// Asks whether the server will go on acknowledging log entries. Release 0.3.0 lacks it.
+/// Asks whether the server will go on acknowledging log entries.
 pub struct CheckVoter;
 
 impl Rpc for CheckVoter {

@@ -68,13 +68,6 @@ impl SavedPins {
         }
     }
 
-    /// Takes the lock that a replaced process of release 0.3.0 does not take.
-    pub fn lock_file(&self) -> io::Result<File> {
-        let file = File::open(&self.path)?;
-        file.try_lock_shared()?;
-        Ok(file)
-    }
-
     /// Also appends the pins to the file in the background, so that they survive a crash of this process.
     pub fn add_pins(self: Arc<Self>, blobs: Vec<BlobRef>) {
         let expiry = SystemTime::now() + self.drain_timeout;

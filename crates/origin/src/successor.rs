@@ -83,11 +83,6 @@ impl Successor {
                     .await
                 {
                     Ok(is_current) => return is_current,
-                    // Release 0.3.0 lacks the route.
-                    Err(rpc::Error::Status {
-                        status: StatusCode::NOT_FOUND,
-                        ..
-                    }) => return false,
                     Err(error) => {
                         connect_failure_count += u32::from(matches!(error, rpc::Error::Connect(_)));
                         sleep(RETRY_DELAY).await;

@@ -29,8 +29,8 @@ pub fn create_private_directory(directory: &Path) -> io::Result<()> {
 pub(crate) struct Ownership {
     /// Locked exclusively until the handover.
     directory: File,
-    /// Releases up to 0.3.0 continue an audit after their handover. But every release skips a
-    /// removal while another process has a shared lock on this file, so the owner holds one.
+    /// Each process holds a shared lock on this file while it may read blobs that only it has pinned.
+    /// The owner skips a removal while another process holds one.
     removal_lock: Mutex<File>,
     is_handed_over: RwLock<bool>,
 }
@@ -79,10 +79,6 @@ impl Ownership {
     pub fn hand_over(&self) -> io::Result<()> {
         *self.is_handed_over.write() = true;
         self.directory.unlock()
-    }
-
-    pub fn duplicate_removal_lock(&self) -> io::Result<File> {
-        self.removal_lock.lock().try_clone()
     }
 
     pub fn release_removal_lock(&self) -> io::Result<()> {

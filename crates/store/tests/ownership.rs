@@ -1,9 +1,6 @@
 //! Only one process changes a store, and its findings outlive it.
 
-use std::{
-    fs::{self, File},
-    io::Write,
-};
+use std::{fs, io::Write};
 
 use splitkey_store::{BlobRef, BlobStore};
 
@@ -19,22 +16,6 @@ fn store_refuses_every_change_after_its_handover() {
     assert!(store.remove(stored).is_err() && store.contains(stored));
     assert!(store.commit(vec![writer.finish().unwrap()]).is_err() && !store.has_copy(staged));
     assert!(store.create_writer(staged).is_err());
-}
-
-#[test]
-fn owner_keeps_an_earlier_release_from_removing_blobs() {
-    let directory = tempfile::tempdir().unwrap();
-    let store = BlobStore::open(&directory).unwrap();
-    // The check that releases 0.2.0 and 0.3.0 make before each removal.
-    let may_remove = || {
-        File::open(directory.path().join("00"))
-            .unwrap()
-            .try_lock()
-            .is_ok()
-    };
-    assert!(!may_remove());
-    assert!(store.remove(store.insert(b"a").unwrap()).unwrap());
-    assert!(!may_remove());
 }
 
 #[test]

@@ -7,7 +7,10 @@ use anyhow::Result;
 use splitkey::config::load_config;
 use splitkey_edge::config::EdgeConfig;
 use splitkey_harness::{Cluster, ClusterOptions, Content, identify_version, wait_until};
-use splitkey_link::{Credentials, Endpoint, Role, fill::format_segment_uri, rpc};
+use splitkey_link::{
+    Credentials, Endpoint, Role,
+    fill::{Client, Purpose, SegmentRequest},
+};
 use splitkey_store::{BlobRef, GROUP_SIZE, Segment};
 
 use crate::flood::run_flood;
@@ -89,7 +92,7 @@ fn unread_segment_responses_hold_bounded_memory_at_a_peer_and_an_origin() -> Res
     let content = Content::new("/image", 1).generate_bytes(0, IMAGE_SIZE as usize);
     let segments = Segment::list(BlobRef::from_content(&content)).collect::<Vec<_>>();
 
-    // Each connection's flow-control window admits some responses, and no more is ever read.
+    // Each connection's buffers admit some responses, and no more is ever read.
     let runtime = tokio::runtime::Runtime::new()?;
     let (head_sender, head_receiver) = std::sync::mpsc::channel();
     run_flood(&cluster, MAX_MEMORY_GROWTH, || {
@@ -97,19 +100,18 @@ fn unread_segment_responses_hold_bounded_memory_at_a_peer_and_an_origin() -> Res
             (peer, Role::Edge),
             (misused_config.origins[0].clone(), Role::Origin),
         ] {
-            let clients = [(); 4].map(|()| rpc::Client::new(credentials.clone()));
+            let clients = [(); 4].map(|()| Client::new(credentials.clone()));
             for (segment, client) in segments
                 .iter()
                 .cycle()
                 .zip(clients.iter().cycle())
                 .take(3200)
             {
-                let request = http::Request::get(format_segment_uri(segment, None))
-                    .body(Default::default())?;
+                let request = SegmentRequest::new(*segment, Purpose::Fill);
                 let (client, endpoint, head_sender) =
                     (client.clone(), endpoint.clone(), head_sender.clone());
                 runtime.spawn(async move {
-                    let response = client.send(&endpoint, role, request).await;
+                    let response = client.request_segment(&endpoint, role, request).await;
                     let _ = head_sender.send(response.is_ok());
                     std::future::pending::<()>().await;
                 });

@@ -12,10 +12,11 @@ use splitkey_harness::{Cluster, Mode, Node, RunCommand, wait_until};
 use splitkey_link::{
     CredentialFiles, Credentials, Endpoint, Grant, PeerIdentity, Role,
     digest::BLOB_ALPN,
+    fill::{self, Purpose, SegmentRequest},
     fleet::{Heartbeat, SendHeartbeat},
     rpc,
 };
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, Segment};
 
 use crate::{assert_contains, assert_failure, create_command, create_site};
 
@@ -172,10 +173,7 @@ fn restarted_nodes_refuse_a_revoked_edge_before_they_have_caught_up() -> Result<
         load: Default::default(),
         cursor: None,
     };
-    let segment_path = format!(
-        "/edge/segments/{}/7/0",
-        BlobRef::from_content(b"content").hash
-    );
+    let segment = Segment::from_offset(BlobRef::from_content(b"content"), 0);
     let runtime = tokio::runtime::Runtime::new()?;
     let (origin, peer) = (&cluster.origins[0], &cluster.edges[1]);
     // Returns whether each kind of request is authorized with the credential of edge-0.
@@ -186,9 +184,10 @@ fn restarted_nodes_refuse_a_revoked_edge_before_they_have_caught_up() -> Result<
         });
         runtime.block_on(async {
             let client = rpc::Client::new(credentials.clone());
+            let fill_client = fill::Client::new(credentials.clone());
             let read_segment = async |endpoint, role| {
-                let request = http::Request::get(&segment_path).body(Default::default());
-                match client.send(endpoint, role, request.unwrap()).await {
+                let request = SegmentRequest::new(segment, Purpose::Fill);
+                match fill_client.request_segment(endpoint, role, request).await {
                     Err(rpc::Error::Status { status, .. }) => status == 404,
                     result => result.is_ok(),
                 }

@@ -22,7 +22,7 @@ use splitkey_harness::{
 use splitkey_link::{
     PeerIdentity,
     frame::{
-        Attach, CloseReason, DescriptorId, EdgeFrame, LINK_ID, OriginFrame, VERSION_PING_FLAG,
+        Attach, CloseReason, DescriptorId, EdgeFrame, LINK_ID, OriginFrame, RELEASE_PING_FLAGS,
     },
 };
 use splitkey_origin::{
@@ -113,7 +113,7 @@ impl<'a> LyingEdge<'a> {
         edge.origins = (0..ORIGIN_COUNT)
             .map(|index| edge.create_origin(index))
             .collect::<Result<_>>()?;
-        edge.send_link_frame(0, OWN_LINK, LINK_ID, EdgeFrame::Ping(VERSION_PING_FLAG))?;
+        edge.send_link_frame(0, OWN_LINK, LINK_ID, EdgeFrame::Ping(RELEASE_PING_FLAGS))?;
         let client_address = (Ipv4Addr::LOCALHOST, 1).into();
         edge.send_frame(HOME, EdgeFrame::Open { client_address })?;
         while edge.client.connect().is_err() {

@@ -9,9 +9,9 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, EdgeFrame, FULL_PONG, HOST_EXPIRY_PING_FLAG, HostExpiry, LINK_ID, LOAD_PING_FLAG,
-    LiteralDecoder, MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, PACKING_PING_FLAG, PADDING_PING_FLAG,
-    SUCCESSOR_PONG, VERSION_PING_FLAG,
+    ConnectionId, EdgeFrame, FULL_PONG, HostExpiry, LINK_ID, LiteralDecoder,
+    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, PACKING_PING_FLAG, PADDING_PING_FLAG,
+    RELEASE_PING_FLAGS, SUCCESSOR_PONG,
 };
 
 use super::{
@@ -122,10 +122,7 @@ impl Link {
             has_successor: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
-            last_ping: (
-                LOAD_PING_FLAG | VERSION_PING_FLAG | PACKING_PING_FLAG | HOST_EXPIRY_PING_FLAG,
-                now,
-            ),
+            last_ping: (RELEASE_PING_FLAGS | PACKING_PING_FLAG, now),
         };
         link.send_ping(now);
         link

@@ -12,7 +12,6 @@ use std::{
 
 use bytes::{BufMut, Bytes};
 use futures::{StreamExt, stream};
-use http::StatusCode;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustls::ClientConnection;
@@ -28,10 +27,7 @@ use super::{
     message::{Message, Request, decode_status},
     server::QUEUED_FRAME_COUNT,
 };
-use crate::{
-    ClientStream, Credentials, Endpoint, Protocol, Role,
-    rpc::{self, Error},
-};
+use crate::{ClientStream, Credentials, Endpoint, Protocol, Role, rpc::Error};
 
 /// Takes small frames in one read. The rest of a longer payload is read in place.
 const READ_BUFFER_SIZE: usize = 16 << 10;
@@ -40,8 +36,6 @@ const PING_SECONDS: u32 = 2;
 const TIMEOUT_SECONDS: u32 = 7;
 /// No other request has this ID.
 const PING_ID: u32 = u32::MAX;
-/// The handshake has shown that the node runs release 0.2.
-const UNKNOWN_PROTOCOL_STATUS: StatusCode = StatusCode::HTTP_VERSION_NOT_SUPPORTED;
 
 /// With the response's `first_chunk_index`.
 type PieceResult = Result<(u8, Bytes), Error>;
@@ -56,8 +50,7 @@ pub struct Client(Arc<Pool>);
 struct Pool {
     connections: Mutex<FxHashMap<Role, HashMap<Endpoint, Commands>>>,
     next_request_id: AtomicU32,
-    /// For the nodes of release 0.2.
-    http_client: rpc::Client,
+    credentials: Credentials,
 }
 
 /// Dropping it cancels the request.
@@ -84,7 +77,7 @@ impl Client {
         Self(Arc::new(Pool {
             connections: Mutex::default(),
             next_request_id: 0.into(),
-            http_client: rpc::Client::new(credentials),
+            credentials,
         }))
     }
 
@@ -95,26 +88,8 @@ impl Client {
         role: Role,
         request: SegmentRequest,
     ) -> Result<SegmentResponse, Error> {
-        let http_client = &self.0.http_client;
-        let use_http = || {
-            Box::pin(super::http::request_segment(
-                http_client,
-                endpoint,
-                role,
-                request,
-            ))
-        };
-        let Some(mut open_request) = self.send_request(endpoint, role, Request::Segment(request))
-        else {
-            return use_http().await;
-        };
-        let first_piece = match open_request.pieces.recv().await.transpose() {
-            Err(Error::Status {
-                status: UNKNOWN_PROTOCOL_STATUS,
-                ..
-            }) => return use_http().await,
-            result => result?,
-        };
+        let mut open_request = self.send_request(endpoint, role, Request::Segment(request));
+        let first_piece = open_request.pieces.recv().await.transpose()?;
         Ok(SegmentResponse {
             first_chunk_index: first_piece.as_ref().map_or(0, |(index, _)| *index),
             pieces: stream::iter(first_piece.map(Ok))
@@ -134,29 +109,20 @@ impl Client {
             0 => Request::Ping,
             length => Request::Padding { length },
         };
-        if let Some(mut open_request) = self.send_request(endpoint, role, request) {
-            while open_request.pieces.recv().await.is_some() {}
-        }
+        let mut open_request = self.send_request(endpoint, role, request);
+        while open_request.pieces.recv().await.is_some() {}
     }
 
     /// Whether a connection to `endpoint` is open or being opened.
     pub fn is_connected(&self, endpoint: &Endpoint, role: Role) -> bool {
         (self.0.connections.lock().get(&role)).is_some_and(|nodes| nodes.contains_key(endpoint))
-            || self.0.http_client.is_connected(endpoint, role)
     }
 
-    /// Returns `None` while the node is connected by HTTP/2.
-    fn send_request(
-        &self,
-        endpoint: &Endpoint,
-        role: Role,
-        request: Request,
-    ) -> Option<OpenRequest> {
+    fn send_request(&self, endpoint: &Endpoint, role: Role, request: Request) -> OpenRequest {
         let mut connections = self.0.connections.lock();
         let nodes = connections.entry(role).or_default();
         let commands = match nodes.get(endpoint) {
             Some(commands) => commands.clone(),
-            None if self.0.http_client.is_connected(endpoint, role) => return None,
             None => {
                 let commands = self.spawn_connection(endpoint.clone(), role);
                 nodes.insert(endpoint.clone(), commands.clone());
@@ -171,25 +137,21 @@ impl Client {
         };
         // The task leaves the pool, under the same lock, before it fails the remaining commands.
         let _ = commands.send((message, Some(sender)));
-        Some(OpenRequest {
+        OpenRequest {
             request_id,
             pieces,
             commands,
-        })
+        }
     }
 
     /// The connection has a task of its own, so that it survives the caller's timeout.
     fn spawn_connection(&self, endpoint: Endpoint, role: Role) -> Commands {
         let (sender, mut commands): (Commands, _) = mpsc::unbounded_channel();
-        let credentials = self.0.http_client.credentials().clone();
+        let credentials = self.0.credentials.clone();
         let pool = Arc::downgrade(&self.0);
         tokio::spawn(async move {
             let connection = Connection::default();
             let error = match Box::pin(credentials.connect(&endpoint, role, Protocol::Fill)).await {
-                Err(error) if error.kind() == io::ErrorKind::Unsupported => Error::Status {
-                    status: UNKNOWN_PROTOCOL_STATUS,
-                    message: error.to_string(),
-                },
                 Err(error) => Error::Connect(error.to_string()),
                 Ok(stream) => match connection.exchange_messages(stream, &mut commands).await {
                     Ok(()) => return,

@@ -52,7 +52,6 @@ pub enum Purpose {
 
 /// The kind of node that the requester is still waiting on for the same segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
 pub enum Hedge {
     Peer,
     Origin,

@@ -3,7 +3,6 @@
 mod cipher;
 mod client;
 pub mod distance;
-pub(crate) mod http;
 pub(crate) mod message;
 pub(crate) mod pacing;
 pub(crate) mod server;
@@ -16,7 +15,6 @@ use splitkey_store::{Segment, align_to_groups};
 
 pub use self::{
     client::Client,
-    http::format_segment_uri,
     message::{HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
     pacing::WriteLimiter,
 };
@@ -25,7 +23,7 @@ use crate::{
     rpc::{Limits, Route, Rpc},
 };
 
-/// Declares [`SegmentRequest`]s, on fill connections and over HTTP/2 together.
+/// Declares the roles and limits of [`SegmentRequest`]s, which only fill connections carry.
 pub const SEGMENT_ROUTE: Route = Route {
     path: "/edge/segments/{hash}/{size}/{index}",
     roles: &[Role::Edge],

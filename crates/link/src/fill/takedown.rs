@@ -41,8 +41,7 @@ pub struct TakedownChange {
 }
 
 /// Takes the version that the edge has, and returns the later changes in order, or `None` if the
-/// origin does not have them all or they exceed [`Self::MAX_BLOB_COUNT`]. Origins of release 0.2.0 lack
-/// this route.
+/// origin does not have them all or they exceed [`Self::MAX_BLOB_COUNT`].
 pub struct PollTakedownChanges;
 
 impl PollTakedownChanges {

@@ -27,7 +27,7 @@ pub use self::request_id::RequestId;
 pub use self::route::{Limits, Rejection, Route, Routes, Rpc};
 pub(crate) use self::server::RpcServer;
 pub use self::server::hold_until_sent;
-use crate::{Credentials, Endpoint, PeerIdentity, Protocol, Role};
+use crate::{Credentials, Endpoint, PeerIdentity, Protocol, Role, UPGRADE_INSTRUCTION};
 
 const MAX_FRAME_SIZE: u32 = 256 << 10;
 /// Lets one socket write carry a whole HTTP/2 frame.
@@ -61,6 +61,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the peer has answered 404, as it does if its release lacks the route.
+    pub fn is_unknown_route(&self) -> bool {
+        matches!(self, Self::Status { status, .. } if *status == StatusCode::NOT_FOUND)
+    }
+
     fn from_transport(error: impl Into<anyhow::Error>) -> Self {
         Self::Transport(format!("{:#}", error.into()))
     }
@@ -181,7 +186,8 @@ impl Client {
         role: Role,
         mut request: Request<Body>,
     ) -> Result<Response, Error> {
-        *request.uri_mut() = format!("https://node{}", request.uri())
+        let path = request.uri().clone();
+        *request.uri_mut() = format!("https://node{path}")
             .parse()
             .map_err(Error::from_transport)?;
         let mut sender = self
@@ -200,10 +206,14 @@ impl Client {
         let body = axum::body::to_bytes(response.into_body(), MAX_ERROR_LENGTH)
             .await
             .unwrap_or_default();
-        Err(Error::Status {
-            status,
-            message: String::from_utf8_lossy(&body).into_owned(),
-        })
+        let message = match String::from_utf8_lossy(&body) {
+            text if text == server::UNKNOWN_ROUTE_MESSAGE => format!(
+                "{} runs an older release, which lacks {path}, so upgrade it; {UPGRADE_INSTRUCTION}",
+                endpoint.name
+            ),
+            text => text.into_owned(),
+        };
+        Err(Error::Status { status, message })
     }
 
     /// Whether a connection to `endpoint` is open or being opened.

@@ -1,6 +1,6 @@
 //! The ID that all attempts of one administrative command share.
 //!
-//! It is a header, so that a node of release 0.2.0, which has no IDs, understands the same routes.
+//! It is a header, so a route has the same request body with and without an ID.
 
 use axum::{Extension, routing::post};
 use http::{HeaderMap, Request, StatusCode};

@@ -150,10 +150,11 @@ impl Routes {
     where
         Handling: Future<Output = Result<SegmentResponse, Rejection>> + Send + 'static,
     {
-        let handler: SegmentHandler =
-            Arc::new(move |peer, request| Box::pin(handle(peer, request)));
-        self.segment_handler = Some(handler.clone());
-        self.add_route(SEGMENT_ROUTE, fill::http::create_handler(handler))
+        self.segment_handler = Some(Arc::new(move |peer, request| {
+            Box::pin(handle(peer, request))
+        }));
+        self.declarations.push(SEGMENT_ROUTE);
+        self
     }
 
     /// Makes fill connections take tokens from `limiter` for their writes.
@@ -193,6 +194,9 @@ impl Routes {
                     handle(peer, request).await
                 })
             }));
+        }
+        if !self.router.has_routes() {
+            return self;
         }
         self.router =
             self.router

@@ -37,6 +37,8 @@ use crate::{
     fill::{WriteLimiter, message::SegmentHandler},
 };
 
+/// The body of the 404 for an undeclared path. Clients of every release compare it.
+pub(super) const UNKNOWN_ROUTE_MESSAGE: &str = "no such route";
 /// An edge's process needs a few to each node. Each can buffer one flow-control window of requests.
 const MAX_CONNECTIONS_PER_EDGE: usize = 64;
 /// At that limit, a new connection replaces one without a request for this long. The edge's replaced
@@ -368,7 +370,7 @@ impl RpcServer {
                 &*self.entries[index].label,
             ),
             Err(_) => (
-                Err((StatusCode::NOT_FOUND, "no such route".into())),
+                Err((StatusCode::NOT_FOUND, UNKNOWN_ROUTE_MESSAGE.into())),
                 UNDECLARED_LABEL,
             ),
         };

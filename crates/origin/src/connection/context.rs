@@ -37,9 +37,7 @@ pub(crate) struct Peer {
     pub share: EdgeShare,
     pub tag_link: LinkId,
     pub output: FrameQueue,
-    /// The newest version of the frames that the edge understands.
-    pub link_version: u8,
-    /// Present once the edge has said that it understands `PackedLiteral` frames.
+    /// Present once the edge has asked for `PackedLiteral` frames.
     pub literal_encoder: Option<LiteralEncoder>,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,

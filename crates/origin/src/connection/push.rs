@@ -104,7 +104,6 @@ impl Peer {
     /// Lets the edge fill `blob` from the edge that it was pushed to, without asking an origin.
     pub(super) fn name_holder(&mut self, blob: BlobRef, environment: &Environment) {
         if is_pushable(blob)
-            && self.link_version >= 2
             && let Some(name) = environment.sent_blobs.get_holder(blob)
             && name != self.identity.name
         {
@@ -119,14 +118,12 @@ impl Peer {
 
     /// Starts the fill of a blob that is too long to push. Its tags follow the pushes of the whole pipeline.
     pub(super) fn send_fill_hint(&mut self, blob: BlobRef) {
-        if !is_pushable(blob) && self.link_version >= 2 {
+        if !is_pushable(blob) {
             self.output.push_ahead(OriginFrame::FillHint(blob));
         }
     }
 
     fn has_room_for_push(&self) -> bool {
-        self.link_version >= 2
-            && !self.output.is_congested
-            && self.output.get_unsent().len() < MAX_BACKLOG
+        !self.output.is_congested && self.output.get_unsent().len() < MAX_BACKLOG
     }
 }

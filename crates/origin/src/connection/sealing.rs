@@ -19,14 +19,14 @@ impl Established {
             && body.get_length() > INLINE_LIMIT
             && request.method != "HEAD"
             && !(request.user_agent).is_some_and(|agent| agent.starts_with(b"Debian APT"))
-            && self.supports_descriptors(context)
+            && self.supports_descriptors()
         {
             request.keep_alive = false;
         }
     }
 
-    fn supports_descriptors(&self, context: &Context) -> bool {
-        context.peer.link_version >= 2 && self.transport.get_stream().is_some()
+    fn supports_descriptors(&self) -> bool {
+        self.transport.get_stream().is_some()
     }
 
     /// Creates the connection's descriptor when that is due, and applies its expiry.
@@ -35,9 +35,7 @@ impl Established {
             Some(descriptor) if descriptor.has_expired(context.now) => {
                 return abort("descriptor_expired");
             }
-            None if self.transport.has_unemitted_content()
-                && self.supports_descriptors(context) =>
-            {
+            None if self.transport.has_unemitted_content() && self.supports_descriptors() => {
                 self.try_seal(context);
             }
             _ => {}

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    num::NonZeroU8,
     ops::RangeInclusive,
     time::{Duration, Instant},
 };
@@ -54,6 +53,11 @@ pub enum LinkError {
     MemoryExceeded,
     #[error("the edge is revoked")]
     Revoked,
+    #[error(
+        "the edge runs a release before 0.4.0; {}",
+        splitkey_link::UPGRADE_INSTRUCTION
+    )]
+    OutdatedEdge,
     #[error(transparent)]
     Io(#[from] std::io::Error),
 }
@@ -70,10 +74,9 @@ pub(super) struct Link {
     pub is_dirty: bool,
     /// `peer.is_draining` is also set while this origin drains.
     pub is_edge_draining: bool,
-    /// The load that the edge assumes, or `None` if it does not understand `Load` frames.
-    pub announced_load: Option<OriginLoad>,
-    /// The same for `HostExpiry` frames.
-    pub announced_host_expiry: Option<HostExpiry>,
+    /// The load that the edge assumes.
+    announced_load: OriginLoad,
+    announced_host_expiry: HostExpiry,
     announced_demand: Option<OriginDemand>,
     is_announced_full: bool,
     pub received_at: Instant,
@@ -99,8 +102,8 @@ impl Link {
             is_runnable: false,
             is_dirty: false,
             is_edge_draining: false,
-            announced_load: None,
-            announced_host_expiry: None,
+            announced_load: OriginLoad::default(),
+            announced_host_expiry: HostExpiry::default(),
             announced_demand: None,
             is_announced_full: false,
             received_at: now,
@@ -114,25 +117,19 @@ impl Link {
 
     /// Sends `load` and the demand if they have changed. Call it when the edge gets an answer anyway,
     /// so that a change costs no write to each of thousands of idle links.
-    pub fn announce_load(&mut self, mut load: OriginLoad, handle: &TagHandle) {
+    pub fn announce_load(&mut self, load: OriginLoad, handle: &TagHandle) {
         let demand = self.peer.get_demand(handle);
         let is_announced = |announced: OriginDemand| {
             (announced.get_utilization() - demand.get_utilization()).abs() < MIN_UTILIZATION_CHANGE
                 && announced.capacity.abs_diff(demand.capacity) <= demand.capacity / 64
                 && announced.is_catching_up == demand.is_catching_up
         };
-        if self.peer.link_version < 2 {
-            if demand.is_catching_up || demand.get_utilization() >= OriginDemand::SPILL_LIMIT {
-                load.share = NonZeroU8::MIN;
-            }
-        } else if !self.announced_demand.is_some_and(is_announced) {
+        if !self.announced_demand.is_some_and(is_announced) {
             self.announced_demand = Some(demand);
             let frame = OriginFrame::Demand(demand);
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
-        if let Some(announced_load) = &mut self.announced_load
-            && std::mem::replace(announced_load, load) != load
-        {
+        if std::mem::replace(&mut self.announced_load, load) != load {
             let frame = OriginFrame::Load(load);
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
@@ -141,10 +138,9 @@ impl Link {
     /// Sends the hosts' expiry if it has changed. Call it when the edge gets an answer anyway.
     pub fn announce_host_expiry(&mut self, certificates: &SiteCertificates) {
         let expiry = certificates.get_host_expiry();
-        if let Some(announced) = &mut self.announced_host_expiry
-            && std::mem::replace(announced, expiry) != *announced
-        {
-            let payload = announced.encode_payload();
+        if expiry != self.announced_host_expiry {
+            let payload = expiry.encode_payload();
+            self.announced_host_expiry = expiry;
             let frame = OriginFrame::HostExpiry(&payload);
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }

@@ -101,9 +101,6 @@ pub enum Command {
     Completions(completions::Arguments),
     /// Write the manual pages
     ManPages(man_pages::Arguments),
-    /// Started by an origin that replaces one of an earlier release
-    #[command(hide = true)]
-    HoldLock { config_file: std::path::PathBuf },
 }
 
 impl Command {
@@ -140,7 +137,6 @@ impl Command {
             Self::Proxy(arguments) => proxy::run(arguments).await,
             Self::Completions(arguments) => completions::run(arguments),
             Self::ManPages(arguments) => man_pages::run(arguments),
-            Self::HoldLock { config_file } => daemon::lock_holder::run_holder(&config_file).await,
         }
     }
 }

@@ -164,14 +164,6 @@ impl Daemon for OriginNode {
         Self::start(&config, credentials, listeners)
     }
 
-    fn duplicate_removal_lock(&self) -> Option<std::io::Result<std::fs::File>> {
-        Some(self.duplicate_removal_lock())
-    }
-
-    fn lock_pin_file(&self) -> Option<std::fs::File> {
-        self.lock_pin_file()
-    }
-
     fn create_monitoring_router(&self) -> axum::Router {
         self.status_page.clone()
     }

@@ -46,13 +46,14 @@ pub enum Request {
     Restart,
     /// From a successor, with the name in its credential. It gets a [`Reply`] with the control
     /// socket, the listeners and the connections to earlier processes, and sends one once it serves or
-    /// has failed. The reply's text is `Inheritance::stopped_count`, or empty up to release 0.3.0.
+    /// has failed. The reply's text is the number of sockets. Release 0.4.0 starts a lock
+    /// holder for each earlier process beyond that number, so it starts none.
     TakeOver {
         name: String,
     },
     /// The reply has the addresses of the listeners, separated by spaces.
     ListAddresses,
-    /// The same for a DNS server's `listen_addresses`. Release 0.3.0 lacks it.
+    /// The same for a DNS server's `listen_addresses`. Every supported release answers it in every role.
     ListDnsAddresses,
     /// From a successor that failed before it could take over.
     ReportFailure {
@@ -87,22 +88,10 @@ impl ControlListener {
     pub fn bind(config_file: &Path) -> anyhow::Result<Self> {
         let address = ControlAddress::new(config_file)?;
         ensure!(
-            ControlStream::connect_to(&address, address.get_socket_address()).is_err(),
+            ControlStream::connect_to(&address).is_err(),
             "a node is already running with this file; `splitkey restart` replaces it"
         );
-        Self::replace_socket_file(config_file)
-    }
-
-    /// Takes a predecessor's socket, unless it is abstract.
-    pub fn inherit(socket: OwnedFd, config_file: &Path) -> anyhow::Result<Self> {
-        match SocketAddrUnix::try_from(net::getsockname(&socket)?)?.abstract_name() {
-            Some(_) => Self::replace_socket_file(config_file),
-            None => Ok(Self(register_socket(socket)?)),
-        }
-    }
-
-    fn replace_socket_file(config_file: &Path) -> anyhow::Result<Self> {
-        let (socket, address) = (create_socket()?, ControlAddress::new(config_file)?);
+        let socket = create_socket()?;
         // If a file remains, the bind fails.
         let _ = address.remove_socket_file();
         if let Err(error) = net::bind(&socket, &address.get_socket_address()?) {
@@ -116,6 +105,11 @@ impl ControlListener {
         }
         net::listen(&socket, BACKLOG)?;
         Ok(Self(register_socket(socket)?))
+    }
+
+    /// Takes a predecessor's socket.
+    pub fn inherit(socket: OwnedFd) -> io::Result<Self> {
+        register_socket(socket).map(Self)
     }
 
     pub fn duplicate_socket(&self) -> io::Result<OwnedFd> {
@@ -164,19 +158,9 @@ impl ControlStream {
         })
     }
 
-    /// Returns a stream and its other end.
-    pub fn create_pair() -> io::Result<(Self, OwnedFd)> {
-        let (own, other) =
-            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, FLAGS, None)?;
-        Ok((Self::new(own)?, other))
-    }
-
-    fn connect_to(
-        address: &ControlAddress,
-        socket_address: io::Result<SocketAddrUnix>,
-    ) -> anyhow::Result<Self> {
+    fn connect_to(address: &ControlAddress) -> anyhow::Result<Self> {
         let socket = create_socket()?;
-        net::connect(&socket, &socket_address?)?;
+        net::connect(&socket, &address.get_socket_address()?)?;
         let stream = Self::new(socket)?;
         ensure!(
             address.trusts_listener(&stream.peer),
@@ -188,16 +172,12 @@ impl ControlStream {
 
     pub fn connect(config_file: &Path) -> anyhow::Result<Self> {
         let address = ControlAddress::new(config_file)?;
-        Self::connect_to(&address, address.get_socket_address())
-            .or_else(|error| {
-                Self::connect_to(&address, address.get_abstract_address()).or(Err(error))
-            })
-            .with_context(|| {
-                format!(
-                    "no node that accepts commands is running with {}",
-                    config_file.display()
-                )
-            })
+        Self::connect_to(&address).with_context(|| {
+            format!(
+                "no node that accepts commands is running with {}",
+                config_file.display()
+            )
+        })
     }
 
     pub fn duplicate_socket(&self) -> io::Result<OwnedFd> {

@@ -143,8 +143,6 @@ pub struct Inheritance {
     pub listeners: Listeners,
     /// Connections to the earlier processes that are still finishing responses.
     pub predecessors: Vec<Arc<ControlStream>>,
-    /// How many of `predecessors`, newest first, are known to have stopped changing the node's disk.
-    pub stopped_count: usize,
 }
 
 /// Returns the descriptors of an [`Inheritance`], with the control socket first.
@@ -189,9 +187,9 @@ impl Predecessor {
         stream
             .send(&Request::TakeOver { name: name.into() }, &[])
             .await?;
-        let (stopped_count, mut sockets) = stream.receive_reply().await?;
+        let (_, mut sockets) = stream.receive_reply().await?;
         ensure!(!sockets.is_empty(), "the running node sent no socket");
-        let control = ControlListener::inherit(sockets.remove(0), &self.config_file)?;
+        let control = ControlListener::inherit(sockets.remove(0))?;
         let mut predecessors = vec![stream];
         for socket in sockets.extract_if(.., |socket| {
             socket_domain(socket) == Ok(AddressFamily::UNIX)
@@ -202,7 +200,6 @@ impl Predecessor {
             control,
             listeners: Listeners::inherit(sockets),
             predecessors,
-            stopped_count: stopped_count.parse().unwrap_or(0),
         })
     }
 

@@ -2,7 +2,6 @@
 
 mod control;
 mod handover;
-pub mod lock_holder;
 mod monitoring;
 pub mod preflight;
 mod process;
@@ -115,16 +114,6 @@ pub trait Daemon: Sized + Send + Sync + 'static {
 
     /// Gives a replaced process the current `origins` of the configuration file.
     fn update_configured_origins(&self, _origins: &[Endpoint]) {}
-
-    /// Returns a lock that keeps the files of an earlier process's responses after a takedown.
-    fn lock_pin_file(&self) -> Option<std::fs::File> {
-        None
-    }
-
-    /// Returns the lock that keeps an earlier process from deleting the node's files, if the role has one.
-    fn duplicate_removal_lock(&self) -> Option<std::io::Result<std::fs::File>> {
-        None
-    }
 
     /// Routes to serve on `metrics_address` beside the common ones.
     fn create_monitoring_router(&self) -> axum::Router {

@@ -7,13 +7,23 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use rustix::fs::{Access, access};
+use splitkey_link::UPGRADE_INSTRUCTION;
 use tokio::time::timeout;
 
-use super::control::{ControlStream, Request};
+use super::control::{ControlStream, Reply, Request};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Fails unless a node of release 0.4.0 or later runs with `config_file`.
+pub async fn check_running_release(config_file: &Path) -> anyhow::Result<()> {
+    let stream = ControlStream::connect(config_file).with_context(|| {
+        format!("cannot reach the running node, which may be too old ({UPGRADE_INSTRUCTION})")
+    })?;
+    request_addresses(&stream, Request::ListDnsAddresses).await?;
+    Ok(())
+}
 
 /// Checks that each address is free, or belongs to the node that runs with `config_file`. Each comes
 /// with its key.
@@ -65,7 +75,7 @@ pub async fn check_dns_addresses(
     Ok(())
 }
 
-/// Returns `None` for a process of a release that lacks `request`, which closes the connection.
+/// Returns no addresses if no node runs with `config_file`.
 async fn list_own_addresses(
     config_file: &Path,
     request: Request,
@@ -73,12 +83,21 @@ async fn list_own_addresses(
     let Ok(stream) = ControlStream::connect(config_file) else {
         return Ok(Some(Vec::new()));
     };
+    request_addresses(&stream, request).await
+}
+
+/// Returns `None` if the node refuses `request`, as it does during a restart.
+async fn request_addresses(
+    stream: &ControlStream,
+    request: Request,
+) -> anyhow::Result<Option<Vec<SocketAddr>>> {
     stream.send(&request, &[]).await?;
-    let reply = (timeout(REPLY_TIMEOUT, stream.receive_reply()).await)
-        .with_context(|| format!("the running node did not answer within {REPLY_TIMEOUT:?}"))?;
-    Ok(reply
-        .ok()
-        .map(|(text, _)| text.split(' ').flat_map(str::parse).collect()))
+    let (reply, _) = (timeout(REPLY_TIMEOUT, stream.receive::<Reply>()).await)
+        .with_context(|| format!("the running node did not answer within {REPLY_TIMEOUT:?}"))?
+        .map_err(|_| {
+            anyhow!("the running node has exited, or its release is too old; {UPGRADE_INSTRUCTION}")
+        })?;
+    Ok((reply.ok()).map(|text| text.split(' ').flat_map(str::parse).collect()))
 }
 
 /// Checks that this user can write into `directory` and a node's subdirectories, or create them.

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::Arc,
     time::Duration,
 };
 
@@ -21,7 +21,7 @@ use super::{
     Daemon, REJOIN_TIMEOUT, STANDBY_TIMEOUT,
     control::{ControlListener, ControlStream, Reply, Request, create_reply},
     handover::{self, HandoverOrder, Inheritance, Predecessor},
-    lock_holder, monitoring, preflight,
+    monitoring, preflight,
 };
 use crate::{config::load_config, renewal};
 
@@ -40,8 +40,6 @@ pub struct Process<D: Daemon> {
     pub listeners: Listeners,
     /// Connections to the earlier processes, until a successor has them.
     predecessors: Mutex<Vec<Arc<ControlStream>>>,
-    /// Those of the earlier processes that have stopped changing the node's disk.
-    stopped_predecessors: Vec<Weak<ControlStream>>,
     file: PathBuf,
     initial_table: toml::Table,
     credentials: Credentials,
@@ -64,10 +62,10 @@ impl<D: Daemon> Process<D> {
                 control,
                 listeners,
                 predecessors,
-                stopped_count,
             } = match predecessor {
                 Some(predecessor) => {
                     let run_checks = async {
+                        preflight::check_running_release(file).await?;
                         D::check_files(&config, &credentials)?;
                         preflight::check_listen_addresses(file, &D::list_listen_addresses(&config))
                             .await?;
@@ -86,31 +84,12 @@ impl<D: Daemon> Process<D> {
                     control: ControlListener::bind(file)?,
                     listeners: Listeners::default(),
                     predecessors: Vec::new(),
-                    stopped_count: 0,
                 },
             };
             let listener = listeners
                 .bind(keys.metrics_address)
                 .context("key `metrics_address`")?;
             let node = Arc::new(D::start(&config, &credentials, &listeners)?);
-            if let Some(Ok(lock)) = node.duplicate_removal_lock()
-                && let Err(error) =
-                    lock_holder::replace_held_locks(file, &credentials.identity().name, lock).await
-            {
-                tracing::warn!("cannot replace the removal lock of an earlier process: {error:#}");
-            }
-            let (stopped, unstopped) = predecessors.split_at(stopped_count.min(predecessors.len()));
-            for predecessor in unstopped {
-                if let Some(lock) = node.duplicate_removal_lock()
-                    && let Err(error) = async {
-                        lock_holder::start_holder(file, lock?, node.lock_pin_file(), predecessor)
-                            .await
-                    }
-                    .await
-                {
-                    tracing::warn!("cannot start a process that holds the removal lock: {error}");
-                }
-            }
             let drain_signal = CancellationToken::new();
             monitoring::start_server(
                 listener,
@@ -129,7 +108,6 @@ impl<D: Daemon> Process<D> {
                 config: config.clone(),
                 drain_signal,
                 listeners,
-                stopped_predecessors: stopped.iter().map(Arc::downgrade).collect(),
                 predecessors: Mutex::new(predecessors),
                 file: file.into(),
                 initial_table,
@@ -329,16 +307,13 @@ impl<D: Daemon> Process<D> {
                 return (Err(error), false);
             }
         };
-        // Counted after `sockets` were collected, so an exit in between only lowers it.
-        let stopped = self.stopped_predecessors.iter().filter_map(Weak::upgrade);
-        let stopped_count = 1 + stopped.filter(|stream| !stream.is_closed()).count();
         let releases_first = D::HANDOVER_ORDER == HandoverOrder::BeforeStart;
         if releases_first {
             self.release_to(successor).await;
         }
         let exchange = async move {
             successor
-                .send(&Reply::Ok(stopped_count.to_string()), &sockets)
+                .send(&Reply::Ok(sockets.len().to_string()), &sockets)
                 .await?;
             drop(sockets);
             Ok(successor.receive_reply().await?.0)

@@ -58,18 +58,6 @@ impl ControlAddress {
         fs::remove_file(self.get_path())
     }
 
-    /// Returns where a process of release 0.2.0 listens. Any user can bind this name.
-    pub fn get_abstract_address(&self) -> io::Result<SocketAddrUnix> {
-        let metadata = self.directory.metadata()?;
-        let name = format!(
-            "splitkey/{}/{}/{}",
-            metadata.dev(),
-            metadata.ino(),
-            self.name_hash
-        );
-        Ok(SocketAddrUnix::new_abstract_name(name.as_bytes())?)
-    }
-
     /// Whether `listener` is root, this process's user, or a user who controls the configuration.
     pub fn trusts_listener(&self, listener: &UCred) -> bool {
         let controls = |metadata: fs::Metadata| {

@@ -136,11 +136,6 @@ impl BlobStore {
         self.0.ownership.release_removal_lock()
     }
 
-    /// While the result is open, the removal lock survives the end of this process.
-    pub fn duplicate_removal_lock(&self) -> io::Result<File> {
-        self.0.ownership.duplicate_removal_lock()
-    }
-
     /// Fails after [`Self::hand_over`].
     pub fn check_ownership(&self) -> io::Result<()> {
         self.0.ownership.begin_change().map(drop)

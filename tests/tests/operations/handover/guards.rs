@@ -1,16 +1,9 @@
-//! What `restart`, `reload` and `doctor` refuse, and who can use the control socket.
+//! What `restart`, `reload` and `doctor` refuse.
 
-use std::{
-    fs,
-    net::TcpListener,
-    os::unix::{fs::MetadataExt, process::CommandExt},
-    process::Command,
-    time::Instant,
-};
+use std::{fs, net::TcpListener, time::Instant};
 
 use anyhow::Result;
-use splitkey_harness::{Cluster, Node, wait_until};
-use splitkey_store::BlobRef;
+use splitkey_harness::{Cluster, Node};
 
 use super::{assert_failure, restart_in_place, send_command};
 use crate::assert_contains;
@@ -129,55 +122,4 @@ fn certificate_that_peers_would_reject_replaces_no_valid_one() -> Result<()> {
         "ca_certificate does not validate",
     );
     cluster.wait_until_serving(0)
-}
-
-/// Listens on the abstract name in its argument, and confirms every command.
-const IMPOSTOR_SCRIPT: &str = r#"
-import socket, sys
-listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-listener.bind("\0" + sys.argv[1])
-listener.listen()
-print("the impostor listens", flush=True)
-while True:
-    stream, _ = listener.accept()
-    if stream.recv(1000):
-        stream.send(b'{"Ok":"reloaded"}')
-"#;
-
-#[test]
-fn another_user_can_neither_pose_as_a_stopped_node_nor_block_its_start() -> Result<()> {
-    const NOBODY: u32 = 65534;
-    let cluster = Cluster::start(1, 1)?;
-    let origin = &cluster.origins[0];
-    origin.kill()?;
-    let directory = origin.config.parent().unwrap().metadata()?;
-    let name_hash = BlobRef::from_content(b"origin.toml").hash.to_string();
-    let name = format!(
-        "splitkey/{}/{}/{}",
-        directory.dev(),
-        directory.ino(),
-        &name_hash[..16]
-    );
-    let mut impostor = Command::new("/usr/bin/python3");
-    impostor.args(["-c", IMPOSTOR_SCRIPT, &name]);
-    let is_root = rustix::process::geteuid().is_root();
-    if is_root {
-        impostor.uid(NOBODY).gid(NOBODY);
-    }
-    cluster.group.spawn(&mut impostor, "impostor")?;
-    wait_until("the impostor listens", || {
-        cluster.group.read_logs(10).contains("the impostor listens")
-    })?;
-    // A listener of the node's own user counts as a process of release 0.2.0.
-    assert_eq!(
-        send_command(&cluster, "reload", origin)?.status.success(),
-        !is_root
-    );
-    origin.restart()?;
-    origin.set_config("http.listings", false)?;
-    assert_contains(
-        &send_command(&cluster, "reload", origin)?.stdout,
-        &["need a restart"],
-    );
-    Ok(())
 }

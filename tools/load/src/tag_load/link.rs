@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 use splitkey_link::{
     ClientStream,
-    frame::{EdgeFrame, LINK_ID, OriginFrame, VERSION_PING_FLAG},
+    frame::{EdgeFrame, LINK_ID, OriginFrame, RELEASE_PING_FLAGS},
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -46,7 +46,7 @@ pub async fn run_link(run: Arc<Run>, link_index: u64, mut stream: ClientStream) 
     let first_tick = start + TICK_INTERVAL.mul_f64(rand::random());
     let mut ticks = tokio::time::interval_at(first_tick.into(), TICK_INTERVAL);
     let mut attach_time = arguments.attach_after.map(|delay| start + delay);
-    EdgeFrame::Ping(VERSION_PING_FLAG).encode(LINK_ID, &mut output);
+    EdgeFrame::Ping(RELEASE_PING_FLAGS).encode(LINK_ID, &mut output);
     loop {
         let mut changed_ids = Vec::new();
         tokio::select! {

@@ -75,8 +75,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             collection_time: self.deferral.collection_time * 7 / 8,
         };
         for (_, link) in &mut self.links {
-            let has_version_2 = link.candidate.demand.is_some();
-            if self.deferral.is_sampling && link.has_connections && has_version_2 {
+            if self.deferral.is_sampling && link.has_connections {
                 let timestamp = link.read_schedule.get_timestamp(now);
                 link.send(LINK_ID, EdgeFrame::Timestamp(timestamp));
             } else {
@@ -95,7 +94,7 @@ mod tests {
     };
 
     use bytes::Bytes;
-    use splitkey_link::frame::{OriginDemand, OriginFrame, ReadTime};
+    use splitkey_link::frame::{OriginFrame, ReadTime};
     use splitkey_store::BlobRef;
 
     use super::*;
@@ -130,20 +129,16 @@ mod tests {
     }
 
     /// Sends a request on each link every `request_period` microseconds, for 4 s, to origins that
-    /// read every 4 ms. Returns each link's count of timestamps, and the deferred share of the last second.
-    fn simulate_links(link_versions: &[u8], request_period: u64) -> (Vec<u32>, f64) {
+    /// read every 4 ms. `are_answering` tells for each whether it answers timestamps. Returns each
+    /// link's count of timestamps, and the deferred share of the last second.
+    fn simulate_links(are_answering: &[bool], request_period: u64) -> (Vec<u32>, f64) {
         let start_time = Instant::now();
         let mut engine =
             Engine::<Client, _>::new(RelayConfig::default(), EmptySource, 1, start_time);
-        for version in link_versions {
-            let index = engine.add_link(start_time);
-            engine.links[index].candidate.demand = (*version == 2).then_some(OriginDemand {
-                committed: 0,
-                capacity: 1,
-                is_catching_up: false,
-            });
+        for _ in are_answering {
+            engine.add_link(start_time);
         }
-        let (mut timestamp_counts, mut deferred_share) = (vec![0; link_versions.len()], 0.0);
+        let (mut timestamp_counts, mut deferred_share) = (vec![0; are_answering.len()], 0.0);
         for microseconds in (0..4_000_000).step_by(100) {
             let now = start_time + Duration::from_micros(microseconds);
             engine.send_timestamps(now);
@@ -156,6 +151,9 @@ mod tests {
                 while let Some((_, frame)) = EdgeFrame::decode(&mut output).unwrap() {
                     if let EdgeFrame::Timestamp(timestamp) = frame {
                         *timestamp_count += 1;
+                        if !are_answering[index] {
+                            continue;
+                        }
                         let unix_time = (timestamp + 12_345).next_multiple_of(4000);
                         let time = ReadTime {
                             timestamp,
@@ -178,8 +176,8 @@ mod tests {
 
     #[test]
     fn input_is_deferred_only_with_frequent_requests_and_a_schedule_for_each_link() {
-        assert!(simulate_links(&[2, 2], 1000).1 > 0.8);
-        assert_eq!(simulate_links(&[2, 2], 10_000), (vec![0, 0], 0.0));
-        assert_eq!(simulate_links(&[2, 1], 1000), (vec![61, 0], 0.0));
+        assert!(simulate_links(&[true, true], 1000).1 > 0.8);
+        assert_eq!(simulate_links(&[true, true], 10_000), (vec![0, 0], 0.0));
+        assert_eq!(simulate_links(&[true, false], 1000), (vec![61, 61], 0.0));
     }
 }

@@ -4,8 +4,8 @@ use std::{mem, net::SocketAddr, time::Instant};
 
 use slotmap::Key;
 use splitkey_link::frame::{
-    Attach, ConnectionId, EdgeFrame, HOST_EXPIRY_PING_FLAG, LINK_ID, LINK_VERSION, LOAD_PING_FLAG,
-    OriginFrame, PACKING_PING_FLAG, PADDING_PING_FLAG, ReadTime, VERSION_PING_FLAG,
+    Attach, ConnectionId, EdgeFrame, LINK_ID, OriginFrame, PACKING_PING_FLAG, PADDING_PING_FLAG,
+    ReadTime, is_outdated_ping,
 };
 
 use super::{Engine, LinkIndex};
@@ -43,17 +43,11 @@ impl Engine {
             let link = &mut self.links[index];
             match (frame, link.connections.get(&id).copied()) {
                 (EdgeFrame::Ping(value), _) => {
-                    if value & VERSION_PING_FLAG != 0 {
-                        link.peer.link_version = LINK_VERSION;
+                    if is_outdated_ping(value) {
+                        return Err(LinkError::OutdatedEdge);
                     }
                     if value & PACKING_PING_FLAG != 0 {
                         link.peer.literal_encoder.get_or_insert_default();
-                    }
-                    if value & LOAD_PING_FLAG != 0 {
-                        link.announced_load.get_or_insert_default();
-                    }
-                    if value & HOST_EXPIRY_PING_FLAG != 0 {
-                        link.announced_host_expiry.get_or_insert_default();
                     }
                     link.announce_host_expiry(&self.environment.certificates);
                     link.announce_load(self.load, &self.environment.handle);

@@ -171,7 +171,6 @@ impl Engine {
             recorder: self.environment.evidence.create_recorder(&identity.name),
             identity,
             output: Default::default(),
-            link_version: 1,
             literal_encoder: None,
             silence_time: None,
             is_draining: false,
