@@ -11,7 +11,7 @@ therefore only weakly tested. Each find has its own entry.
 | Rolling upgrades from 0.3.0, three of them during audits | 19 upgrades, 109,000 downloads | No wrong byte or lost file; H79. Five 503s and one close were not traced |
 | Backups of 0.3.0; data of 0.1.0, 0.2.0 and 0.3.0 | 428 to 510 values each | Whole |
 | Configurations, settings, PEM files and CIDR maps as users save them | 237 variants | None misread |
-| `tests/regressions/scale/five_million_paths.py`, by a developer on 16d687f | 5 million paths | No limit reached |
+| `tests/regressions/publishing/test_five_million_paths.py`, by a developer on 16d687f | 5 million paths | No limit reached |
 
 The history checker did not cover P2, P5 to P11, most SEC, ADM, CACHE and CRED promises, or those on backups, operations, DNS and upgrades.
 

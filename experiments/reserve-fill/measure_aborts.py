@@ -1,9 +1,10 @@
-"""Prints the fill that aborted downloads of cold images cause. Needs the import path of tests/regressions."""
+"""Prints the fill that aborted downloads of cold images cause. Needs PYTHONPATH=tests."""
 
 import socket
 import time
 
-from harness import MIB, Cluster, SlowDownload, create_content
+from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.http_client import SlowDownload
 
 files = {f"/{index}.iso": create_content(index, MIB) * 160 for index in range(3)}
 with Cluster() as cluster:

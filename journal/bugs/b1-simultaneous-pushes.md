@@ -21,4 +21,4 @@ origin for the fill, so one origin decides between the push and the fill. The sc
 **The case's margin.** With 30 files it fails at 1.5 copies. Tags and handshakes make 1.11, and the first file can add 0.23. In 65 runs at load averages
 of 20 to 400, some with paused edges or origins, it measured 1.14 to 1.34. A failure needs a second file that five origins push before any report arrives.
 
-**Tests.** `cases/b1.txt`; the unit test in `fill/sent/contention.rs`.
+**Tests.** `B1`; the unit test in `fill/sent/contention.rs`.

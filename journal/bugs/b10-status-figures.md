@@ -18,4 +18,4 @@ requests are missing from the last minute, though not from `history`.
 
 **Cost:** One more small file is written every 10 s.
 
-**Test:** tests/regressions/cases/b10.txt, and a test in `crates/admin-api/src/history.rs`.
+**Test:** `scripts/test-regressions B10`, and a test in `crates/admin-api/src/history.rs`.

@@ -11,4 +11,4 @@ and so does a segment that is only partly in memory, since a response that broke
 
 **Cost.** None.
 
-**Tests.** `cases/b11.txt`; `holder_with_a_part_of_a_segment_answers_404_without_a_fill`.
+**Tests.** `B11`; `holder_with_a_part_of_a_segment_answers_404_without_a_fill`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 192 packs are opened again every 5 s.
 
-**Tests.** `cases/b12.txt`. `fleet/deleted_cache_keeps_its_space.py` takes three minutes, and is not a case.
+**Tests.** `B12`. `fills/test_deleted_cache_keeps_its_space.py` takes three minutes, and is not a case.

@@ -10,4 +10,4 @@
 
 **Cost.** A partly written blob of up to 64 MiB counts twice, so a nearly full disk may refuse an upload that fits on its retry.
 
-**Tests.** `cases/b13.txt`.
+**Tests.** `B13`.

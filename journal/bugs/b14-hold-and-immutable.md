@@ -5,4 +5,4 @@
 - **Cause:** `check_change` tested holds only for changes of paths.
 - **Fix:** from catalog format 4, it also tests a change of the immutable prefixes.
 - **Cost:** none.
-- **Test:** `publishing/hold_ignores_immutable_options.py`.
+- **Test:** `retention/test_hold_ignores_immutable_options.py`.

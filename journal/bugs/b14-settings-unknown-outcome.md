@@ -6,4 +6,4 @@
 - **Fix:** `settings` and `edges set` cancel their request when they give up, and exit with 4 if that fails.
 - **Failed attempt:** exiting with 4 after any attempt without a definite refusal did so whenever one origin was paused.
 - **Cost:** a failure takes up to 10 s longer, and a cancellation makes concurrent commands for that subject fail.
-- **Test:** `consensus/failed_settings_take_effect_later.py`.
+- **Test:** `consensus/test_failed_settings_take_effect_later.py`.

@@ -22,5 +22,5 @@
   That cannot be told from a corrected clock when it happens, and dates cannot go back afterwards.
 - **Cost:** a commit searches up to 200,000 more components; files past that get the time of the publish. A removed symlink takes
   24 more bytes. After the upgrade from 0.2.0, a directory's index file has a new date too.
-- **Test:** `cases/b15.txt`; 200 more seeds of `concurrent_publications_never_reuse_a_date`, in format 5, and 600 in format 6. Two upgrade tests
+- **Test:** `B15`; 200 more seeds of `concurrent_publications_never_reuse_a_date`, in format 5, and 600 in format 6. Two upgrade tests
   expected the unchanged date, and now expect a later one.

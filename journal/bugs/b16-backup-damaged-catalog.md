@@ -9,8 +9,8 @@
 **Fix.** `--verify` replaces a catalog whose hash is wrong, and other runs advise that.
 
 **Rejected.** The first fix replaced it unconditionally, which erased another site's content, as the persistence tester (a model) showed
-in `operations/verify_with_damaged_catalog_erases_other_site.py`.
+in `backup/test_verify_with_damaged_catalog_erases_other_site.py`.
 
 **Cost.** If the directory has content that the site lacks, the operator must delete `catalog` first.
 
-**Test.** `operations/backup_verify_cannot_repair_catalog.py`.
+**Test.** `backup/test_backup_verify_cannot_repair_catalog.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operations/backup_does_not_name_lost_old_file.py`.
+**Test.** `backup/test_backup_does_not_name_lost_old_file.py`.

@@ -4,4 +4,4 @@
 - **Cause.** The site's redirects shared the error of an invalid argument, and the usage error had no code.
 - **Fix.** Redirects have their own error, with code 7. The missing option gives 2.
 - **Cost.** None.
-- **Test.** `tests/regressions/clients/get_exit_codes_for_redirects_and_usage.py`.
+- **Test.** `tests/regressions/digest_mode/test_get_exit_codes_for_redirects_and_usage.py`.

@@ -4,4 +4,4 @@
 - **Cause.** hyper takes that for an abort by default.
 - **Fix.** `half_close(true)`.
 - **Cost.** The request of a client that has gone continues until the first write fails.
-- **Test.** `tests/regressions/followups/proxy_resets_half_closed_client.py`.
+- **Test.** `tests/regressions/digest_mode/test_proxy_resets_half_closed_client.py`.

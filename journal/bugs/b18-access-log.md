@@ -12,4 +12,4 @@ The counter for invoices has [its own entry](b18-invoice-counter.md).
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/b18.txt, and the test in `crates/logging/src/writer.rs`.
+**Test:** `scripts/test-regressions B18`, and the test in `crates/logging/src/writer.rs`.

@@ -27,4 +27,4 @@ These designs were not built:
 
 - **Cost:** A crash or SIGINT loosens each linked edge's bound by 4 to 8 s of its peak rate, and by at least 256 MiB: 75 GiB for 300 idle edges.
   It leaves one small file. A changed allowance takes two more syncs.
-- **Test:** tests/regressions/cases/b18.txt: two cases that fail without the fix, and the full disk as an expected failure.
+- **Test:** `scripts/test-regressions B18`: two cases that fail without the fix, and the full disk as an expected failure.

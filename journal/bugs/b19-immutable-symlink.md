@@ -10,4 +10,4 @@
 
 **Cost.** Catalog format 4.
 
-**Test.** `publishing/immutable_symlink_gets_other_content.py`.
+**Test.** `retention/test_immutable_symlink_gets_other_content.py`.

@@ -5,7 +5,7 @@
 - **Fix.** `PackedLiteral` compresses short literals against the link's previous ones, and names a long one that the link has carried. Edges ask for it in their pings, so nodes of 0.3.0 are unaffected. With HMAC-SHA256 the reserve is at most 20 times the bytes read.
 - **Rejected.** Splicing a listing like a blob: anonymous requests would write to the store.
 - **Cost.** With HMAC-SHA256, a reserve is complete after 6 s instead of 4. An edge holds up to 1 MiB for each link. The CPU time of LZ4 for each head was not measured.
-- **Test.** `tests/regressions/cases/b2.txt` and `b3.txt`. Two more scripts pass by 0.2 points, which idle links use up on a slow machine, so they are no cases: `share_exceeds_limit_above_break_even.py` and `known_k28_small_responses.py`.
+- **Test.** `scripts/test-regressions B2` and `B3`. Two more scripts pass by 0.2 points, which idle links use up on a slow machine, so they are no cases: `test_share_exceeds_limit_above_break_even.py` and `test_small_responses.py`.
 
 Three origins and four warm edges, one run each, by a packet counter:
 

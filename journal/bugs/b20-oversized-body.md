@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `cases/b20.txt`.
+**Tests.** `B20`.

@@ -5,4 +5,4 @@
 - **Cause:** The open blocked the task that waits for signals.
 - **Fix:** It runs on a blocking thread.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/b21.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B21`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the old leader timed it out by its own outdated state.
 - **Fix:** it passes a read barrier first, and measures the silence up to that barrier's start.
 - **Cost:** two barriers a second on the leader while a publication is open.
-- **Test:** `cases/b22.txt`.
+- **Test:** `B22`.

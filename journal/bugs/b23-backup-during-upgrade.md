@@ -5,4 +5,4 @@
 - **Cause:** status 404 for the snapshot's route counted as final.
 - **Fix:** a download tries the other origins after it.
 - **Cost:** against a site of 0.2.0 alone, the failure takes the whole `--timeout`.
-- **Test:** `cases/b23.txt`.
+- **Test:** `B23`.

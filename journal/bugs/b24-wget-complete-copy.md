@@ -4,7 +4,7 @@
 - **Cause.** wget sends `Range: bytes=SIZE-` and the exact date. The fix of W24 withheld the 304, so the resume guard answered 412. Listings had the same defect.
 - **Fix.** A range that starts at the content's length shows that the copy is complete, so a matching date gets 304.
 - **Listings.** Since [W47](w47-wget-mirror-stops-at-304.md) a complete copy gets 200. Its length is compared once the origin has measured the listing, a slice at a time, so long listings work too.
-- **Test.** `tests/regressions/cases/b24.txt`; `wget_revalidates_only_a_complete_listing`.
+- **Test.** `scripts/test-regressions B24`; `wget_revalidates_only_a_complete_listing`.
 
 ## Open: 412 at an unchanged URL to which over 1,024 others redirect
 

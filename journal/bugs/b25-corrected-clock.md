@@ -5,4 +5,4 @@
 - **Cause:** the leader stopped reading clocks once two wall clocks agreed, so nothing outvoted its own steady clock.
 - **Fix:** it reads on until the steady times agree too.
 - **Cost:** for 24 h after a backward step, a commit waits up to 1 s for a silent voter.
-- **Test:** `cases/b25.txt`.
+- **Test:** `B25`.

@@ -5,4 +5,4 @@
 - **Cause:** Its fields resemble Java's under W17's wider match.
 - **Fix:** It is named among the clients that check the length, with Microsoft's BITS, which was not run.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/b27.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B27`, which fails without the fix.

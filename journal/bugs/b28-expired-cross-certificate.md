@@ -12,4 +12,4 @@
 
 **Cost:** If clients do need an expired certificate above the issuer, only `doctor` shows it.
 
-**Test:** tests/regressions/cases/b28.txt.
+**Test:** `scripts/test-regressions B28`.

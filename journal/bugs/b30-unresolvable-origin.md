@@ -11,4 +11,4 @@
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/b30.txt.
+**Test:** `scripts/test-regressions B30`.

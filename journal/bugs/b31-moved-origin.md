@@ -5,4 +5,4 @@
 - **Cause:** the fix of L21 took another boot ID for a reboot, and added the whole uptime to the saved time.
 - **Fix:** the steady clock continues from the saved time.
 - **Cost:** after a reboot, expiry is also late by the time from the boot to the origin's start.
-- **Test:** `cases/b31.txt`.
+- **Test:** `B31`.

@@ -6,4 +6,4 @@
 - **Fix:** both show the current generation under its newest number. A row for the confirmation would have made a rollback to the
   second newest row do nothing.
 - **Cost:** that row's number changes with an unchanged publish. The `history` of release 0.3.0 still shows the first.
-- **Test:** `cases/b32.txt`.
+- **Test:** `B32`.

@@ -5,4 +5,4 @@
 - **Cause:** the publisher added its clock's lead over that one origin to a delay that a majority's time starts.
 - **Fix:** it measures the lead over the time that a commit would get.
 - **Cost:** one round trip to a majority.
-- **Test:** `cases/b33.txt`.
+- **Test:** `B33`.

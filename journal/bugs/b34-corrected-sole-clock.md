@@ -10,4 +10,4 @@
   committed while a second origin was down, so its majority included the corrected one. The path had not expired after 120 s, and the run failed. That cause is inferred
   from the logs and the code; the expiry time was not read. Taking the earlier of two clocks would bring back L34.
 - **Cost:** disk space, and paths that stay public for longer.
-- **Test:** `cases/b34.txt`.
+- **Test:** `B34`.

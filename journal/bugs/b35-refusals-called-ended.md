@@ -5,4 +5,4 @@
 - **Cause:** B10's fix compared one edge's refusals with the whole site's requests.
 - **Fix:** An edge's refusals have ended only if the last seconds have none.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/b35.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B35`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** B30's fix waited 500 ms from the first name that resolved.
 - **Fix:** It waits that long from the majority.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/b36.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B36`, which fails without the fix.

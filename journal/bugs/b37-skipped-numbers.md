@@ -7,4 +7,4 @@
 - **Fix:** catalog format 5 records each skipped range, and both leave it out of their counts. A number inside the range still fails.
 - **Rejected:** computing the range from the date of the loss. After a second loss, it could cover real generations.
 - **Cost:** 16 bytes for each loss, and one more query if a generation follows the named one.
-- **Test:** `cases/b37.txt`, which fails without the fix; `skipped_numbers_do_not_count_as_expired_generations`.
+- **Test:** `B37`, which fails without the fix; `skipped_numbers_do_not_count_as_expired_generations`.

@@ -5,4 +5,4 @@
 - **Cause:** [L15's fix](l15-rollback-past-expiry.md) compared the times with the later of those two clocks.
 - **Fix:** it compares them with the time that a majority's clocks would give the commit. An origin of release 0.3.0 does not report that.
 - **Cost:** one round trip to a majority.
-- **Test:** `cases/b38.txt`, which fails without the fix.
+- **Test:** `B38`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Cause:** B36's fix waited for a majority of the names. No count suits both a command that needs some origins and one that reports on each.
 - **Fix:** `status` and `doctor` wait for every name, and other commands for half of them.
 - **Cost:** `status` and `doctor` take 12 s if no name server answers for one origin.
-- **Test:** tests/regressions/cases/b39.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B39`, which fails without the fix.

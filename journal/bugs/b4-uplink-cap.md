@@ -1,6 +1,6 @@
 # B4: an origin exceeded its uplink cap and its passthrough rate
 
-**Found** by the fleet tester (a model). **Tests:** `tests/regressions/cases/b4.txt`.
+**Found** by the fleet tester (a model). **Tests:** `scripts/test-regressions B4`.
 
 ## Passthrough above its base rate
 

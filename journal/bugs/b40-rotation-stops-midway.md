@@ -6,4 +6,4 @@
 - **Fix:** It reads all records first. The error, which `enroll` shares, says to delete the record and enroll the name again.
 - **Rejected:** Using the certificate in the site's directory instead. It may predate a narrower enrollment (X7).
 - **Cost:** None.
-- **Test:** tests/regressions/cases/b40.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B40`, which fails without the fix.

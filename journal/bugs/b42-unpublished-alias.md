@@ -7,4 +7,4 @@
   resolving it serves an old image once the alias is published and moves. The publisher cannot know which will happen, and a 404 is the lesser harm.
 - **Change:** the publish that writes such a symlink names it, and the `--symlink-to` that resolves the alias.
 - **Cost:** none.
-- **Test:** `cases/b42.txt`.
+- **Test:** `B42`.

@@ -5,4 +5,4 @@
 - **Cause:** W40's fix took those fields for wget's in any order.
 - **Fix:** `Accept-Encoding: gzip` must precede `Connection`, as it does in wget.
 - **Cost:** none.
-- **Test:** `cases/b43.txt`, which fails without the fix.
+- **Test:** `B43`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** its plan omitted the upload, and a lift conflicts only with publications that have begun.
 - **Fix:** after it has begun, such a publish reads the takedowns again, and makes a new plan if one was lifted.
 - **Cost:** one request, only if the source has taken-down content at a changed path.
-- **Test:** `cases/b45.txt`.
+- **Test:** `B45`.

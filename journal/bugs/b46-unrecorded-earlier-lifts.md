@@ -6,4 +6,4 @@
 - **Fix:** `backup` and `restore` read the descriptions of a catalog in an earlier format too. There is no cost.
 - **No fix is possible** for the further hashes of one command. The catalog keeps only their count, and any of them may have been published again.
   So a site that lacks a lifted file equals one that has really lost a file, which BAK-3 requires `backup` to report.
-- **Test:** `cases/b46.txt`: `--early-backup` fails without the fix, and the other case is expected to fail.
+- **Test:** `B46`: `--early-backup` fails without the fix, and the other case is expected to fail.

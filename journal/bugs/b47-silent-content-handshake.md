@@ -4,4 +4,4 @@
 - **Cause:** The content connection's handshake starts before the request, so H88's fix took its timeout for an early close and repeated it.
 - **Fix:** Only a failure of the request itself is repeated.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/b47.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B47`, which fails without the fix.

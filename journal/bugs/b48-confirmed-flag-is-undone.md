@@ -4,4 +4,4 @@
 - **Cause:** After H84's fix, a publish without changes conflicted with nothing below an archive that its source lacks, even if an option named a path there.
 - **Fix:** A path that overlaps such an option counts as compared.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/b48.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B48`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** H89's fix reports the failed check of the disk only as a catch-up.
 - **Fix:** origins report that failure through `GetDiskFault`, and `status` shows it as the problem `disk_fault`.
 - **Cost:** one more request to each origin for a status.
-- **Test:** tests/regressions/cases/b49.txt.
+- **Test:** `scripts/test-regressions B49`.

@@ -10,4 +10,4 @@
 - **One later run** still refused the light client twice; its cause was not observed. Two candidates were removed: two workers could overdraw the budget between check and charge, and charges ended after 5 s, before the light client's limit. Twelve traced runs had delays of at most 2.8 s.
 - **The limit of 8 s** was the remaining cause that could be shown. With nodes paused at random for up to 0.6 s, as on a loaded machine, the light client came within 11% of its limit. A flood of 40 MiB files, which are charged for only 4 MiB, got it refused 3 times in 25. The delay now refuses no new file of up to 4 MiB while heavier prefixes have caused most of the fill; the budget bounds such files. Both floods then pass, and the unit test in `admission/cold.rs` covers the rule.
 - **Cost.** One more table lookup for each charge. During a flood, a light client can wait over 8 s for a small new file instead of getting 503.
-- **Test.** `tests/regressions/cases/b5.txt`.
+- **Test.** `scripts/test-regressions B5`.

@@ -7,4 +7,4 @@
 - **Rejected:** counting earlier probes too. A DNS server that was itself cut off would then name only the first edges that it reaches again.
   A shorter period for all edges would bring H73 back, since a heartbeat can take 4 s to be repeated.
 - **Cost:** none. If the dead edge's host is silent, that probe takes its timeout of 3 s.
-- **Test:** tests/regressions/cases/b50.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B50`, which fails without the fix.

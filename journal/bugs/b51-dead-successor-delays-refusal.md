@@ -6,4 +6,4 @@
 - **Fix:** The port stays open during a start, so it gives up after ten failed connections. The 503 takes 1.0 s.
 - **What remains:** A paused successor looks like one that is starting, so that 503 still takes 15 s.
 - **Cost:** The request no longer waits for a service manager to start the origin again.
-- **Test:** tests/regressions/cases/b51.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions B51`, which fails without the fix.

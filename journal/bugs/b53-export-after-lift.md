@@ -5,4 +5,4 @@
 - **Cause:** an origin refuses a whole pack for one blob that no origin has.
 - **Fix:** `export` first writes all files that are not lost, and then names each that it cannot get. It still exits with 1, because the tree is not exact.
 - **Cost:** one more request.
-- **Test:** `cases/b53.txt`.
+- **Test:** `B53`.

@@ -6,4 +6,4 @@
 - **Fix:** catalog format 6 records that the confirmation names such a prefix. In its uncompared paths, it then conflicts only with changes of
   immutable prefixes. Recording the prefixes themselves would need another size limit.
 - **Cost:** 8 bytes for each such confirmation, and one more request.
-- **Test:** `cases/b54.txt`, which fails without the fix; `cases/b48.txt`.
+- **Test:** `B54`, which fails without the fix; `B48`.

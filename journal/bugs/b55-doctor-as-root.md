@@ -6,4 +6,4 @@
 - **Fix:** as root, it becomes the user that the package's unit has for that configuration's directory.
 - **Failed attempt:** becoming the configuration's owner. The successors tester (a model) showed that root can own that file too (B64).
 - **Cost:** none.
-- **Test:** `cases/b55.txt`, which fails without the fix.
+- **Test:** `B55`, which fails without the fix.

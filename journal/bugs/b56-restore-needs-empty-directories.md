@@ -5,4 +5,4 @@
 - **Cause:** opening a blob store created its directories, even for a reader.
 - **Fix:** a directory that is absent and cannot be created counts as empty.
 - **Cost:** none.
-- **Test:** `cases/b56.txt`.
+- **Test:** `B56`.

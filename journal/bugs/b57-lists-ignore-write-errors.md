@@ -5,4 +5,4 @@
 - **Cause:** they printed data as an outcome, which ignores errors (X20), or did not flush.
 - **Fix:** they fail on a write error.
 - **Cost:** none.
-- **Test:** `cases/b57.txt`, which fails without the fix.
+- **Test:** `B57`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** a zone looked for descendants only among its own records.
 - **Fix:** the other host names count too.
 - **Cost:** a wildcard no longer matches such an ancestor, as for any empty non-terminal.
-- **Test:** `cases/b58.txt`, which fails without the fix.
+- **Test:** `B58`, which fails without the fix.

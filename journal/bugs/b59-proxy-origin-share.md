@@ -5,4 +5,4 @@
 - **Attempt.** 5% of such a file is 800 bytes. A conditional `HEAD`, sent by a script, got 239 bytes instead of 376, which would leave 7.0%. Also removing those 79 bytes would leave 6.5%. Neither was adopted. Dropping the revalidation would bring back stale responses, which are worse.
 - **No fix in the proxy alone exists.** Each response needs a message from an origin after its turn has come (W16), and a manifest. One message serves as both only if the request waits for its turn, which ends the overlap of fills, and the manifest's 830 bytes are still 5.2%.
 - **What a fix needs.** A protocol change: a binary manifest with fewer fields, or one revalidation for a whole pipeline.
-- **Test.** `tests/regressions/cases/b59.txt`, expected to fail.
+- **Test.** `scripts/test-regressions B59`, expected to fail.

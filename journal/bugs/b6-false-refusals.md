@@ -6,4 +6,4 @@
 - **Wrong guess.** With 1.5 s, the unmeasured downloads of the script reached the limit just before the first estimate, and it failed in over half of its runs on a loaded machine. With 1.1 s, which still exceeds the interval of credits, it passed 7 of 7.
 - **Cost.** A download that waits for cache fill counts too low until it resumes.
 - **Twin in `splitkey get` and `proxy`.** They waited at most 30 s of a `Retry-After`, although origins ask for up to 180 s and refuse networks that return sooner. They now wait up to 180 s.
-- **Test.** `tests/regressions/cases/b6.txt`, and `retry_after_is_honoured_up_to_the_longest_that_origins_send`.
+- **Test.** `scripts/test-regressions B6`, and `retry_after_is_honoured_up_to_the_longest_that_origins_send`.

@@ -6,4 +6,4 @@
   curl got 304 and kept half of the file. The case with `--cut` now checks that.
 - **Why it stays:** nginx passes on only the head's tag, which curl saves before the body. So curl either gets none, or keeps truncated files, which is worse.
   For such a download, curl 7.88 also ignores `--max-filesize`, and `--raw` saves the chunks.
-- **Test:** `cases/b60.txt`, whose first case is expected to fail.
+- **Test:** `B60`, whose first case is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** only the grant came from the latest record.
 - **Fix:** the lifetime does too.
 - **Cost:** none.
-- **Test:** `cases/b61.txt`, which fails without the fix.
+- **Test:** `B61`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the fix of [B53](b53-export-after-lift.md) asked for the lost files only before the download.
 - **Fix:** after a failed download, `export` asks again, and continues if more files are lost.
 - **Cost:** if the origins stop answering, it fails after twice its timeout.
-- **Test:** `cases/b62.txt`.
+- **Test:** `B62`.

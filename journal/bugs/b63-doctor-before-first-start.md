@@ -5,4 +5,4 @@
 - **Cause:** only the unit's first start created the node's directories.
 - **Fix:** the package creates them.
 - **Cost:** none.
-- **Test:** `cases/b63.txt`, which fails without the fix.
+- **Test:** `B63`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** it wrote the certificate alone, as renewals did in [L46](l46-renewal-damages-credential-files.md).
 - **Fix:** such a file gets the new key or keeps the edge's, and stays secret. `enroll` is not affected, because it also writes the configuration.
 - **Cost:** none.
-- **Test:** `cases/b65.txt`, which fails without the fix.
+- **Test:** `B65`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** W59's fix recognized an intermediary only by `Via`.
 - **Fix:** it uses the site's list of fields.
 - **Cost:** none.
-- **Test:** `cases/b67.txt`, which fails without the fix.
+- **Test:** `B67`, which fails without the fix.

@@ -4,4 +4,4 @@
 - **Cause.** The library's parser takes `@` only as a record's owner. It also refuses unquoted text that starts with `@` or `$`, `$ttl` and `$origin` in lower case, and an underscore inside a label, as in the DKIM selector `key_1._domainkey`.
 - **Fix.** `zone_text.rs` rewrites these fields into forms that the library accepts. An inner underscore is still refused: passing it through the library caused B82.
 - **Cost.** None.
-- **Test.** `tests/regressions/cases/b68.txt`; `at_sign_is_the_origin_in_a_name_and_literal_in_text` and `owner_and_cname_target_keep_their_underscores`.
+- **Test.** `scripts/test-regressions B68`; `at_sign_is_the_origin_in_a_name_and_literal_in_text` and `owner_and_cname_target_keep_their_underscores`.

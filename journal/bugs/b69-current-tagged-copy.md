@@ -6,4 +6,4 @@
 - **Limit:** with `-z` or another `User-Agent`, and for a listing, whose length is unknown when the conditions are evaluated, it still gets 412.
   The cases with `--user-agent` and `--listing` are expected to fail. curl 8.23 exits with 33 after the 304, as it does with release 0.3.0.
 - **Cost:** none.
-- **Test:** `cases/b69.txt`, which fails without the fix; `conditions_and_the_resume_guard_select_the_status`.
+- **Test:** `B69`, which fails without the fix; `conditions_and_the_resume_guard_select_the_status`.

@@ -7,4 +7,4 @@
 - **Fix:** an attempt that has transferred for a second restarts the timeout, up to 8 times. A refused commit uploads what its
   origin lacks. The commit skips taken-down blobs.
 - **Cost:** a transfer that always fails at its end is repeated up to 8 more times.
-- **Test:** `tests/regressions/cases/b7.txt`.
+- **Test:** `scripts/test-regressions B7`.

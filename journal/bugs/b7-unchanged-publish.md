@@ -6,4 +6,4 @@
   committed.
 - **Fix:** a repeated commit finds the outcome of the first.
 - **Cost:** none.
-- **Test:** `publishing/unchanged_publish_fails_after_lost_reply.py`.
+- **Test:** `publishing/test_unchanged_publish_fails_after_lost_reply.py`.

@@ -5,4 +5,4 @@
 - **Cause:** it compared only the last two directories with the package's.
 - **Fix:** it compares `etc/splitkey/ROLE`.
 - **Cost:** none.
-- **Test:** `cases/b70.txt`, which fails without the fix.
+- **Test:** `B70`, which fails without the fix.

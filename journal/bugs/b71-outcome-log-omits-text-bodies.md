@@ -5,4 +5,4 @@
 - **Cause:** such a body is written with its head, and the count began after that write.
 - **Fix:** it begins at the text's offset.
 - **Cost:** none.
-- **Test:** `cases/b71.txt`, which fails without the fix.
+- **Test:** `B71`, which fails without the fix.

@@ -7,4 +7,4 @@
 - **Why it stays:** no attempt was made. An exact fix needs the period in which a path existed, and `FormerContent` records only its last
   content and that content's `Last-Modified`. The error only refuses requests, while a mistake in comparing the periods of paths and rules
   would let clients join or keep old versions. `resume_guard` lifts the refusals.
-- **Test:** `cases/b72.txt`, expected to fail.
+- **Test:** `B72`, expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** both used the list that the process had read at its start.
 - **Fix:** they use the members, at their current addresses.
 - **Cost:** none.
-- **Test:** `cases/b73.txt`, which fails without the fix.
+- **Test:** `B73`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** it writes through an origin's storage, which retries without limit.
 - **Fix:** it exits with the first write error, and leaves no catalog.
 - **Cost:** none.
-- **Test:** `cases/b74.txt`, which fails without the fix.
+- **Test:** `B74`, which fails without the fix.

@@ -6,7 +6,7 @@
 - **Fix:** the byte series stay for 5 minutes, and keep following the ledger.
 - **Cost:** after a change of region, 5 minutes of the edge's bytes count in both regions. Freezing the old series would lose the bytes before the new one's first scrape.
 - **Limit:** the series do not return if the origin restarts within those 5 minutes.
-- **Test:** `cases/b75.txt`, which fails without the fix.
+- **Test:** `B75`, which fails without the fix.
 
 ## An edge that was revoked before it had series
 

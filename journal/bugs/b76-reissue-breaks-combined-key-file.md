@@ -5,4 +5,4 @@
 - **Cause:** B65's fix looked for a key in the `.pem` file, but not for a certificate in the `.key` file.
 - **Fix:** either file stays combined.
 - **Cost:** none.
-- **Test:** `cases/b76.txt`, which fails without the fix.
+- **Test:** `B76`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** only the names of `--revoke` were compared with `origins`.
 - **Fix:** `restore` refuses, and names the origin.
 - **Cost:** none.
-- **Test:** `cases/b77.txt`, which fails without the fix.
+- **Test:** `B77`, which fails without the fix.

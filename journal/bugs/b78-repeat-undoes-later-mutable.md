@@ -5,4 +5,4 @@
 - **Cause:** [L60's fix](l60-immutable-parent-merges-archives.md) left out an option that was already in effect, so no commit overlapped its path.
 - **Fix:** only an option for a parent of `--prefix` is left out. A command that reverses that one overlaps the prefix anyway.
 - **Cost:** a job whose option names a path beside its prefix counts as a publish at the common parent, as in release 0.3.0.
-- **Test:** `cases/b78.txt`, which fails without the fix.
+- **Test:** `B78`, which fails without the fix.

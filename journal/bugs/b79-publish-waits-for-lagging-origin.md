@@ -6,4 +6,4 @@
 - **Fix:** this one request names generation 0, so each origin reports for the generation that it has. The reports are only candidates: the asking origin checks its own disk,
   and drops blobs that it no longer retains. Repair and membership changes still name their generation.
 - **Cost:** a pass over the retained blobs when a publish finds a new loss. An origin reports nothing of a generation that it has not applied yet.
-- **Test:** `cases/b79.txt`, which fails without the fix.
+- **Test:** `B79`, which fails without the fix.

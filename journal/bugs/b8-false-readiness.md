@@ -19,5 +19,5 @@ clients. There is no hysteresis, which would keep free connections unused; near 
 
 **Cost:** One read barrier per idle worker every 2 s, and one lock per link every 0.5 s.
 
-**Test:** tests/regressions/cases/b8.txt. The first script for a full origin used one prefix, which leaves room for others, so 200 was right.
-`full_origin_is_ready.py` replaces it, and fails without the fix.
+**Test:** `scripts/test-regressions B8`. The first script for a full origin used one prefix, which leaves room for others, so 200 was right.
+`test_full_origin_is_ready.py` replaces it, and fails without the fix.

@@ -6,4 +6,4 @@
 - **Failed attempt:** `list_expiries` skipped the enclosing archives for a generation that holds its own archive, once that archive is removed. The file was deleted, and the cases of L59 and L65 passed.
   But after a publish of `/debian`, 16 of `/debian/dists` and `remove /debian/dists`, 0 of 17 earlier generations held `/debian`, instead of 15. That breaks PUB-18.
 - **Why it stays open:** the generations that hold the removed files are among the outer archive's newest 16, which PUB-18 keeps.
-- **Tests:** `cases/b80.txt` has the bug as an expected failure, and the case that the attempt failed.
+- **Tests:** `B80` has the bug as an expected failure, and the case that the attempt failed.

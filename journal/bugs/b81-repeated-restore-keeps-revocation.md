@@ -5,4 +5,4 @@
 - **Cause:** `restore` added the names to the data directory's `revoked` file.
 - **Fix:** that change is undone; X47 had another cause.
 - **Cost:** none.
-- **Test:** `cases/b81.txt`, which fails without the fix.
+- **Test:** `B81`, which fails without the fix.

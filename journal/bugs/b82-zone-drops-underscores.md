@@ -5,4 +5,4 @@
 - **Cause:** that fix prefixed labels with `__` to pass an inner underscore through the parser, and removed the prefix from names that had never got it.
 - **Fix:** the prefix is gone.
 - **Cost:** an underscore inside a label that does not start with one is refused at the start, as in release 0.3.0.
-- **Test:** `cases/b82.txt`, which fails without the fix.
+- **Test:** `B82`, which fails without the fix.

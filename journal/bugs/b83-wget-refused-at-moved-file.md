@@ -4,4 +4,4 @@
 - **Symptom:** with a local copy, `wget -c` gets 412 and exits with 8 at a redirect whose URL once served a file.
 - **Cause:** it sends the same request as wget's own retry, which writes a wrong file after a redirect.
 - **Failed attempt:** serving the target's range directly, which suits both requests, caused W76, W77 and W78. `resume_guard` on the redirect limits the refusal.
-- **Test:** `cases/b83.txt`.
+- **Test:** `B83`.

@@ -5,4 +5,4 @@
 - **Cause:** an option that was already in effect for a parent of `--prefix` was not recorded. `--immutable` for a sibling reverses `--mutable` without overlapping `--prefix`.
 - **Fix:** `--mutable` is always recorded.
 - **Cost:** L60 remains for `--mutable`, as in release 0.3.0.
-- **Test:** `cases/b84.txt`, which fails without the fix.
+- **Test:** `B84`, which fails without the fix.

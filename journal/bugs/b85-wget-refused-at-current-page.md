@@ -5,4 +5,4 @@
 - **Cause:** without its 304, the range at the end of the file met the resume guard.
 - **Fix:** the response in place of the 304 ignores the range, as a listing's does.
 - **Cost:** none beyond W79's.
-- **Test:** `cases/b85.txt`, which fails without the fix.
+- **Test:** `B85`, which fails without the fix.

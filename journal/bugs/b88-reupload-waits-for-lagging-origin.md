@@ -4,4 +4,4 @@
 - **Symptom:** B79's delay remains for a publish that replaces a lost file.
 - **Cause:** by reading, the check of that file still asks each origin about the current generation, which the lagging one never gets.
 - **Not fixed:** no attempt was made. That check is what L38 and L39 depend on.
-- **Test:** `cases/b88.txt`.
+- **Test:** `B88`.

@@ -3,4 +3,4 @@
 - **Found by:** the pages tester (a model). Release 0.3.0 passes.
 - **Symptom:** it exits with 4, and leaves the first page intact.
 - **Cause:** that of [B87](b87-wget-fails-at-rewritten-page.md), which has the failed attempt.
-- **Test:** `cases/b89.txt`.
+- **Test:** `B89`.

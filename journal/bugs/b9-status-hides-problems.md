@@ -15,4 +15,4 @@ lost files, if there are any. `doctor` binds the DNS ports for TCP and UDP.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/b9.txt.
+**Test:** `scripts/test-regressions B9`.

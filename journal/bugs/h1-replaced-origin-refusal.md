@@ -36,5 +36,5 @@ Holding new connections at the edge during a wait was rejected: one idle connect
 After any catalog command since the handover, such as a publish or the format change of an upgrade, the request gets 503. To serve it,
 the replaced process would have to follow the log, perhaps in a format that it does not know. A replaced process of 0.3.0 closes as before.
 
-**Test:** tests/regressions/cases/h1.txt, whose scripts failed before their fix. In `rolling_restart_loses_no_download.py`, 2 of 334 runs of
+**Test:** `scripts/test-regressions H1`, whose scripts failed before their fix. In `test_rolling_restart_loses_no_download.py`, 2 of 334 runs of
 stock clients failed before the second, and none of 1,493 after it.

@@ -18,4 +18,4 @@ None.
 
 ## Test
 
-`recovery_does_not_wait_for_an_origin_removed_before_a_restart`, and the cases in `tests/regressions/cases/h10.txt`.
+`recovery_does_not_wait_for_an_origin_removed_before_a_restart`, and the cases in `scripts/test-regressions H10`.

@@ -5,4 +5,4 @@
 - **Cause:** a restart before the first byte opened the output again.
 - **Fix:** it keeps an output to which nothing was written.
 - **Cost:** none.
-- **Test:** `cases/h100.txt`, which fails without the fix.
+- **Test:** `H100`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** an origin waits 5 s for a file that it lacks, and a probe times out after 3 s.
 - **Fix:** a probe gets its 503 at once.
 - **Cost:** an edge whose probe meets that origin twice in a row still leaves DNS until its next good probe.
-- **Test:** `cases/h101.txt`, which fails without the fix.
+- **Test:** `H101`, which fails without the fix.

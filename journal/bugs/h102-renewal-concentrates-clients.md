@@ -5,4 +5,4 @@
 - **Cause:** every TLS failure counted as corruption by the edge.
 - **Fix:** an otherwise valid certificate that has expired counts as the origin's 503.
 - **Cost:** an edge that replays such a certificate leaves DNS after two probes, without a quarantine.
-- **Test:** `cases/h102.txt`, which fails without the fix.
+- **Test:** `H102`, which fails without the fix.

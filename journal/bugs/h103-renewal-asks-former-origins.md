@@ -6,4 +6,4 @@
 - **Fix:** Each renewal also asks the members that the node knows. An origin leaves out former members, since it would wait for one of them to accept
   a certificate that it has issued to itself.
 - **Cost:** One more request for each member whose address is not configured.
-- **Test:** tests/regressions/cases/h103.txt, which fails without the fix. It covers only edges.
+- **Test:** `scripts/test-regressions H103`, which fails without the fix. It covers only edges.

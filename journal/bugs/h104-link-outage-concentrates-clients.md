@@ -6,4 +6,4 @@
 - **Fix:** they are excused for 8 s after any period in which no probe passed. [B50's exception](b50-dead-edges-after-outage.md) counts from the end of that period.
 - **Failed attempt:** excusing only the heartbeats. The first edge that passed a probe was still the only one in DNS.
 - **Cost:** edges that died during the outage stay in DNS until their first probe after it has failed: about 5 s, or 8 s if they are paused.
-- **Test:** `cases/h104.txt`, which fails without the fix.
+- **Test:** `H104`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** after a reset, OpenSSL fails the shutdown with a protocol error, which the probe took for the cause.
 - **Fix:** an error of the shutdown is never the cause.
 - **Cost:** none.
-- **Test:** `cases/h105.txt`, which fails without the fix.
+- **Test:** `H105`, which fails without the fix.

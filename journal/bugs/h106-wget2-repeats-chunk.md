@@ -6,4 +6,4 @@
 - **Fix:** at a guarded URL, its `HEAD` gets no `Content-Length`. It then downloads the file with one request.
 - **Rejected:** refusing the `HEAD`, as for axel. wget2 then saves the whole file but exits with 8.
 - **Cost:** `wget2 --spider` gets no size there. It still repeats a chunk if the file is first replaced during its run, or with another `User-Agent`.
-- **Test:** `cases/h106.txt`, which fails without the fix.
+- **Test:** `H106`, which fails without the fix.

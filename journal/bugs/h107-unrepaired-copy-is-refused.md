@@ -5,4 +5,4 @@
 - **Cause:** the fix of [H96](h96-lost-file-gives-reset.md) took each failed repair for a loss.
 - **Fix:** a blob counts as lost only if every answering origin reports it as missing.
 - **Cost:** one more report from each origin after a round of repair that fails.
-- **Test:** `cases/h107.txt`.
+- **Test:** `H107`.

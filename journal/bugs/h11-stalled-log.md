@@ -12,4 +12,4 @@ a blocking thread and sends them to the writer.
 
 **Cost:** SIGKILL loses the messages that are still queued. An exit waits up to 1 s for them.
 
-**Test:** tests/regressions/cases/h11.txt.
+**Test:** `scripts/test-regressions H11`.

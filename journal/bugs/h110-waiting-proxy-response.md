@@ -5,4 +5,4 @@
 - **Failed attempt.** Requesting a response again once it had waited for 90 s ended the cuts, but caused [H121](h121-proxy-discards-bodies.md), which needs no publish. It was undone.
 - **Rejected by reading.** Counting that time from the last received byte would still discard what a buffering link has already carried.
 - **Fix and cost.** Those of [H111](h111-slow-get-output.md): the connection stays open, and no body is discarded for its age.
-- **Test.** `tests/regressions/cases/h110.txt`. `h121.txt` still passes, with 100% of the bytes.
+- **Test.** `scripts/test-regressions H110`. `H121` still passes, with 100% of the bytes.

@@ -6,4 +6,4 @@
 - **Fix.** `ReceiveBuffer` watches each socket of the client. After 45 s without an arrival, it moves an eighth of the queued bytes, at least 256 KiB, to memory, and repeats that every 5 s until the window reopens. Edges need no change, and a reader that keeps up causes no copy.
 - **Cost.** Up to about 128 MiB of memory for a connection and 256 MiB for a process. A reader that has stopped holds its connection to the edge, and so a draining edge's process, until then instead of for 120 s. Waiting bodies take about 5 kB/s each from the current one, which they save later.
 - **What remains.** At that limit the edge's timeout applies again. By calculation, a stopped reader reaches it after 3 hours with a queue of 5 MB or 30 minutes with 32 MB, and 16 waiting bodies after about an hour. A multipart response whose current range has wholly arrived leaves its connection idle, and the edge closes that after 120 s. A temporary file would lift the limit, but a stopped reader would then fill a disk.
-- **Test.** `tests/regressions/cases/h111.txt`; `drained_bytes_keep_their_order_and_stay_within_the_budget`.
+- **Test.** `scripts/test-regressions H111`; `drained_bytes_keep_their_order_and_stay_within_the_budget`.

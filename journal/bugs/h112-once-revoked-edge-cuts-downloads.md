@@ -6,4 +6,4 @@
 - **Fix:** the flag follows the latest list that any origin has returned. Other nodes' revocations are still a union.
 - **Rejected:** clearing the flag for good once a link is accepted. Revoking the edge again after the restore would then bring back H93.
 - **Cost:** none.
-- **Test:** `cases/h112.txt`, which fails without the fix.
+- **Test:** `H112`, which fails without the fix.

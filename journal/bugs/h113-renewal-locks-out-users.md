@@ -5,4 +5,4 @@
 - **Cause:** the mode was narrowed although the owner could not be kept, and only the symlink's target was written.
 - **Fix:** the group is kept on its own, the mode narrows only with the owner, and a symlink is replaced if its target cannot be.
 - **Cost:** none.
-- **Test:** `cases/h113.txt`, which fails without the fix.
+- **Test:** `H113`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** such an address is compared with the membership's.
 - **Rejected:** adopting every address that the file lacked at the start. A routine reload would then override the address of a later `origins add`.
 - **Cost:** none.
-- **Test:** `cases/h114.txt`, which fails without the fix.
+- **Test:** `H114`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the disk probe ignored all errors.
 - **Fix:** while the last probe has failed with `EIO`, the origin is not ready, edges avoid it and `status` names it.
 - **Cost:** one transient error of a probe has that effect for up to 5 s.
-- **Test:** `cases/h115.txt`.
+- **Test:** `H115`.

@@ -5,4 +5,4 @@
 - **Cause:** the full origin recorded as unconfirmed ([L38](l38-rerun-confirms-single-copy.md)) each retained blob that it lacked itself.
 - **Fix:** it records only those that no answering peer has.
 - **Cost:** one request to the peers for each uploaded pack with such blobs.
-- **Test:** `cases/h116.txt`.
+- **Test:** `H116`.

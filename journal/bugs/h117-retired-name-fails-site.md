@@ -4,4 +4,4 @@
 - **Symptom:** edges used an origin that lacked the files, or only one of three origins.
 - **Cause:** any expired name made edges avoid an origin, and an edge did not choose by name.
 - **Fix:** an edge chooses by name; see [H122](h122-retired-first-name.md), which a first attempt left by counting only the first certificate's name.
-- **Test:** `cases/h117.txt`, which fails without the fix.
+- **Test:** `H117`, which fails without the fix.

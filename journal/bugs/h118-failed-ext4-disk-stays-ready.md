@@ -5,4 +5,4 @@
 - **Cause:** the first failed write aborts ext4's journal. Later probes got `EROFS`, which counted as a read-only disk that can serve.
 - **Fix:** on `EROFS`, the probe reads one block of a stored file with `O_DIRECT`. Keeping the fault until a write succeeds would have taken a readable disk out of service.
 - **Cost:** on a read-only file system, each probe opens up to 257 directories and reads 4 KiB. A bad sector in that block counts as a failed disk. Without support for `O_DIRECT`, the read detects nothing.
-- **Test:** `cases/h118.txt`.
+- **Test:** `H118`.

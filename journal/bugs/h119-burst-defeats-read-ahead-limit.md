@@ -6,6 +6,6 @@
 - **Fix:** once the current body has taken 16 s for a group, the window shrinks to one body. The unfinished bodies of 16 KiB or more outside it are closed, and requested again at their turn. apt now has no failed attempt, and 1,499 kB.
 - **Rejected by reading:** a paused body goes on filling its socket's buffer, and a window that grows by one body per sample fails after a longer burst.
 - **Cost:** after such a gap, whatever its cause, the bytes that those bodies had buffered are downloaded again, on new sessions.
-- **Test:** `cases/h119.txt`. It also passed with a burst of 2 MiB and files of 900 KiB.
+- **Test:** `H119`. It also passed with a burst of 2 MiB and files of 900 KiB.
 
 The buffers tester (a model) measured the cost with apt: 137 s instead of 118 s on a link of 1 Mbit/s that nearly stops for 18 s, and about 7% longer at 512 kbit/s with a burst of 1 MiB.

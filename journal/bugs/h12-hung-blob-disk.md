@@ -13,4 +13,4 @@ An idle origin makes that probe every 5 s, and `/ready` is 503 while one has hun
 
 **Cost.** Those syncs, and a disk that needs over 15 s for one takes no uploads meanwhile.
 
-**Tests.** `cases/h12.txt`.
+**Tests.** `H12`.

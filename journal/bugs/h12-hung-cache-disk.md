@@ -15,4 +15,4 @@ which leaves some for name resolution. Network threads touch files only once a r
 
 **A slow scan at start** counts as a hung disk. With a scan of 25 s, all 123 downloads were correct, and cached files were filled again.
 
-**Tests.** `cases/h12.txt`; the unit test in `cache/disk_reads.rs`.
+**Tests.** `H12`; the unit test in `cache/disk_reads.rs`.

@@ -5,4 +5,4 @@
 - **Cause:** only an open poll returned the edge's own name, and past the limit of 64 connections the processes evict each other's polls. Afterwards an origin closed the edge's connections without a reason.
 - **Fix:** a node answers a revoked edge's HTTP/2 requests with 403, for the up to 250 ms in which it closes the connection. Two such answers to the poll tell a process that it is revoked. One is too few, because a connection from before a CA rotation can get it. This also fixes the rest of [H93](h93-revoked-edge-stalls-downloads.md).
 - **Cost:** a revoked edge can cause refusals, within its credential's limits of 64 connections and 200 refusals a second. They count in `splitkey_link_refusals_total`.
-- **Tests:** `cases/h120.txt`, and `--pause` in `cases/h93.txt`, which fail without the fix.
+- **Tests:** `H120`, and `--pause` in `H93`, which fail without the fix.

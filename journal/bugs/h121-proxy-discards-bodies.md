@@ -5,4 +5,4 @@
 - **Cause:** a body was discarded 90 s after its request, even while it was arriving.
 - **Fix:** that rule is undone.
 - **Cost:** H110 is open again.
-- **Test:** `cases/h121.txt`, which fails without the fix.
+- **Test:** `H121`, which fails without the fix.

@@ -8,4 +8,4 @@
   - Counting a name only if a peer has a valid certificate for it. A retired name's certificates expire at different times, and until the last does, one origin would get all clients (`--staggered`).
   - Refusing such a handshake at the origin. An edge retries only once, which is too few with two expired origins.
 - **Cost:** a new frame, which an edge asks for with bit 59 of its pings. Edges of 0.3.0 keep using an expired origin, as in that release. While any name has expired, an edge parses every ClientHello.
-- **Test:** `cases/h122.txt`, which fails without the fix.
+- **Test:** `H122`, which fails without the fix.

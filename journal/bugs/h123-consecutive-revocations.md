@@ -6,4 +6,4 @@
 - **Fix:** after a new list, the next poll starts at once.
 - **Remainder:** [H120](h120-replaced-edges-miss-revocation.md)'s fix covers the gap of one round trip.
 - **Cost:** one poll from each edge to each origin for each revocation.
-- **Test:** `cases/h123.txt`, which fails without the fix.
+- **Test:** `H123`, which fails without the fix.

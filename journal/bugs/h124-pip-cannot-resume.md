@@ -8,4 +8,4 @@
 - **Limit:** pip 25.2 to 26.0 could resume too, but only their downloader checks the length. Another program that uses their session
   can send the same request, and would accept a prefix.
 - **Cost:** none.
-- **Tests:** `framing_is_chunked_only_for_clients_that_ignore_truncation` and the first case of `cases/h124.txt`, which fail without the fix.
+- **Tests:** `framing_is_chunked_only_for_clients_that_ignore_truncation` and the first case of `H124`, which fail without the fix.

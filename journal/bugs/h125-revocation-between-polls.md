@@ -4,4 +4,4 @@
 - **Symptom:** an edge 300 ms from its origins was revoked just after its polls had ended, and its download neither continued nor ended.
 - **Cause:** only an open poll told an edge of its own revocation.
 - **Fix and cost:** those of [H120](h120-replaced-edges-miss-revocation.md).
-- **Test:** `cases/h125.txt`. Its window is 300 ms, so `--pause` in `cases/h93.txt` is the case that always fails without the fix.
+- **Test:** `H125`. Its window is 300 ms, so `--pause` in `H93` is the case that always fails without the fix.

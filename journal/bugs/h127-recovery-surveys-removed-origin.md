@@ -6,4 +6,4 @@
 - **Fix:** a survey ignores such an origin, unless it is a later member ([L68](l68-recovery-ignores-added-origin.md)). `origins list` still shows such an origin while it runs.
 - **Failed attempt:** ignoring only a report with another cluster's log. A removed origin with its old disk names other removed origins, for which the recovery then waits.
 - **Cost:** none.
-- **Test:** `cases/h127.txt`, which fails without the fix.
+- **Test:** `H127`, which fails without the fix.

@@ -4,4 +4,4 @@
 - **Symptom:** `origins add NAME NEW_ADDRESS` fails after `origins remove NAME`, and names the old address.
 - **Cause:** an address in the file overrides the stored one, and a process reads the file only at its start, `reload` and `restart`.
 - **Rejected:** forgetting the override at a removal. Origins that reach each other through different addresses, such as a NAT's, need it again when the origin returns. This was not built.
-- **Test:** `cases/h128.txt`.
+- **Test:** `H128`.

@@ -7,4 +7,4 @@
 - **Rejected:** also dropping the entries that the file omits. A replaced origin process may still serve downloads there, and the cluster announces removals.
 - **Failed attempt:** applying an address without a check ([H132](h132-refused-file-reaches-replaced-edge.md)).
 - **Limit:** replaced processes of release 0.3.0 keep the old addresses.
-- **Test:** `cases/h129.txt`, which fails without the fix.
+- **Test:** `H129`, which fails without the fix.

@@ -17,4 +17,4 @@ like any other, by asking for close_notify again.
 of a sole origin, which takes no clients meanwhile. `splitkey restart` does not wait for it. If an origin dies, only retention keeps the
 blob of a download without a descriptor.
 
-**Test:** `cases/h13.txt`. `followups/fully_tagged_download_loses_its_pin.py` passes too, but takes 12 minutes.
+**Test:** `H13`. `relay/test_fully_tagged_download_loses_its_pin.py` passes too, but takes 12 minutes.

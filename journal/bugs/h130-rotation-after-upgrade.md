@@ -5,4 +5,4 @@
 - **Cause:** a replaced process of release 0.3.0 never reloads its credential.
 - **Why no origin can fix it:** that process trusts only the old CA, and has only its certificate. After `finish`, an origin that served it would break CRED-4. The download cannot pass to the successor either, because the old binary hands over no connections.
 - **Workaround:** rotate once those processes have exited, at most `drain_timeout` after the upgrade.
-- **Test:** `cases/h130.txt`, expected to fail.
+- **Test:** `H130`, expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** it applied the file every second without a check.
 - **Fix:** it adopts an address once that origin completes a handshake there, as origins do (H97).
 - **Cost:** a connection attempt each second, by each replaced process, for a wrong address.
-- **Test:** `cases/h132.txt`, which fails without the fix.
+- **Test:** `H132`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** that fix required a majority of the old voters to have the restored cluster's disks.
 - **Fix:** an origin that sees another cluster's quorum writes its last log ID to `catalog/other-cluster`. Only a disk whose log still ends there is left out.
 - **Cost:** a new file, and two more requests for the report of a damaged disk.
-- **Test:** `cases/h134.txt`, which fails without the fix.
+- **Test:** `H134`, which fails without the fix.

@@ -14,4 +14,4 @@ lingering connection discards up to 256 MiB.
 
 **Cost:** A pipelining client that never closes keeps its socket, and a replaced edge process, for 60 s instead of 5 s.
 
-**Test:** tests/regressions/cases/h14.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions H14`, whose scripts fail on 0.3.0.

@@ -14,4 +14,4 @@ closed for `relay.send_timeout` cannot be told from one that reads nothing.
 
 **Cost:** At most one `ioctl` a second for each such connection.
 
-**Test:** tests/regressions/cases/h15.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions H15`, whose scripts fail on 0.3.0.

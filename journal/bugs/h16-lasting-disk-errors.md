@@ -11,4 +11,4 @@
 
 **Cost.** A corrupt blob that no origin can repair is read repeatedly.
 
-**Tests.** `cases/h16.txt`.
+**Tests.** `H16`.

@@ -17,4 +17,4 @@ None.
 
 ## Test
 
-`appends_continue_after_a_failed_compaction`, and `consensus/log_compaction_blocks_removals_on_full_disk.py`.
+`appends_continue_after_a_failed_compaction`, and `consensus/test_log_compaction_blocks_removals_on_full_disk.py`.

@@ -11,4 +11,4 @@ for sizes that a publisher has only declared (X3).
 
 **Cost.** None.
 
-**Tests.** `followups/full_voter_downloads_blob_in_loop.py`.
+**Tests.** `consensus/test_full_voter_downloads_blob_in_loop.py`.

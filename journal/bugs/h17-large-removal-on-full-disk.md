@@ -26,5 +26,5 @@ voter of release 0.3.0 counts as having space.
 
 ## Test
 
-`storage/large_removal_on_full_disk_blocks_all_writes.py`, which now also requires the large removal to commit, and its
-`--long-paths` for the refusal. `storage/small_commands_exhaust_log_space.py` has the settings, and the removals as an expected failure.
+`storage/test_large_removal_on_full_disk_blocks_all_writes.py`, which now also requires the large removal to commit, and its
+`--long-paths` for the refusal. `consensus/test_small_commands_exhaust_log_space.py` has the settings, and the removals as an expected failure.

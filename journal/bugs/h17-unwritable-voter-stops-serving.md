@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`consensus/unwritable_voter_stops_serving.py` and `storage/full_voter_cannot_install_snapshot.py`.
+`consensus/test_unwritable_voter_stops_serving.py` and `consensus/test_full_voter_cannot_install_snapshot.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operations/interrupted_restore_cannot_be_repeated.py`.
+**Test.** `backup/test_interrupted_restore_cannot_be_repeated.py`.

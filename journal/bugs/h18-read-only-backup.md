@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `mirrors/restore_fails_on_read_only_backup.py`.
+**Test.** `backup/test_restore_fails_on_read_only_backup.py`.

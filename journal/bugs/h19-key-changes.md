@@ -10,4 +10,4 @@
 **Cost.** A wrong key is reported up to 1.4 s later. A client of 0.3.0 can still fail once on a connection from before the reload.
 Between two edge processes, a token's age follows the wall clock.
 
-**Test.** `cases/h19.txt`.
+**Test.** `H19`.

@@ -4,4 +4,4 @@
 - **Cause.** Each range is a read of its own, and each read needed an unexpired token.
 - **Fix.** On a connection that has accepted it, a token stays valid for 512 consecutive reads.
 - **Cost.** A client can start those reads of one blob after the 60 s.
-- **Test.** `tests/regressions/clients/known_k27_slow_multi_range_read.py`.
+- **Test.** `tests/regressions/relay/test_slow_multi_range_read.py`.

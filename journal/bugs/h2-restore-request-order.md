@@ -11,7 +11,7 @@ one began".
 
 **Cost.** None.
 
-**Test.** `operations/restore_blocks_settings_and_placements.py`.
+**Test.** `backup/test_restore_blocks_settings_and_placements.py`.
 
 **Missed at first.** A site that release 0.3.0 had restored kept those IDs. The entry that raises the catalog to format 5 drops each ID
 that is past its own position. The script shows that with `--upgrade`.

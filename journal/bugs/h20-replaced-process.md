@@ -15,4 +15,4 @@ every download in each such outage, although the content is public.
 
 **Cost.** A replaced process uses new credential files as soon as they are valid, before the reload.
 
-**Test.** `cases/h20.txt` and `x6.txt`; `new_connection_of_an_edge_at_its_limit_replaces_the_longest_idle_one`.
+**Test.** `H20` and `X6`; `new_connection_of_an_edge_at_its_limit_replaces_the_longest_idle_one`.

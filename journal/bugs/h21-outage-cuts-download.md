@@ -13,4 +13,4 @@ gone, and those downloads still resume up to 2 minutes after an outage, as the m
 
 **Cost.** An origin keeps a dead edge's connections for 7 minutes instead of 5.
 
-**Test.** `cases/h21.txt` and `h50.txt`.
+**Test.** `H21` and `H50`.

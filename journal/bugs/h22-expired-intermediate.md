@@ -14,4 +14,4 @@ first error.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/h22.txt.
+**Test:** `scripts/test-regressions H22`.

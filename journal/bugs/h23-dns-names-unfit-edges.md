@@ -10,4 +10,4 @@
 - **Rejected:** An empty A answer when only IPv6 probes pass: the server's own IPv4 route may be the fault, and resolvers would cache
   it. It answers SERVFAIL. Strictly taking the newest heartbeat would alternate between origins that disagree on a placement.
 - **Cost:** Each DNS server makes two requests a second to every origin, instead of one to one of them.
-- **Test:** tests/regressions/cases/h23.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H23`, which fails without the fix.

@@ -11,4 +11,4 @@ every later fetch of those blobs waited for it.
 
 **Cost.** None.
 
-**Tests.** `cases/h24.txt`.
+**Tests.** `H24`.

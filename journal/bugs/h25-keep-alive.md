@@ -10,4 +10,4 @@ do not count, since the kernel of a paused process sends them too.
 **Cost.** One more descriptor per outgoing HTTP/2 connection. A peer that stops during an upload is noticed up to 7 s later. A proxy that buffers
 over 5 s of an upload still hides its progress.
 
-**Tests.** `cases/h25.txt`.
+**Tests.** `H25`.

@@ -4,4 +4,4 @@
 - **Cause.** The timer counted decrypted records of 16 KiB, which took 16 s each.
 - **Fix.** It restarts whenever the socket has data, up to 32 times for each record. With 16 connections on that link, packet loss still caused 10 timeouts, which retries absorbed.
 - **Cost.** An edge that sends a byte at a time can hold an attempt 33 times as long.
-- **Test.** `tests/regressions/clients/proxy_fails_pipeline_on_slow_link.py`, which depends on packet loss and is not a case; `tests/regressions/clients/slow_record_is_taken_for_stall.py`.
+- **Test.** `tests/regressions/digest_mode/test_proxy_fails_pipeline_on_slow_link.py`, which depends on packet loss and is not a case; `tests/regressions/relay/test_slow_record_is_taken_for_stall.py`.

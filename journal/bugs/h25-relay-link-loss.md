@@ -4,4 +4,4 @@
 - **Cause.** Relay links kept the system's congestion control, usually CUBIC.
 - **Fix.** They use BBR, like fills. The median was then 0.18 s.
 - **Cost.** On such a busy link without loss, BBR's probes [raise the p99](../links-under-loss.md) from 112 to about 250 ms.
-- **Test.** `scale/known_k31_relay_link_collapses_under_loss.py`.
+- **Test.** `relay/test_relay_link_collapses_under_loss.py`.

@@ -14,4 +14,4 @@ again, and neither check waits for it. For earlier lifts, see [H70](h70-lift-bef
 
 **Cost.** One more lookup for each popular blob after a takedown.
 
-**Tests.** `cases/h26.txt`.
+**Tests.** `H26`.

@@ -6,4 +6,4 @@
 - **Wrong guess.** Answering the probe with 200 makes axel use one connection. But against a test server that did so, axel 2.17.11 exited 0 with a
   prefix after a cut. A redirect to `?version=` would validate a later run's old state file.
 - **Cost.** Availability gave way: `axel -n 1` is refused at such URLs too. An axel with another `User-Agent` still repeats its segments.
-- **Test.** `tests/regressions/cases/h27.txt`.
+- **Test.** `scripts/test-regressions H27`.

@@ -17,4 +17,4 @@ None.
 
 ## Test
 
-The case in `tests/regressions/cases/h28.txt`.
+The case in `scripts/test-regressions H28`.

@@ -4,4 +4,4 @@
 - **Cause.** The extra CRLF counted as a pipelined request, so the response was not the connection's last and got no descriptor.
 - **Fix.** Empty lines after a request are ignored for that decision too.
 - **Cost.** None.
-- **Test.** `tests/regressions/cases/h29.txt`.
+- **Test.** `scripts/test-regressions H29`.

@@ -14,4 +14,4 @@ That alone left the cold burst at 1.39 copies, because peers hedged behind a que
 
 **Cost.** An origin of 0.3.0 still starts each retry at chunk 0.
 
-**Tests.** `cases/h3.txt`; `interrupted_fills_keep_their_chunks_until_the_segment_is_stored` in the edge, and `response_starts_at_the_requested_chunk` in the origin.
+**Tests.** `H3`; `interrupted_fills_keep_their_chunks_until_the_segment_is_stored` in the edge, and `response_starts_at_the_requested_chunk` in the origin.

@@ -14,4 +14,4 @@ lock.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/h30.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions H30`, whose scripts fail on 0.3.0.

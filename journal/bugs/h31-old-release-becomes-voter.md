@@ -18,4 +18,4 @@ One more round trip in a recovery.
 
 ## Test
 
-The case in `tests/regressions/cases/h31.txt`.
+The case in `scripts/test-regressions H31`.

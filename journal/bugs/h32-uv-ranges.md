@@ -4,6 +4,6 @@
 - **Cause.** uv reads metadata from ranges without a validator if `HEAD` has `Accept-Ranges`.
 - **Fix.** At a guarded URL it does not get that field. An exemption would let it read two versions.
 - **Cost.** uv downloads such wheels whole to resolve them.
-- **Test.** `tests/regressions/cases/h32.txt`.
+- **Test.** `scripts/test-regressions H32`.
 - **Twin,** seen by the packages tester (a model). pip with `--use-feature=fast-deps` failed alike, and is treated alike
-  (`packages/guard_depends_on_client_fields.py`).
+  (`clients/test_guard_depends_on_client_fields.py`).

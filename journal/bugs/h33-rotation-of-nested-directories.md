@@ -13,7 +13,7 @@ exited with 0.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/h33.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions H33`, whose scripts fail on 0.3.0.
 
 The deeper search first reached a saved copy of the site's directory, and replaced its CA key (the credentials tester, a model). It now
 skips every subdirectory that is itself a site's directory.

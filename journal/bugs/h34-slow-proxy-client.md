@@ -4,4 +4,4 @@
 - **Cause.** The local socket buffered over 120 s of data, so the edge timed out the proxy's connection, and the resumption found another version.
 - **Fix.** `TCP_NOTSENT_LOWAT` limits unsent data to 64 KiB.
 - **Cost.** More wake-ups of the proxy. A client that stops reading for 120 s still needs its version to be current.
-- **Test.** `tests/regressions/cases/h34.txt`.
+- **Test.** `scripts/test-regressions H34`.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/h35.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions H35`, whose scripts fail on 0.3.0.

@@ -11,4 +11,4 @@ failed: the poll that a pause interrupts returns no events, so the sweep runs be
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/h36.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions H36`, whose scripts fail on 0.3.0.

@@ -13,4 +13,4 @@ rewritten.
 
 **Cost:** A damaged revocation is not in force on that origin until it has applied its log.
 
-**Test:** tests/regressions/cases/h37.txt.
+**Test:** `scripts/test-regressions H37`.

@@ -11,4 +11,4 @@ could not open.
 
 **Cost.** None.
 
-**Test.** `operations/packaged_restore_fails_on_new_machine.py`. The refusal has no test.
+**Test.** `backup/test_packaged_restore_fails_on_new_machine.py`. The refusal has no test.

@@ -5,4 +5,4 @@
 - **Fix.** pacman and Pamac get 416, which libcurl passes on as a status. pacman deletes the file, and its next run succeeds. Pamac was not run.
 - **Rejected.** An exemption for versioned names or repository directories would let `pacman -U URL` join two versions there again.
 - **Cost.** One more failed run after a cut than with 0.3.0, and a whole download.
-- **Test.** `tests/regressions/cases/h39.txt`.
+- **Test.** `scripts/test-regressions H39`.

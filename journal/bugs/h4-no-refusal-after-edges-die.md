@@ -4,7 +4,7 @@
 - **Cause.** A blob that a worker had served once was exempt from the check of the fill queue, although its edge had died or evicted it, or had delivered only one range. That check also saw only a delay that already existed, so it admitted any burst.
 - **Fix.** A request for a segment that has left the origins before, a *refill*, shows that a cache was lost. While an edge's refills are 1 s behind, only blobs served in the last 2 s are exempt. Content that has never left holds its first 4 MiB against a budget of 2 s of the cap.
 - **Cost.** During such a delay, files can be refused although an edge has them. A burst of new files above 2 s of the cap gets 503. A simultaneous burst for files that a dead edge had is admitted for its first second.
-- **Test.** `tests/regressions/cases/h4.txt`: 276 refused, and the longest stall is 4.8 s. Unit tests in `admission/cold.rs` and `connection/served.rs`.
+- **Test.** `scripts/test-regressions H4`: 276 refused, and the longest stall is 4.8 s. Unit tests in `admission/cold.rs` and `connection/served.rs`.
 
 ## Failed attempts
 

@@ -4,4 +4,4 @@
 - **Cause.** The fix for X2 charged an OpenSSL handshake 32 KiB after its connection had been admitted. An edge retries only a refusal.
 - **Fix.** Admission checks and reserves those 32 KiB.
 - **Cost.** A rustls handshake holds them until its first turn, and takes the budgets' lock twice more.
-- **Test.** `tests/regressions/cases/h40.txt`.
+- **Test.** `scripts/test-regressions H40`.

@@ -8,4 +8,4 @@
   the connection. In all 11 cases it was still retrying after 3 s. Only bytes would end it, and they would be of another version, so
   availability gives way.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h41.txt, expected to fail.
+- **Test:** `scripts/test-regressions H41`, expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** L18's fix opened the hasher in each attempt.
 - **Fix:** One hasher serves all attempts that have the same root.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h42.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H42`, which fails without the fix.

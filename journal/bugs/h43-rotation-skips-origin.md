@@ -5,4 +5,4 @@
 - **Cause:** X24's fix takes a directory with the CA's key and an admin.toml for another site's.
 - **Fix:** A directory with an origin.toml is an origin's.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h43.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H43`, which fails without the fix.

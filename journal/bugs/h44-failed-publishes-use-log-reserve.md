@@ -6,4 +6,4 @@
 - **Fix:** a publish stages files only while a majority has 3 MiB plus the snapshot's size left, and begins only while it has 1 MiB.
   Thousands of removals can still use up the last MiB, unless one of them frees space.
 - **Cost:** one round trip to a majority at the beginning of a publish, and for each batch with files.
-- **Test:** `cases/h44.txt`.
+- **Test:** `H44`.

@@ -5,4 +5,4 @@
 - **Cause:** a new process did not know the allocation, and a full XFS refuses `fallocate` even for an allocated range.
 - **Fix:** it reads the allocated length from the file's block count.
 - **Cost:** none.
-- **Test:** `cases/h45.txt`.
+- **Test:** `H45`.

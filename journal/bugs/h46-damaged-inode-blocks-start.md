@@ -11,4 +11,4 @@
 - **Not a bug:** after a lazy unmount of `blobs` or of the data directory, a sole origin confirmed no file, pack or segmented blob, even with an old store below
   the mount point. It counts a copy only through its descriptor.
 - **Cost:** one `stat` for each staged file. Two durability tests used a missing staging directory as their fault, and now put a file there.
-- **Test:** `cases/h46.txt`.
+- **Test:** `H46`.

@@ -5,4 +5,4 @@
 - **Cause:** W26's fix matches characters, whose automaton is larger, within the library's default limit of 10 MiB.
 - **Fix:** The limit is 512 MiB, and since X31 applies to each pattern.
 - **Cost:** Such settings take more memory than under 0.3.0.
-- **Test:** tests/regressions/cases/h47.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H47`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** since the fix of H17 it acknowledged a snapshot that was only in memory, so the leader promoted it.
 - **Fix:** only a voter acknowledges applied entries without its disk.
 - **Cost:** a learner that cannot write a snapshot serves nothing newer, as in release 0.3.0.
-- **Test:** `cases/h49.txt`.
+- **Test:** `H49`.

@@ -11,4 +11,4 @@ A smaller blob is pulled only after its upload.
 
 **Cost.** None.
 
-**Tests.** `cases/h5.txt`.
+**Tests.** `H5`.

@@ -11,4 +11,4 @@ again and the restart is refused.
 
 **Cost:** One more survey of the origins per restart. A peer that dies in the 2 s of the notice is still a second failure.
 
-**Test:** tests/regressions/cases/h51.txt.
+**Test:** `scripts/test-regressions H51`.

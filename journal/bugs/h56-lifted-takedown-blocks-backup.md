@@ -5,4 +5,4 @@
 - **Cause:** they took the deleted blob for a lost one.
 - **Fix:** they accept the absence of a blob that the catalog [records as lifted](h26-lifted-takedown.md).
 - **Cost:** none.
-- **Test:** `cases/h56.txt`.
+- **Test:** `H56`.

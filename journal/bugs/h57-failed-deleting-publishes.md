@@ -5,4 +5,4 @@
 - **Cause:** the fix of H44 refused only the batches with files, which follow those with removals.
 - **Fix:** a publish of several batches with files checks the logs' space before it begins. A publisher of release 0.3.0 does not.
 - **Cost:** one more request.
-- **Test:** `cases/h57.txt`.
+- **Test:** `H57`.

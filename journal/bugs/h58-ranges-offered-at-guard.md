@@ -5,4 +5,4 @@
 - **Cause:** W33's fix examined that history only for requests with `Range`.
 - **Fix:** It is part of the one test that decides both.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h58.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H58`, which fails without the fix.

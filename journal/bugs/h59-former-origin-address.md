@@ -5,4 +5,4 @@
 - **Cause:** X19's fix let origins report every address that a name had ever had.
 - **Fix:** They report the last successful lookup, and a DNS server keeps only each origin's last report.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h59.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H59`, which fails without the fix.

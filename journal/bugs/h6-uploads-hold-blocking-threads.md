@@ -13,4 +13,4 @@ which publishers of every release retry. A pack's header may have 1 MiB.
 
 **Cost.** A thread's start for each pack or stripe.
 
-**Tests.** `cases/h6.txt`.
+**Tests.** `H6`.

@@ -5,4 +5,4 @@
 - **Cause:** H23's fix assumed that an origin without a report refuses every edge.
 - **Fix:** It assumes that only for an address that has passed a probe.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h60.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H60`, which fails without the fix.

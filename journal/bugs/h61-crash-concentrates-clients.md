@@ -5,4 +5,4 @@
 - **Cause:** H23's fix excused resets only by an origin's report, which a dead origin does not send.
 - **Fix:** Resets are also excused for 8 s after a passed probe, and after a silence of all origins.
 - **Cost:** A majority of edges that resets every client leaves DNS after 8 s.
-- **Test:** tests/regressions/cases/h61.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H61`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** B28's fix compares with the certificates in use, which only `reload` did.
 - **Fix:** The running process makes that comparison before it starts a successor.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h62.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H62`, which fails without the fix.

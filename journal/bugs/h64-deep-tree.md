@@ -7,4 +7,4 @@
   The scan's second pass finds a parent that has become private since.
 - **Rejected:** `openat2` needs Linux 5.6. Opening by path and comparing inode numbers fails at automounts.
 - **Cost:** one `openat` for each level above each directory.
-- **Test:** `cases/h64.txt`, which fails without the fix.
+- **Test:** `H64`, which fails without the fix.

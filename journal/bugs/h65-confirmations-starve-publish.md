@@ -13,5 +13,5 @@
   publishes a new archive. Recording the compared paths instead would work only for a source of up to 4 KiB of names. Making the confirmation
   wait for a job that has lost would stall it for that job's whole upload, and two unchanged jobs for each other.
 - **Cost:** one more log entry for such a publish, and a new field in catalog format 5. The 16,384 confirmations that the catalog keeps take at most 8 KiB of paths each.
-- **Test:** `cases/h65.txt`, which fails without the fix; `confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared`;
+- **Test:** `H65`, which fails without the fix; `confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared`;
   `oldest_confirmation_is_discarded_with_the_drafts_that_depend_on_it`.

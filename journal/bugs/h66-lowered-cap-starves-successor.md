@@ -6,4 +6,4 @@
 - **Fix:** The successor's reply has its rate, and the replaced process adopts it if it is lower.
 - **What remains:** A process that started without a cap reports no bytes, and finishes its responses without one.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h66.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H66`, which fails without the fix.

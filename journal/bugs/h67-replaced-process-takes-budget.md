@@ -6,4 +6,4 @@
 - **Fix:** The replaced processes get one prefix's share. The rest adds to the deficit, which delays only the next oversized body.
 - **Rejected:** Reporting only the oversized part separately. A replaced process refills its own budget, so ordinary bodies could also take every refill.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h67.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H67`, which fails without the fix.

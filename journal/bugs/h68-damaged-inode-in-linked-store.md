@@ -9,4 +9,4 @@
 - **What remains:** until `fsck` has run, a store that is a mount point cannot take the blobs of a damaged directory among `00` to `ff`. The origin does not
   start with damage in a `catalog` that is a mount point, in the inode of `catalog`, or in that of `blobs`, whose substitute could be on the wrong disk.
 - **Cost:** none.
-- **Test:** `cases/h68.txt`.
+- **Test:** `H68`.

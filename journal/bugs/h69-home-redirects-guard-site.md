@@ -7,4 +7,4 @@
   by that name until the settings change.
 - **Rejected:** counting only former directories. Pages such as `/post/7/index.html` are directories too.
 - **Cost:** on such a site, the first range request for each top-level name looks at every such path.
-- **Test:** `cases/h69.txt`, which fails without the fix; `thousands_of_directories_that_redirect_home_guard_only_their_own_names`.
+- **Test:** `H69`, which fails without the fix; `thousands_of_directories_that_redirect_home_guard_only_their_own_names`.

@@ -18,4 +18,4 @@ because systemd is then stopping the unit in order to start it again. A failure 
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/h7.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions H7`, whose scripts fail on 0.3.0.

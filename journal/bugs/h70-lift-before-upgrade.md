@@ -6,4 +6,4 @@
 - **Fix:** the entry that raises the format records the hashes in the descriptions of the retained generations of `takedown --lift`.
 - **What remains:** nothing records a lift whose generation has expired. Publishing the file, or taking it down again, ends the problem.
 - **Cost:** one pass over the retained blobs, if there is such a generation.
-- **Test:** `cases/h70.txt`.
+- **Test:** `H70`.

@@ -5,4 +5,4 @@
 - **Cause:** H51's fix repeats the check of the peers in the old process, which used its own credential.
 - **Fix:** That check uses the credential files, as the successor does.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h71.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H71`, which fails without the fix.

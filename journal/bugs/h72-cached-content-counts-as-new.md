@@ -8,4 +8,4 @@
 - **What remains:** After a restore, each origin takes a file for new until it has served it once in `split` mode, last in its pipeline. A short range that
   was filled as an excerpt counts as new each time, at the cost of its length.
 - **Cost:** An edge can mark content as sent with false credits. Fills of that content are then limited as refills, by their delay alone.
-- **Test:** tests/regressions/cases/h72.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H72`, which fails without the fix.

@@ -8,4 +8,4 @@
 - **Failed attempt:** a first version also required that no origin replies, which can show later than the first timeouts. It also believed a resumed
   origin that most edges had sent no heartbeat. Its case failed in one of two runs.
 - **Cost:** An edge that dies during such an outage stays in DNS until most others serve again.
-- **Test:** tests/regressions/cases/h73.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H73`, which fails without the fix.

@@ -6,4 +6,4 @@
   reads of intact content need.
 - **Fix:** up to 32 segments are fetched at once. A task waits only for its own segment, and gives up its permit.
 - **Cost:** up to 128 MiB for those fetches.
-- **Test:** `cases/h74.txt`.
+- **Test:** `H74`.

@@ -6,4 +6,4 @@
 - **Fix:** the disk probe compares the descriptor with the path every 5 s, and `/ready` gives the cause while they differ.
 - **Rejected:** creating the directory again. After an unmount, repair would fill the file system below it.
 - **Cost:** two `stat` calls for each probe. The origin needs a restart.
-- **Test:** `cases/h75.txt`.
+- **Test:** `H75`.

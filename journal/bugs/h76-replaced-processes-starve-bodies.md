@@ -5,4 +5,4 @@
 - **Cause:** Under B4's fix, replaced processes send first and are charged afterwards. Together they kept the successor's bucket for bodies below zero.
 - **Fix:** The current process's bodies are guaranteed half of that rate. They add to the deficit, which pauses the replaced processes for longer.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h76.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H76`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** Python's libraries, and wget under another name, are treated like wget: their next response announces the close.
 - **What remains:** A request that follows a pause of 15 s can cross the close, as at any idle timeout.
 - **Cost:** An idle connection of such a client delays a drain, or the restart of one of several origins, by up to 15 s.
-- **Test:** tests/regressions/cases/h77.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H77`, which fails without the fix.

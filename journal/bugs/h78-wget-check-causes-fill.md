@@ -9,4 +9,4 @@
 - **Rejected:** withholding the body of such a 200 would fail the clients that need it.
 - **Cost:** 16 bytes for each burst of publishes, up to 4,096. W24 can recur for a client whose clock is over a minute behind, so
   both margins have since grown by 4 minutes.
-- **Test:** `cases/h78.txt`, which fails without the fix; `only_the_dates_of_a_burst_may_be_far_ahead_of_their_commits`.
+- **Test:** `H78`, which fails without the fix; `only_the_dates_of_a_burst_may_be_far_ahead_of_their_commits`.

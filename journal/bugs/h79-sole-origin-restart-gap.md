@@ -6,4 +6,4 @@
 - **Fix:** It takes connections until each edge has closed its link, for at most 15 s, and answers them [through the successor](h1-replaced-origin-refusal.md).
   An edge closes that link only once the new one is usable.
 - **Cost:** Requests in that gap wait for the successor's start. A silent edge keeps the replaced process running for 15 s more.
-- **Test:** tests/regressions/cases/h79.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H79`, which fails without the fix.

@@ -17,5 +17,5 @@ names removed origins, so it would refuse safe restarts.
 
 **Cost:** One log record and sync at each peer per restart. An upgrade in place from 0.2.0 needs every origin.
 
-**Test:** tests/regressions/cases/h8.txt. The script of the unwritable voter passed in most runs without the fix, so it now
+**Test:** `scripts/test-regressions H8`. The script of the unwritable voter passed in most runs without the fix, so it now
 requires the refusal.

@@ -6,4 +6,4 @@
 - **Why it stays:** Following such an origin while the site is silent was tried for H48, and [served a rehearsal's old content](w36-removed-origin-returns.md) through
   an edge that was only cut off. A standby is where rehearsals run, and the edge gets the same messages in both cases. The right answer comes first.
 - **Changed:** `restore` and the manual asked for the restart only after `origins remove`. They now cover this case.
-- **Test:** tests/regressions/cases/h80.txt, expected to fail.
+- **Test:** `scripts/test-regressions H80`, expected to fail.

@@ -10,4 +10,4 @@
 - **Second fix:** while a response pins the blob, a fill that meets corruption continues with the segment from another origin.
 - **Failed attempt:** keeping the edge's transfer permit meanwhile. In H74's case, four unrecoverable fills delayed another file by 6 s.
 - **Cost:** an origin that sends other segments but not this one is waited for up to 60 s. A damaged segment crosses the link once more for each fill.
-- **Test:** `cases/h81.txt`.
+- **Test:** `H81`.

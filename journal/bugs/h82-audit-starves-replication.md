@@ -5,4 +5,4 @@
 - **Cause:** the audit locks a mutex for each removal, and every pull needs it. parking_lot 0.13 does not hand a mutex to a waiting thread by itself.
 - **Fix:** that mutex is unlocked fairly, and so is the one of the packs in the loops that list and erase them.
 - **Cost:** an audit is slower while blobs arrive.
-- **Test:** `cases/h82.txt`.
+- **Test:** `H82`.

@@ -5,4 +5,4 @@
 - **Cause:** H66's fix only ever lowered the rate.
 - **Fix:** With each reply, it takes the lower of its own configured cap and the current process's.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h83.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H83`, which fails without the fix.

@@ -8,4 +8,4 @@
 - **The second job** seemed to need patterns in the catalog. Instead, the publisher records `/debian` for `/debian/**`. It has compared that
   directory's own entry, so it also records a child, whose parent the catalog already counts as compared.
 - **Cost:** one more log entry for an unchanged publish with such a pattern.
-- **Test:** `cases/h84.txt`, which fails without the fix.
+- **Test:** `H84`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** It runs a barrier at least every 0.5 s. After one has failed, it closes the connections that have had a response, so their clients open new ones.
 - **What remains:** A connection's first request still gets 503 then (H1), and a request can cross that close.
 - **Cost:** Up to ten local requests a second from each worker of the replaced process, until the next command.
-- **Test:** tests/regressions/cases/h85.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H85`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** an origin that had not replayed its log took its lack of a quorum for catalog format 2, and proposed that format's undated command.
 - **Fix:** it passes a read barrier before it chooses the command.
 - **Cost:** one barrier for each `settings` command.
-- **Test:** `cases/h86.txt`.
+- **Test:** `H86`.

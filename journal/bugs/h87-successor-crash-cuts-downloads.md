@@ -5,4 +5,4 @@
 - **Cause:** X36's first fix made it drop every descriptor that it did not use.
 - **Fix:** It [drops only those](x36-replaced-origin-offers-descriptor.md) whose downloads have ended.
 - **Cost:** That of X36.
-- **Test:** tests/regressions/cases/h87.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H87`, which fails without the fix.

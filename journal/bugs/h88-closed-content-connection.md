@@ -6,4 +6,4 @@
   valid one, and that version was gone.
 - **Fix:** After a network error other than a timeout, the client repeats that request once on a new connection.
 - **Cost:** One more connection attempt before it leaves a dead edge.
-- **Test:** tests/regressions/cases/h88.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H88`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the check of [H75](h75-detached-store-stays-ready.md) reached only `/ready`.
 - **Fix:** while its store is detached or its disk hangs, an origin tells edges that it is catching up, so they prefer the others.
 - **Cost:** `status` calls such an origin catching up. Its `/ready` has the cause.
-- **Test:** `cases/h89.txt`.
+- **Test:** `H89`.

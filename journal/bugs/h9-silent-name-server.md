@@ -12,4 +12,4 @@ uses the last addresses, which it tries 250 ms apart. Commands resolve the origi
 
 **Cost:** A command waits up to 12 s for the first origin's name to resolve (see B30).
 
-**Test:** tests/regressions/cases/h9.txt, and the test in `crates/link/src/resolver.rs`.
+**Test:** `scripts/test-regressions H9`, and the test in `crates/link/src/resolver.rs`.

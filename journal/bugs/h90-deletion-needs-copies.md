@@ -6,4 +6,4 @@
   silent voter, a confirmed file looked like one whose repeated upload had failed. A full origin also named as lost whatever it could not store.
 - **Fix:** the catalog records repeated uploads; see L38. An origin names a blob as lost only if no answering peer has it.
 - **Cost:** an origin that lacks blobs asks its peers about them when a publish begins.
-- **Test:** `cases/h90.txt`.
+- **Test:** `H90`.

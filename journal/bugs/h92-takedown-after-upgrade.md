@@ -11,4 +11,4 @@
   because the replaced process can exit before it has sent its descriptors. No origin then knows of the download, and the old edge sends only fills, so only a timer
   could keep the content, which is X16. The attempt was undone.
 - **Cost:** The content stays on that origin until the replaced process exits, as after any other restart.
-- **Test:** tests/regressions/cases/h92.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H92`, which fails without the fix.

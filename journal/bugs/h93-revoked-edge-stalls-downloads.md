@@ -8,4 +8,4 @@
 - **Rejected:** Exiting, or ending every connection. A restore can lose the revocation, and the edge must then serve again.
 - **A second fix:** An edge that had no poll open at its revocation never learned of it; see [H120](h120-replaced-edges-miss-revocation.md).
 - **Cost:** None.
-- **Test:** tests/regressions/cases/h93.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H93`, which fails without the fix.

@@ -7,4 +7,4 @@
 - **Fix:** The successor appends those pins to `pins-1`. It does not rewrite the file, since a full disk would then lose the earlier ones.
 - **A wrong guess:** A first test cut a `split` download with and without the fix. It had moved to the successor, so that crash was one of all origins.
 - **Cost:** One unsynced write for each report. The file is now a sequence of lists.
-- **Test:** tests/regressions/cases/h94.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions H94`, which fails without the fix.

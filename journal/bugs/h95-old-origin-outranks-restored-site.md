@@ -7,4 +7,4 @@
 - **Rejected:** starting a restored log in an epoch taken from the clock. A mistaken restore on one origin would then outrank the others' intact, newer disks.
 - **Limit:** if the old disk returns while no quorum runs, nothing shows which history is later. The recovery refuses and names both sides (`--late`). So it does if that origin runs 0.3.0. Both sides mark their disks, so after the old one is emptied the site needs `recover --accept-data-loss`.
 - **Cost:** none.
-- **Test:** `cases/h95.txt`, which fails without the fix.
+- **Test:** `H95`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** workers drop each blob that a round of repair fails to fetch, and that no answering origin has.
 - **Rejected:** dropping a blob at its first failed read. Requests for a large file would get 503 during its repair, although other origins can supply its segments.
 - **Cost:** a lost file gets 503 also where the origin's memory and an edge's cache could still have served it.
-- **Test:** `cases/h96.txt`.
+- **Test:** `H96`.

@@ -8,4 +8,4 @@
 - **Limits:** until the leader has the address, a follower's `restart` is still refused, so the manual says to reload first. Edges and the
   status page need a restart, as for any other change of their files.
 - **Cost:** one connection attempt a second for each changed address that does not answer.
-- **Test:** `cases/h97.txt`, which fails without the fix.
+- **Test:** `H97`, which fails without the fix.

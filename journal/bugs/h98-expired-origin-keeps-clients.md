@@ -5,4 +5,4 @@
 - **Cause:** the check of B8 reached only `/ready`.
 - **Fix:** such an origin tells edges to prefer the others, since [H122](h122-retired-first-name.md) for each name. It checks the dates every second.
 - **Cost:** edges also avoid an origin whose clock is past those dates.
-- **Test:** `cases/h98.txt`, which fails without the fix.
+- **Test:** `H98`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** each host's certificates were selected once, whatever their dates.
 - **Fix:** a host gets expired certificates only if it has no other, and the selection is repeated within a second of an expiry.
 - **Cost:** RSA handshakes take more CPU time until the renewal.
-- **Test:** `cases/h99.txt`, which fails without the fix.
+- **Test:** `H99`, which fails without the fix.

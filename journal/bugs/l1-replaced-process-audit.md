@@ -22,5 +22,5 @@ It matters only if it is delayed until the successor has started and a publish h
 
 **Cost.** A replaced process repairs nothing, so a corrupt blob cuts its response. A successor deletes nothing until it is ready.
 
-**Tests.** `cases/l1.txt`, with the upgrade from 0.3.0, and `store/tests/ownership.rs`. Three tests in `store/tests/packs.rs` wrote through a
+**Tests.** `L1`, with the upgrade from 0.3.0, and `store/tests/ownership.rs`. Three tests in `store/tests/packs.rs` wrote through a
 store after its handover. One now asserts the refusal, and the others create their files before the handover.

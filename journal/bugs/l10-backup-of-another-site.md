@@ -17,4 +17,4 @@ generation, or, once that has expired, by the site having a record of each of it
 **Cost.** Catalog format 4. After a loss of history that the backup outlived, backups need another directory. The test by paths
 accepts a different site that has replaced or removed every path of the backup.
 
-**Test.** `operations/known_k1_backup_erases_other_site.py`; `only_a_continued_history_is_a_descendant_also_after_expiry`.
+**Test.** `backup/test_backup_erases_other_site.py`; `only_a_continued_history_is_a_descendant_also_after_expiry`.

@@ -12,4 +12,4 @@ only if every downloaded blob is present at full length.
 
 **Cost.** One `fsync` for each copied file.
 
-**Test.** `followups/backup_ignores_write_error_at_close.py`.
+**Test.** `backup/test_backup_ignores_write_error_at_close.py`.

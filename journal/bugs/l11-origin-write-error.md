@@ -5,4 +5,4 @@
 - **Cause:** it closed a staged blob unchecked, and synced it through another descriptor.
 - **Fix:** it checks the result of `close`. Syncing each written descriptor would have made the syncs of a batch sequential.
 - **Cost:** none.
-- **Test:** `storage/origin_ignores_write_error_at_close.py`.
+- **Test:** `storage/test_origin_ignores_write_error_at_close.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `followups/verify_ignores_unreadable_blob.py`.
+**Test.** `storage/test_verify_ignores_unreadable_blob.py`.

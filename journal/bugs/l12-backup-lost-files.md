@@ -12,4 +12,4 @@ all answering origins lack are lost.
 
 **Cost.** None.
 
-**Test.** `operations/backup_saves_nothing_after_unnoticed_loss.py`, `operations/backup_omits_files_that_full_origin_lacks.py`.
+**Test.** `backup/test_backup_saves_nothing_after_unnoticed_loss.py`, `backup/test_backup_omits_files_that_full_origin_lacks.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `followups/restore_stops_at_damaged_inode.py`.
+**Test.** `backup/test_restore_stops_at_damaged_inode.py`.

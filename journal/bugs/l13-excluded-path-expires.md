@@ -8,14 +8,14 @@
 - **Failed attempt:** a deleting publish cleared the times, and then also those of the parents. That made two jobs at one prefix
   restart each other's periods for ever (w29-expiry-restarts.md).
 - **Cost:** two more queries in a publish.
-- **Test:** `publishing/excluded_path_expires_despite_warning.py`; `plans.rs` in the publishing tests.
+- **Test:** `retention/test_excluded_path_expires_despite_warning.py`; `plans.rs` in the publishing tests.
 
 ## No design keeps the path and PUB-11
 
 The open case has three commands: a publish of the path, a `--delete-after` publish that omits it, and one that excludes it. A full
 job followed by a quick job that excludes a large directory runs the same commands, with the same credential and source. For those,
 PUB-11 requires the removal on time: "later publishes do not extend it". No input tells the two apart, so a design can serve only one.
-`publishing/excluding_publish_extends_expiry.py` has these commands and expects the removal, as release 0.3.0 does it. PUB-9 holds as
+`retention/test_excluding_publish_extends_expiry.py` has these commands and expects the removal, as release 0.3.0 does it. PUB-9 holds as
 written, because the earlier, confirmed command deletes the path.
 
 | Design | Passes W29's two jobs | Breaks PUB-11 for the full and the quick job |

@@ -5,4 +5,4 @@
 - **Cause:** the descendants of a replaced directory were not tested against `--exclude`.
 - **Fix:** the publish fails and names the path, as rsync does.
 - **Cost:** none.
-- **Test:** `publishing/replaced_directory_deletes_excluded_paths.py`.
+- **Test:** `publishing/test_replaced_directory_deletes_excluded_paths.py`.

@@ -7,7 +7,7 @@
 - **Fix:** `exclude.rs` translates rsync's syntax to regular expressions over bytes, with character classes, the prefixes `- ` and
   `+ `, and `!`. A malformed wildcard is refused.
 - **Wrong first fix:** `{a,b}` became literal, as in rsync. The scans tester (a model) noted that a job which relied on globset would
-  then publish what it had excluded, with exit 0. Such a list is now refused (`publishing/exclude_braces_match_nothing.py`).
+  then publish what it had excluded, with exit 0. Such a list is now refused (`publishing/test_exclude_braces_match_nothing.py`).
 - **Cost:** `a/**/d` no longer matches `a/d`, as documented, and `[{]` is needed for a literal brace before a comma.
 - **Test:** `exclude::tests::patterns_match_as_in_rsync` compares several hundred written and generated patterns with the
-  installed rsync (3.5.0 when it was written); `publishing/exclude_double_asterisk_stops_at_slash.py`.
+  installed rsync (3.5.0 when it was written); `publishing/test_exclude_double_asterisk_stops_at_slash.py`.

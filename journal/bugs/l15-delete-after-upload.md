@@ -8,4 +8,4 @@
   remains for earlier formats.
 - **Limit:** a log entry cannot know when it will commit, so the period includes the replication of that one entry.
 - **Cost:** one more request, and a pass over the directories with expiring paths at the commit.
-- **Test:** `publishing/delete_after_counts_upload_time.py`, also with `--staging`.
+- **Test:** `retention/test_delete_after_counts_upload_time.py`, also with `--staging`.

@@ -5,4 +5,4 @@
 - **Cause:** entries were restored unchanged.
 - **Fix:** a time that has passed is dropped. The next deleting publish that omits the path withdraws it.
 - **Cost:** none.
-- **Test:** `publishing/known_k9_rollback_restores_past_expiry.py`.
+- **Test:** `retention/test_rollback_restores_past_expiry.py`.

@@ -20,4 +20,4 @@ both, and would stop a loop that reads the number and then publishes for good.
 **Cost.** The current generation's number advances without a change, so
 `unchanged_publishes_make_no_generation_and_use_no_quota` expects the same rows of history, but no longer an unchanged number.
 
-**Test.** `cases/l16.txt`; `confirmation_takes_a_number_and_makes_no_generation`.
+**Test.** `L16`; `confirmation_takes_a_number_and_makes_no_generation`.

@@ -15,8 +15,8 @@ every format, so it also covers a loss that was recorded before the format was r
 **Cost.** Numbers then have 13 digits. Like the dates after a loss, this needs a clock that is not set back to before an earlier
 loss.
 
-**Test.** `mirrors/restore_reuses_generation_numbers.py`; `generation_numbers_of_a_lost_history_are_skipped`.
+**Test.** `backup/test_restore_reuses_generation_numbers.py`; `generation_numbers_of_a_lost_history_are_skipped`.
 
 **Missed at first.** A backup of format 3 could commit before the leader raised the format, as the persistence tester (a model) showed in
-`operations/restore_of_old_backup_reuses_generation.py`. `restore` now raises it, so every origin needs this release. A second
+`backup/test_restore_of_old_backup_reuses_generation.py`. `restore` now raises it, so every origin needs this release. A second
 `bootstrap` had the same race, and now raises it before the first election: `second_bootstrap_starts_in_the_latest_format`.

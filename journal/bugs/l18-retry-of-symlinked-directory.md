@@ -6,4 +6,4 @@
   used the hashes of the first attempt.
 - **Fix:** each attempt resolves and hashes afresh.
 - **Cost:** with `--checksum`, a retry reads every file again.
-- **Test:** `mirrors/publish_retry_uses_stale_symlink_target.py`.
+- **Test:** `publishing/test_publish_retry_uses_stale_symlink_target.py`.

@@ -5,4 +5,4 @@
 - **Cause:** the check compared the prefixes of generations, and knew only the archives published since the target.
 - **Fix:** it compares the plan's paths with the archives of all retained generations.
 - **Cost:** none.
-- **Test:** `publishing/rollback_reverts_several_archives.py`.
+- **Test:** `retention/test_rollback_reverts_several_archives.py`.

@@ -25,5 +25,5 @@ None without an election during a write. A follower of release 0.3.0 keeps the d
 
 ## Test
 
-`new_vote_acknowledges_no_unwritten_entry`. The scripts `consensus/election_acknowledges_unsynced_commit.py` and
-`followups/election_with_slow_fsync_loses_publish.py` passed too, but time their faults by sleeping, so CI does not run them.
+`new_vote_acknowledges_no_unwritten_entry`. The scripts `consensus/test_election_acknowledges_unsynced_commit.py` and
+`consensus/test_election_with_slow_fsync_loses_publish.py` passed too, but time their faults by sleeping, so CI does not run them.

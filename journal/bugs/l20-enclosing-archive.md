@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `storage/enclosing_archive_expires_inner_history.py`.
+**Test.** `retention/test_enclosing_archive_expires_inner_history.py`.

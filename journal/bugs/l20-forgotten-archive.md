@@ -10,4 +10,4 @@
 
 **Cost.** Catalog format 4.
 
-**Test.** `storage/archive_is_forgotten_after_sixteen_removals.py`.
+**Test.** `retention/test_archive_is_forgotten_after_sixteen_removals.py`.

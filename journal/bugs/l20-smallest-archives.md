@@ -13,4 +13,4 @@
 
 **Cost.** A publisher with many prefixes can reduce another archive to `retained_generations`.
 
-**Test.** `each_archive_keeps_its_own_history`; `storage/max_generations_expires_smallest_archives.py`.
+**Test.** `each_archive_keeps_its_own_history`; `retention/test_max_generations_expires_smallest_archives.py`.

@@ -15,4 +15,4 @@
   with. Commits are [dated late](b34-corrected-sole-clock.md) for 24 h after a backward correction.
 - **Cost:** after a right correction on a majority, or a sole origin's reboot, expiry is late by the step or the downtime, for at
   most 24 h.
-- **Test:** `followups/known_k13_clock_ahead_expires_early.py`, also with `--restart`; `clock::steady::tests`.
+- **Test:** `retention/test_clock_ahead_expires_early.py`, also with `--restart`; `clock::steady::tests`.

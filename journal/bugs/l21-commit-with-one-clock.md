@@ -6,4 +6,4 @@
 - **Fix:** it waits up to 5 s for a majority's clocks, and otherwise answers 503, as does a change of the settings. The checker allows early expiry only if two
   clock faults overlap; it used to allow it during any.
 - **Cost:** a commit can wait for slow peers.
-- **Test:** `followups/slow_commit_uses_one_wrong_clock.py`.
+- **Test:** `retention/test_slow_commit_uses_one_wrong_clock.py`.

@@ -11,4 +11,4 @@
 
 **Cost.** A new route, `/admin/assigned-placement`. From an origin of release 0.3.0 the command downloads the catalog instead.
 
-**Test.** `operations/edges_set_reverts_earlier_change.py`.
+**Test.** `configuration/test_edges_set_reverts_earlier_change.py`.

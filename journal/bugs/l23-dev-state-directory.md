@@ -14,4 +14,4 @@ also hold a log.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/l23.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions L23`, whose scripts fail on 0.3.0.

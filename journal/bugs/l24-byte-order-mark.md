@@ -3,4 +3,4 @@
 - **Found by** the monitoring tester (a model). `splitkey settings FILE` accepted a file with only U+FEFF and a line end.
 - **Cause.** `trim` keeps that character, and the TOML parser skips it.
 - **Fix.** The check for an empty file skips it too. There is no cost.
-- **Test.** `tests/regressions/cases/l24.txt`.
+- **Test.** `scripts/test-regressions L24`.

@@ -8,4 +8,4 @@
 - **Limit:** below the thresholds, a mount that this machine never saw as one (it is upstream's, or the cache was deleted) leaves
   exactly the tree that an intended deletion leaves. No test of that tree can refuse one and allow the other.
 - **Cost:** such a deletion needs `--max-delete` when it is intended.
-- **Test:** `publishing/known_k10_vanished_mount_passes_guard.py`, `publishing/unmounted_directory_is_not_deleted.py`.
+- **Test:** `publishing/test_vanished_mount_passes_guard.py`, `publishing/test_unmounted_directory_is_not_deleted.py`.

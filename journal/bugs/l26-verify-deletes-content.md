@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `operations/verify_deletes_intact_content.py`; `verification_keeps_a_copy_that_it_cannot_replace`.
+**Test.** `backup/test_verify_deletes_intact_content.py`; `verification_keeps_a_copy_that_it_cannot_replace`.

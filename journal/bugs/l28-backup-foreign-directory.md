@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operations/backup_adopts_foreign_directory.py`.
+**Test.** `backup/test_backup_adopts_foreign_directory.py`.

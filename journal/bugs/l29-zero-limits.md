@@ -12,4 +12,4 @@ handshakes and memory refused every client at 0.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/l29.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions L29`, whose scripts fail on 0.3.0.

@@ -24,7 +24,7 @@ disk, and its files then get new dates.
 ## Test
 
 `half_of_the_voters_must_accept_a_loss`, `left_out_half_does_not_recover_automatically`, and the cases in
-`tests/regressions/cases/l3.txt`.
+`scripts/test-regressions L3`.
 
 The catalog's random fault test expected two origins to survive one lost disk unattended. With the same faults, seed and
 checks, it now takes the operator's step, only if the refusal blames that one disk. It still allows no lost write.

@@ -10,4 +10,4 @@
 
 **Cost.** That of L10.
 
-**Test.** `operations/backup_after_older_restore_erases_newer.py`.
+**Test.** `backup/test_backup_after_older_restore_erases_newer.py`.

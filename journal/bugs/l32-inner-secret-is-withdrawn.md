@@ -5,4 +5,4 @@
 - **Cause:** Another archive's secret was spared only if its parent was excluded.
 - **Fix:** It is also spared if the pattern matches the secret itself.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/l32.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions L32`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** It duplicates the descriptor.
 - **Failed attempt:** To avoid `unsafe`, it first opened the file at the offset and with the flags in `fdinfo`. That caused W34.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/l33.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions L33`, which fails without the fix.

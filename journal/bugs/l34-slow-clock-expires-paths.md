@@ -5,4 +5,4 @@
 - **Cause:** the expiry time came from those two clocks.
 - **Fix:** the period [counts from the commit](l15-delete-after-upload.md), which a majority's clocks date.
 - **Cost:** none. It needs catalog format 5.
-- **Test:** `cases/l34.txt`.
+- **Test:** `L34`.

@@ -8,4 +8,4 @@
 - **Rejected:** sending the descriptor to the old process. It reads and closes it, unless it takes the successor for crashed, and then SIGTERM would cut its downloads.
 - **What remains:** SIGTERM ends the child, because a service manager must be able to stop it. After a crash, the old process exits on the same signal.
 - **Cost:** one idle process while an origin of an earlier release finishes its responses.
-- **Test:** `cases/l35.txt`.
+- **Test:** `L35`.

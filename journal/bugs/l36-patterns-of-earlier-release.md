@@ -8,4 +8,4 @@
 - **Rejected:** matching by both syntaxes would silently differ from rsync again. Refusing each such pattern would stop jobs that it does not affect.
 - **Cost:** each path is matched twice, and an affected job fails until its pattern is corrected. `\{a,b}` stays refused for the same
   reason: rsync matches its backslash literally, which is hardly what was meant.
-- **Test:** `cases/l36.txt`, which fails without the fix; `path_that_only_an_earlier_release_matched_is_refused`.
+- **Test:** `L36`, which fails without the fix; `path_that_only_an_earlier_release_matched_is_refused`.

@@ -7,4 +7,4 @@
 - **Fix:** it compares confirmations too. If the site no longer knows the backup's last number, it must have a record of each of the backup's paths.
 - **Limit:** see [L43](l43-earlier-replacement.md).
 - **Cost:** a pass over the backup's tree, if its generation has expired on the site.
-- **Test:** `cases/l37.txt`, which fails without the fix; `reverted_disk_is_no_descendant_after_confirmations_or_expiry`.
+- **Test:** `L37`, which fails without the fix; `reverted_disk_is_no_descendant_after_confirmations_or_expiry`.

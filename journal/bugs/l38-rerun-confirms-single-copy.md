@@ -16,4 +16,4 @@
   itself, so no change of the others can cover it.
 - **Cost:** catalog format 6. One more read barrier for each publish, each uploaded pack and each batch of 4,096 files of which the origin has any.
   Two log entries for each pack with lost files. A rerun sends a failed pack of lost files again.
-- **Test:** `cases/l38.txt`.
+- **Test:** `L38`.

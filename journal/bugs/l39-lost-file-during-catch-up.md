@@ -5,4 +5,4 @@
 - **Cause:** a blob counted as lost only after a whole round of repair.
 - **Fix:** an origin that lacks blobs asks the members for their reports when a publish begins, and names the blobs that all of them lack.
 - **Cost:** those reports, with up to 3 s for a silent member while a blob is lost. A publish also waits until a started origin has listed its store.
-- **Test:** `cases/l39.txt`.
+- **Test:** `L39`.

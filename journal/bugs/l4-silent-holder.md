@@ -21,5 +21,5 @@ latter is a request to each running origin, which applies it to [that removal on
 **Cost.** Availability gave way: while one member is silent and no other has some file, a restarted or added origin votes and serves but is not ready.
 A leader of an earlier release still makes the old check.
 
-**Tests.** `cases/l4.txt`. `running_learner_with_the_only_copy_of_a_blob_is_not_removed` asserted the bug: that the removal succeeds
+**Tests.** `L4`. `running_learner_with_the_only_copy_of_a_blob_is_not_removed` asserted the bug: that the removal succeeds
 once the holder is killed. It now asserts that it fails, and succeeds with `--accept-data-loss`.

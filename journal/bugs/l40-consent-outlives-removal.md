@@ -5,4 +5,4 @@
 - **Cause:** origins kept the declaration until a blob check heard from that member, and a healthy cluster makes no check.
 - **Fix:** the declaration carries the removal's request ID, and counts only for that request, never for readiness. While an origin runs 0.2.0, requests have no ID.
 - **Cost:** none.
-- **Test:** `cases/l40.txt`.
+- **Test:** `L40`.

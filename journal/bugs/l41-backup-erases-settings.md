@@ -6,4 +6,4 @@
 - **Fix:** it also refuses a site that lacks one of the backup's revocations, or has other settings with an earlier date.
 - **Limit:** settings that are applied after the restore count as the newer ones.
 - **Cost:** such a site needs another directory until the lost changes are repeated.
-- **Test:** `cases/l41.txt`, which fails without the fix.
+- **Test:** `L41`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** [H65's fix](h65-confirmations-starve-publish.md) took every archive that is no directory of the source for uncompared.
 - **Fix:** an archive at or below a file or a symlink of the source counts as compared.
 - **Cost:** none.
-- **Test:** `cases/l42.txt`, which fails without the fix.
+- **Test:** `L42`, which fails without the fix.

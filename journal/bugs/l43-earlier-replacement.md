@@ -13,4 +13,4 @@
   need a new catalog format, and repeat the log's history.
 - **Cost:** about 20 bytes of the backup for each election. Without a proof, expired content stays until the operator deletes `catalog.generation-N`.
   A reverted site that lost only entries without a commit is refused too, once the backup's generation has expired.
-- **Test:** `cases/l43.txt`; `--rewrite` and `--old-backup` fail without the fix.
+- **Test:** `L43`; `--rewrite` and `--old-backup` fail without the fix.

@@ -8,4 +8,4 @@
   refuses, before it stops anything, if one of those runs an older release.
 - **Cost:** such a recovery needs this release on every running origin, and a lost origin needs it to return. An origin of release 0.3.0 that
   coordinates the recovery still behaves as that release did.
-- **Test:** `cases/l44.txt`, which fails without the fix.
+- **Test:** `L44`, which fails without the fix.

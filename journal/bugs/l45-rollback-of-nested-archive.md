@@ -7,4 +7,4 @@
   keeps or reverts those. A prefix that is only a parent of archives can mean nothing but all of them, so it still reverts them.
 - **Rejected:** skipping nested archives by default. One job may publish `/debian` and `/debian/dists` in two steps, and would get half a rollback.
 - **Cost:** a script that rolls back such an archive needs the option.
-- **Test:** `cases/l45.txt`, which fails without the fix.
+- **Test:** `L45`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the renewal wrote a new file with only the certificate, at the unresolved path, with the caller's owner and umask.
 - **Fix:** it replaces only the first certificate, in the symlink's target. Every replaced file keeps its owner and mode, also in `rotate-ca`, `enroll` and `backup`; a secret never stays readable by everyone.
 - **Cost:** none.
-- **Test:** `cases/l46.txt`, which fails without the fix.
+- **Test:** `L46`, which fails without the fix.

@@ -7,4 +7,4 @@
 - **Rejected:** narrowing it to their common parent, usually `/`. Two idle archives would then keep all other archives' files of that time for good.
   Before format 6, such a generation does stay whole.
 - **Cost:** the content of those generations. `history` names only the first of the prefixes.
-- **Test:** `cases/l48.txt`, which fails without the fix.
+- **Test:** `L48`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** an attempt at [H68](h68-damaged-inode-in-linked-store.md) started with `catalog.substitute` if the inode of `catalog` was damaged, and later took it for the newer one.
 - **Fix:** the substitute is removed. Either directory can hold the newer votes and entries, and refusing to start until `fsck` has run loses neither.
 - **Cost:** that part of H68 is open again.
-- **Test:** `cases/l49.txt`.
+- **Test:** `L49`.

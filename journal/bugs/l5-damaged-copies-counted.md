@@ -15,4 +15,4 @@ A flipped bit that no request or scrub has read yet still counts: finding it mea
 
 **Cost.** One `stat` for each unpacked blob at a start, in each audit and at a removal. One new route between origins.
 
-**Tests.** `cases/l5.txt`, `storage/silent_member_may_hold_last_copy.py` for truncation under a running origin, and `store/tests/ownership.rs`.
+**Tests.** `L5`, `consensus/test_silent_member_may_hold_last_copy.py` for truncation under a running origin, and `store/tests/ownership.rs`.

@@ -5,4 +5,4 @@
 - **Cause:** the limit counted a generation only for the archive that contains its prefix. L48's fix covered only expiry by count and age.
 - **Fix:** it also counts for each inner archive that it has changed. [L58](l58-limit-spreads-root-job.md) has the rule and its limits.
 - **Cost:** above the limit, two tree lookups per generation and archive inside its prefix.
-- **Test:** `cases/l50.txt`, which fails without the fix.
+- **Test:** `L50`, which fails without the fix.

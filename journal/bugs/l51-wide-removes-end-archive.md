@@ -9,4 +9,4 @@
 - **Limits:** an archive with a single retained version shows no difference. With `retained_generations = 1`, the number of its newest
   generation can therefore still expire; the current generation has the same content.
 - **Cost:** a directory that was once published at its own prefix keeps its own history while commands at an enclosing prefix change it.
-- **Test:** `cases/l51.txt`, which fails without the fix.
+- **Test:** `L51`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** after the second fix of [L38](l38-rerun-confirms-single-copy.md), an origin checked only what it knew to be missing. Its peers tell it of 1,000 blobs at most.
 - **Fix:** when a publish begins, it also checks its store for the blobs that any origin of a majority reports as missing.
 - **Cost:** one round trip to a majority for each publish of a directory, and one `stat` for each reported blob.
-- **Test:** `cases/l52.txt`.
+- **Test:** `L52`.

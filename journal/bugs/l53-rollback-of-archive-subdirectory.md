@@ -5,4 +5,4 @@
 - **Cause:** [L45's check](l45-rollback-of-nested-archive.md) ran only if the prefix was itself an archive.
 - **Fix:** it runs if any archive contains the prefix.
 - **Cost:** such a rollback needs `--nested-archives`.
-- **Test:** `cases/l53.txt`, which fails without the fix.
+- **Test:** `L53`, which fails without the fix.

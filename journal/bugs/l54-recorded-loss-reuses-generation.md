@@ -6,4 +6,4 @@
 - **Cause:** [L44's fix](l44-forced-recovery-during-upgrade.md) raised the format only in a recovery that starts an epoch.
 - **Fix:** a running quorum raises it by the same rule, before it records the loss.
 - **Cost:** below format 4, the command refuses while a running origin has an older release, and a stopped origin needs this release to return.
-- **Test:** `cases/l54.txt`, which fails without the fix.
+- **Test:** `L54`, which fails without the fix.

@@ -11,4 +11,4 @@
 - **Limits:** a loss that no origin has noticed waits for a request or an audit. So does one that only a silent origin knows of. A loss of over 100,000 blobs
   counts once the notice and the round of repair that it starts have ended.
 - **Rejected:** checking such a long list during the publish. An origin that catches up has one too, so every publish would examine millions of files.
-- **Test:** `cases/l55.txt`, which fails without the fix. Its `xfail` cases show the last two limits.
+- **Test:** `L55`, which fails without the fix. Its `xfail` cases show the last two limits.

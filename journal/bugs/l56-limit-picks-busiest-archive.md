@@ -5,4 +5,4 @@
 - **Cause:** an archive that only enclosing publishes change had the fewest commands, and so got all their generations.
 - **Fix:** each archive's count includes every generation that changed it.
 - **Cost:** none.
-- **Test:** `cases/l56.txt`, which fails without the fix.
+- **Test:** `L56`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the command derived its own list of archives from the retained generations.
 - **Fix:** it asks for the catalog's list, unless its origin runs 0.3.0.
 - **Cost:** a rollback needs `--prefix` for as long as enclosing jobs change a former archive.
-- **Test:** `cases/l57.txt`, which fails without the fix.
+- **Test:** `L57`, which fails without the fix.

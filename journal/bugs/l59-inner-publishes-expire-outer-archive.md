@@ -7,4 +7,4 @@
 - **Rejected:** not counting them. The manual has always included them in the outer archive's generations. An idle front page at `/` would also keep 16 old copies of
   every mirror for good, because a generation cannot be narrowed to a prefix without its inner archives.
 - **Cost:** up to 16 generations of an inner archive keep the outer one's files of their time. A removed inner archive's files stay until the outer one expires them ([B80](b80-removed-inner-archive-keeps-files.md)).
-- **Tests:** `cases/l59.txt` and `each_archive_keeps_its_own_history`, which fail without the fix.
+- **Tests:** `L59` and `each_archive_keeps_its_own_history`, which fail without the fix.

@@ -19,7 +19,7 @@ A start with an unreadable file takes 4 s longer for each.
 
 ## Test
 
-`rejected_files_stay_until_the_log_changes`, and the case in `tests/regressions/cases/l6.txt`.
+`rejected_files_stay_until_the_log_changes`, and the case in `scripts/test-regressions L6`.
 
 ## Missed at first
 

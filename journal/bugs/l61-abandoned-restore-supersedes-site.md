@@ -7,4 +7,4 @@
 - **Failed attempt:** requiring that a majority of the disk's voters have the other cluster's disks. That caused H134.
 - **Rejected:** requiring that only one cluster has run without the other. A site that continues after one origin's death keeps that origin in its membership, so it would still have been superseded.
 - **Cost:** see H134.
-- **Test:** `cases/l61.txt`, which fails without the fix.
+- **Test:** `L61`, which fails without the fix.

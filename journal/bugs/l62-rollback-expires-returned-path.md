@@ -5,4 +5,4 @@
 - **Cause:** the target generation had set that path to expire, and the rollback restored that time.
 - **Fix:** with that option, a current path gets the later of that time and the one that it would have if the target omitted it.
 - **Cost:** none.
-- **Test:** `cases/l62.txt`, which fails without the fix.
+- **Test:** `L62`, which fails without the fix.

@@ -12,5 +12,5 @@
   and memory after loading from 115 to 165 MiB. Unreleased builds from before this fix cannot read such a snapshot. Raising the format applies the open publishes' changes again.
 - **Limits:** formats 2 and 3 must behave as in release 0.3.0. There, a restarted origin can count an open publish lower by the parents of its prefix that another publish has created. If that
   decides whether it exceeds `max_staged_paths`, the origins diverge. A draft in a snapshot from before this fix is still rebuilt on the snapshot's tree.
-- **Tests:** `cases/l64.txt` and `random_snapshots_change_no_outcome_and_no_state` (1,200 seeds, formats 1 to 6), which fail without the fix.
+- **Tests:** `L64` and `random_snapshots_change_no_outcome_and_no_state` (1,200 seeds, formats 1 to 6), which fail without the fix.
   `snapshot_in_third_format_keeps_staged_path_count` is the expected failure for the first limit.

@@ -5,4 +5,4 @@
 - **Cause:** 15 generations that held only `/debian/security` counted among the newest of `/debian`. [L59's fix](l59-inner-publishes-expire-outer-archive.md) only stopped making them.
 - **Fix:** a generation counts for an archive only while it holds all of it.
 - **Cost:** none.
-- **Test:** `cases/l65.txt`, which fails without the fix.
+- **Test:** `L65`, which fails without the fix.

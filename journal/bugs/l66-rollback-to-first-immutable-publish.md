@@ -8,4 +8,4 @@
   a rollback of `/debian/security` to a generation of `/debian`, which release 0.3.0 allows.
 - **Limits:** the recorded archive still applies if the description reaches 1,024 characters, a path in it contains `" at /`, or the prefix needs an escape.
 - **Cost:** one more request for such a rollback.
-- **Tests:** `cases/l66.txt`, which fails without the fix, and `published_prefix_is_parsed_only_if_unambiguous`.
+- **Tests:** `L66`, which fails without the fix, and `published_prefix_is_parsed_only_if_unambiguous`.

@@ -6,4 +6,4 @@
 - **Fix:** in format 3, the leader keeps the last own publish of each archive that still exists, narrowed to that archive. The root needs none, because its newest generations are retained whole.
 - **Limits:** a leader of release 0.3.0 still expires that publish.
 - **Cost:** at most one more generation for each archive, until every origin is upgraded.
-- **Tests:** `cases/l67.txt`, which fails without the fix, and a row of `each_archive_keeps_its_own_history`.
+- **Tests:** `L67`, which fails without the fix, and a row of `each_archive_keeps_its_own_history`.

@@ -5,4 +5,4 @@
 - **Cause:** H127's fix could not tell an origin that was added without this one's knowledge from a removed one. In the second case, the process had never read the new name.
 - **Fix:** a survey counts a listed nonmember whose log is a later one of this cluster and makes it a member. The command goes to the survivor with the longest log.
 - **Cost:** such a `recover` first asks each survivor for its status.
-- **Test:** `cases/l68.txt`. Without the fix the first case fails, and the second if the command reaches the origin that was cut off.
+- **Test:** `L68`. Without the fix the first case fails, and the second if the command reaches the origin that was cut off.

@@ -5,4 +5,4 @@
 - **Cause:** an inner archive's secret was spared only if its siblings were excluded too, and this one was the archive's root.
 - **Fix:** an excluded path that is itself an archive is spared.
 - **Cost:** none.
-- **Test:** `cases/l69.txt`, which fails without the fix.
+- **Test:** `L69`, which fails without the fix.

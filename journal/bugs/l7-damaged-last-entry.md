@@ -18,4 +18,4 @@ Two `fdatasync` calls for each batch of entries instead of one. The file format 
 
 ## Test
 
-The case in `tests/regressions/cases/l7.txt`.
+The case in `scripts/test-regressions L7`.

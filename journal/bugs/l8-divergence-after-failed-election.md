@@ -19,5 +19,5 @@ After a forced recovery, an absent origin whose last command really was uncommit
 
 ## Test
 
-`leader_that_committed_nothing_replaces_no_entry`. The script `consensus/divergence_missed_after_failed_election.py`
+`leader_that_committed_nothing_replaces_no_entry`. The script `consensus/test_divergence_missed_after_failed_election.py`
 passed too, but it must win a race of 30 ms, so CI does not run it.

@@ -37,5 +37,5 @@ ignores it by closing the connection.
 ## Test
 
 `old_disk_and_configuration_wait_for_running_origins`, `added_origins_stop_one_that_has_recovered_alone` and
-`leader_stops_an_origin_that_has_recovered_behind_a_partition`. `tests/regressions/cases/l9.txt` has the remainder as an
+`leader_stops_an_origin_that_has_recovered_behind_a_partition`. `scripts/test-regressions L9` has the remainder as an
 expected failure.

@@ -21,4 +21,4 @@ lacks. It now asks such an origin about each part's blobs with `FindMissing`, wh
 
 ## Test
 
-`tests/regressions/cases/u4.txt`, with the first part as an expected failure.
+`scripts/test-regressions U4`, with the first part as an expected failure.

@@ -20,4 +20,4 @@ in normal use, to avoid a wait in an outage of all origins.
 
 The 9 old downloads of release day whose tag reserve was short (journal/release-day.md) were not traced.
 
-**Tests.** `cases/u5.txt`, expected to fail.
+**Tests.** `U5`, expected to fail.

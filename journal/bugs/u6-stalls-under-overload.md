@@ -5,7 +5,7 @@
 - **Fix.** Once tags are late, the measurement replaces the nominal rate within half a busy second.
 - **Rejected.** A shorter time for every origin refused clients that could be served ([release day](../release-day.md#admission-follows-the-reserves)).
 - **What remains.** Downloads admitted before the first late tag can still stall for 2 to 3 s. The stalls at 300 cold edges were not reproduced: they need more machines, and coincided with a region that lacked CPU time.
-- **Test.** `tests/regressions/cases/u6.txt`, still an expected failure.
+- **Test.** `scripts/test-regressions U6`, still an expected failure.
 
 | Two runs each, on a busy machine | Admitted | Stalled for over 2 s | Longest stall, s |
 |---|---|---|---|

@@ -16,4 +16,4 @@ only then waits 2 s for its drain notice to reach the edges. New connections sta
 It is not fixed. The stall is within the 8 s that the manual allows for a slow source. Accepting connections during the notice would give the
 edges' new relay links to the old process; that change was not built.
 
-**Test.** `cases/u7.txt` shows the restart's stall. The other items have none, because they have not been reproduced.
+**Test.** `U7` shows the restart's stall. The other items have none, because they have not been reproduced.

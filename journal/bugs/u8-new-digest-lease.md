@@ -9,4 +9,4 @@
 - **Rejected.** Waiting with any retention, which would slow down responses that retention protects. Keeping all large blobs for 3 minutes
   after a crash, which would miss one that expired before it.
 - **Cost.** Up to four small synced writes a second while such downloads start. With short retention, the first manifest of each file waits for one.
-- **Test.** `cases/u8.txt`.
+- **Test.** `U8`.

@@ -15,8 +15,8 @@ At the takedown the origin sees the same errors in both, so for the packs that e
 
 **Considered, not built.**
 
-- Hashing the pack at every block to find the content. It finds nothing if the data is unreadable too, as in `cases/u8.txt`, and could erase an equal part of another blob.
+- Hashing the pack at every block to find the content. It finds nothing if the data is unreadable too, as in `U8`, and could erase an equal part of another blob.
 - A second copy of each table. It cannot help with a pack that is already unreadable. An entry must also be cleared before its content, or the erased
   copy would shadow a later upload once the table is readable; an unreadable block cannot be changed in part. So the copy would have to become the table, in a new store format.
 
-**Tests.** `unreadable_pack_is_deleted_only_once_no_blob_is_missing` in `crates/replication/src/inventory.rs`; `cases/u8.txt`.
+**Tests.** `unreadable_pack_is_deleted_only_once_no_blob_is_missing` in `crates/replication/src/inventory.rs`; `U8`.

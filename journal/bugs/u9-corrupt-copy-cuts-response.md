@@ -12,4 +12,4 @@ it, and finishes the task. It uses the route of the blob exchange, so origins of
 **Cost.** One thread. If no origin sends the segment, the cut comes up to 8 s later. Once the copy is known to be
 corrupt, a first request for it still gets 503 until the repair.
 
-**Tests.** `cases/u9.txt`.
+**Tests.** `U9`.

@@ -16,4 +16,4 @@ memory charge. A `Result` from each write would have made every caller responsib
 
 **Cost:** Such a client loses its connection. No stock downloader is known to fragment a KeyUpdate.
 
-**Test:** tests/regressions/cases/w1.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions W1`, whose scripts fail on 0.3.0.

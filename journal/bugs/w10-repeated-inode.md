@@ -5,4 +5,4 @@
 - **Cause:** files with equal device, inode number, size and times were taken for hard links.
 - **Fix:** every path is read. Testing the link count would not suffice, since both files may have links.
 - **Cost:** each hard link of a changed file is hashed.
-- **Test:** `followups/repeated_inode_publishes_other_file.py`.
+- **Test:** `storage/test_repeated_inode_publishes_other_file.py`.

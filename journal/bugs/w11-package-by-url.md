@@ -16,4 +16,4 @@ for the connection was rejected. An edge can close that connection in between, a
 
 ## Tests
 
-`tests/regressions/cases/w11.txt`. The dnf script had both cases in one run; `--shorter` now selects the open one, with the same checks.
+`scripts/test-regressions W11`. The dnf script had both cases in one run; `--shorter` now selects the open one, with the same checks.

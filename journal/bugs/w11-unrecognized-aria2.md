@@ -5,4 +5,4 @@
 - **Fix.** Every 200 and 206 of a file has `Digest` if the catalog has its SHA-256. A file that release 0.1.0 stored has none, and is
   hashed only for a recognized client, so that no other waits.
 - **Cost.** 62 bytes in each head.
-- **Test.** `tests/regressions/clients/known_k6_aria2_joins_versions.py`.
+- **Test.** `tests/regressions/clients/test_aria2_joins_versions.py`.

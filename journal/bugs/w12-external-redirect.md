@@ -6,4 +6,4 @@
   pass on. No redirect makes a client omit the field. apt is exempt: by its design an older index never replaces a newer one.
 - **Cost.** Availability gave way to the right answer. A copy from the other server is refused too while its date precedes the change, since the
   two look alike. `resume_guard` on the redirect limits the refusal.
-- **Tests.** `tests/regressions/clients/known_k8_external_redirect_keeps_old_file.py`; `redirect_to_another_server_refuses_conditions_of_an_earlier_copy`.
+- **Tests.** `tests/regressions/http_semantics/test_external_redirect_keeps_old_file.py`; `redirect_to_another_server_refuses_conditions_of_an_earlier_copy`.

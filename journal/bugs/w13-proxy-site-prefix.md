@@ -5,4 +5,4 @@
 - **Fix.** It is removed only with several sites, as the manual said, and `/HOST` redirects to `/HOST/`.
 - **Rejected.** Trying the other path after a 404 would keep `/HOST/x` working with one site, but would serve another file once the directory is withdrawn.
 - **Cost.** A tool that names the only site in its path must omit the name. `proxy_hides_an_edge_crash_from_dnf` did so, and now uses the plain path.
-- **Test.** `tests/regressions/cases/w13.txt`.
+- **Test.** `scripts/test-regressions W13`.

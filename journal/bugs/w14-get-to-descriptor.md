@@ -7,4 +7,4 @@
   offsets. Any other descriptor is opened again and truncated, as by a shell redirection to that path: duplicating it would need
   `unsafe`.
 - **Cost:** none.
-- **Test:** `clients/get_replaces_redirected_standard_output.py`.
+- **Test:** `digest_mode/test_get_replaces_redirected_standard_output.py`.

@@ -26,5 +26,5 @@ succeeds.
 
 ## Test
 
-`suspension_counts_against_the_lease`, and the case in `tests/regressions/cases/w15.txt`.
+`suspension_counts_against_the_lease`, and the case in `scripts/test-regressions W15`.
 `pause_of_all_clocks_ends_the_lease` shows the remainder as an expected failure.

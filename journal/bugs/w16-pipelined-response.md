@@ -4,7 +4,7 @@
 - **Cause.** A response started, and so chose its version, up to 2 MiB ahead of even a stalled client. The proxy rechecked a response only after 2 s.
 - **Fix.** The least window is 512 KiB. The proxy rechecks every response that arrived before its turn.
 - **Cost.** An edge sends an early credit for responses from 512 KiB on, and fewer fills of a slow client overlap. Behind an edge of 0.3.0, a pipeline can wait up to 1 s for a credit. Through the proxy, most pipelined responses cost a round trip to an origin. None of this was measured.
-- **Test.** `no_response_starts_behind_600_kb_that_a_client_does_not_read`; `proxy_starts_a_pipeline_at_once_and_revalidates_responses_that_waited`, now without its delay. `tests/regressions/relay/pipelined_response_is_stale.py` passes, but a slow handshake widens the window, so only its open variant `--short` is a case.
+- **Test.** `no_response_starts_behind_600_kb_that_a_client_does_not_read`; `proxy_starts_a_pipeline_at_once_and_revalidates_responses_that_waited`, now without its delay. `tests/regressions/http_semantics/test_pipelined_response_is_stale.py` passes, but a slow handshake widens the window, so only its open variant `--short` is a case.
 
 ## Open
 

@@ -4,7 +4,7 @@
 - **Cause.** The origin recognized these libraries only with their default fields, and took any `Via` or `X-Forwarded-For` for a cache.
 - **Fix.** It also recognizes the order that remains when a program sets `User-Agent`, `Accept` or `Accept-Encoding`. A proxy's field no longer counts if the other fields are in a library's own order, which caches change.
 - **Cost.** Unknown clients with a similar order lose `Content-Length`.
-- **Test.** `tests/regressions/cases/w17.txt`. The first script now takes the names of its clients, and no longer skips absent ones.
+- **Test.** `scripts/test-regressions W17`. The first script now takes the names of its clients, and no longer skips absent ones.
 
 ## Open
 

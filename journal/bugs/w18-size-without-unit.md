@@ -11,4 +11,4 @@ as `Gb`.
 
 **Cost:** A configuration with a bare number, which the manual never allowed, needs its unit.
 
-**Test:** tests/regressions/cases/w18.txt, whose scripts fail on 0.3.0. The unit test is in crates/link/src/size.rs.
+**Test:** `scripts/test-regressions W18`, whose scripts fail on 0.3.0. The unit test is in crates/link/src/size.rs.

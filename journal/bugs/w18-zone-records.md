@@ -12,7 +12,7 @@ is refused as surplus, and so are other classes, escapes that the library would 
 
 **Cost:** Escapes of bytes outside printable ASCII are refused.
 
-**Test:** tests/regressions/cases/w18.txt, whose scripts fail on 0.3.0. The unit tests are in crates/dns/src/zone_text.rs.
+**Test:** `scripts/test-regressions W18`, whose scripts fail on 0.3.0. The unit tests are in crates/dns/src/zone_text.rs.
 
 Of two CNAME records for one name, only the last was served. A CNAME beside any other record is now refused
 (`cname_beside_another_record_is_refused`).

@@ -7,4 +7,4 @@
 - **Fix:** dropping an attempt ends its body. The next attempt on that pack waits for the previous reader, and `download_blobs`
   waits for all readers, also after an error. `export` gives a file its name only once it is verified, dated and synced.
 - **Cost:** see w3-write-error-at-close.md.
-- **Test:** `publishing/export_truncates_files_after_failover.py`.
+- **Test:** `backup/test_export_truncates_files_after_failover.py`.

@@ -4,4 +4,4 @@
 - **Cause.** npm's cache uses a stale entry after a failed revalidation, in spite of `no-cache`.
 - **Fix.** The default `Cache-Control` has `must-revalidate`. The checker accepts the earlier value too.
 - **Cost.** 17 bytes in each head. npm fails while the site is unreachable.
-- **Test.** `tests/regressions/cases/w20.txt`.
+- **Test.** `scripts/test-regressions W20`.

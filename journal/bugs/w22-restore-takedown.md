@@ -12,4 +12,4 @@ that the backup lacks or has only in an earlier generation.
 
 **Cost.** A backup cannot know what a path held later, so `--takedown PATH` still withdraws the backup's content.
 
-**Test.** `operations/restore_takedown_withdraws_other_content.py`; `backup_of_the_third_release_restores_whole`.
+**Test.** `takedown/test_restore_takedown_withdraws_other_content.py`; `backup_of_the_third_release_restores_whole`.

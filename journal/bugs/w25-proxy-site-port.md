@@ -4,4 +4,4 @@
 - **Cause.** Only host names were compared.
 - **Fix.** A port in the request must be the site's. Without one, or with 80, the site on port 443 is preferred.
 - **Cost.** A request with a port that no site has gets 403.
-- **Test.** `tests/regressions/cases/w25.txt`.
+- **Test.** `scripts/test-regressions W25`.

@@ -4,4 +4,4 @@
 - **Cause.** One flag made both of the directory's fields replace the index file's.
 - **Fix.** Each field has its own flag.
 - **Cost.** None.
-- **Test.** `tests/regressions/cases/w26.txt`.
+- **Test.** `scripts/test-regressions W26`.

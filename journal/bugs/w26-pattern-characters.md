@@ -4,4 +4,4 @@
 - **Cause.** globset drops empty alternatives by default, and matches bytes.
 - **Fix.** Empty alternatives are enabled, and globset's expression is compiled for characters. An invalid byte sequence in a path counts as one character.
 - **Cost.** Patterns that used `??` for a character of two bytes must change.
-- **Test.** `tests/regressions/cases/w26.txt`.
+- **Test.** `scripts/test-regressions W26`.

@@ -5,4 +5,4 @@
 - **Cause:** W17's wider match took it for Java, and without `Content-Length` aria2 does not resume.
 - **Fix:** A request with `Want-Digest`, or with aria2's `Accept`, resembles no library.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/w27.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W27`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** hickory's parser does not apply the origin to that name.
 - **Fix:** `parse_zone_text` appends it.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/w28.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W28`, which fails without the fix.

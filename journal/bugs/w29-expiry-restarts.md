@@ -9,4 +9,4 @@
   job's patterns fails without a writable cache. Suspending the time until the path is omitted again needs a new field in every entry.
 - **Cost:** PUB-9 read as "an exclusion rescues a path" gives way to PUB-11. An administrator who excludes a path that is already set
   to expire must publish it again.
-- **Test:** tests/regressions/cases/w29.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W29`, which fails without the fix.

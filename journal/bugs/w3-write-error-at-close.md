@@ -7,4 +7,4 @@
   directories. Two errors of that last step are accepted: `EINVAL`, where there is no `fsync`, and a directory that the user may
   write but not open.
 - **Cost:** one `fsync` for each file and directory, which slows an export of many small files.
-- **Test:** `clients/get_ignores_write_error_at_close.py`, `followups/export_ignores_write_error_at_close.py`.
+- **Test:** `digest_mode/test_get_ignores_write_error_at_close.py`, `backup/test_export_ignores_write_error_at_close.py`.

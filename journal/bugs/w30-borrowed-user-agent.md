@@ -5,4 +5,4 @@
 - **Cause:** W17's fix let eleven more names override every match of the fields' order.
 - **Fix:** Those names override only a partial match, and never `http.client`'s own `Accept-Encoding: identity`.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/w30.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W30`, which fails without the fix.

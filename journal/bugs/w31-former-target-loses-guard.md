@@ -7,4 +7,4 @@
 - **Fix:** A former target keeps the guard. It still got its own date back, which was [W43](w43-former-target-loses-date.md).
 - **Rejected:** Keeping a date of the move too: the former and the new target would share it, so a client would take one for the other.
 - **Cost:** Files of earlier releases refuse ranges without a validator at their own URLs too, unless `resume_guard` limits that.
-- **Test:** tests/regressions/cases/w31.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W31`, which fails without the fix.

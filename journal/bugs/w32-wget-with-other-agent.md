@@ -5,4 +5,4 @@
 - **Cause:** wget was recognized only by that field.
 - **Fix:** It is also recognized by `Accept-Encoding: identity` with its capitalized `Connection` values.
 - **Cost:** W24's cost applies to those requests too.
-- **Test:** tests/regressions/cases/w32.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W32`, which fails without the fix.

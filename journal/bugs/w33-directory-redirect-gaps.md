@@ -7,4 +7,4 @@
   requested name. Dates stay.
 - **Cost:** A range request costs one lookup for each former directory that redirects to `/`. A site whose `/` has had over 31 targets is guarded
   everywhere.
-- **Test:** tests/regressions/cases/w33.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W33`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** L33's first fix opened the file again, so the caller's offset never advanced.
 - **Fix:** `get` duplicates the descriptor.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/w34.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W34`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** The margin is that hour and a minute.
 - **Cost:** wget gets 200 instead of 304 for each file that was published within 61 minutes of its modification, and compares the size
   itself.
-- **Test:** tests/regressions/cases/w35.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W35`, which fails without the fix.

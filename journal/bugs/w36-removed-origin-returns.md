@@ -12,4 +12,4 @@
 **H48 stays open.** After a real restore on a removed origin, edges and DNS servers need a restart, which `restore` now says.
 An edge gets the same messages in H48 and W38, so it must risk an outage or old content. It takes the outage.
 
-**Tests:** `cases/w36.txt`, `w37.txt`, `w38.txt` and `h48.txt`.
+**Tests:** `W36`, `W37`, `W38` and `H48`.

@@ -7,4 +7,4 @@
 - **Fix:** Only a regular file's descriptor is duplicated, or appended to if it is another process's. Anything else is opened by its
   path, as in 0.3.0.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/w39.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W39`, which fails without the fix.

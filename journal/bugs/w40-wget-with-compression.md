@@ -5,4 +5,4 @@
 - **Cause:** W32's fix expected `Accept-Encoding: identity`.
 - **Fix:** It also accepts `gzip` beside `Accept: */*`.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/w40.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W40`, which fails without the fix.

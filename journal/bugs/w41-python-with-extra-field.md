@@ -5,6 +5,6 @@
 - **Cause:** The exceptions of W27 and W30 overrode Python's order.
 - **Fix:** Neither applies if the fields start or end as Python's libraries arrange them.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/w41.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions W41`, which fails without the fix.
 - **Changed test:** the comparison with nginx imitated curl with exactly urllib's fields. It now sends curl's own, with `Accept`, and
   still requires the length.

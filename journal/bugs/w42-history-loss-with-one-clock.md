@@ -9,4 +9,4 @@
 - **Limit:** a sole origin has no other clock, and origins of release 0.3.0 report none. A `restore` under a clock that is ahead still
   leaves dates in the future, which costs downloads but gives no wrong 304.
 - **Cost:** two requests to each origin, one of them new. A restore's hour counts from the site's first start.
-- **Test:** `cases/w42.txt`, which fails without the fix.
+- **Test:** `W42`, which fails without the fix.

@@ -11,4 +11,4 @@
 - **Limit:** targets of redirects that were removed before format 5 keep their own dates, so the upgrade changes none.
 - **Cost:** each removed rule is stored twice, and a request examines each former alias twice. `wget -N` gets 200 instead of 304 for
   such a file, as it did while the redirect led there.
-- **Test:** `cases/w43.txt`, which fails without the fix; `former_target_keeps_the_date_that_it_has_inherited`.
+- **Test:** `W43`, which fails without the fix; `former_target_keeps_the_date_that_it_has_inherited`.

@@ -7,4 +7,4 @@
   nothing. Another process's file is written from offset 0, as curl does.
 - **Rejected:** appending if the other process's offset is above 0. It is, once that process has read the first version.
 - **Cost:** none.
-- **Test:** `cases/w44.txt`, which fails without the fix.
+- **Test:** `W44`, which fails without the fix.

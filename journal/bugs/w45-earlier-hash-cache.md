@@ -6,4 +6,4 @@
 - **Fix:** the cache has version 2, and ignores version 1.
 - **Rejected:** reading only the files that share an inode number again. The other file may have changed or gone since.
 - **Cost:** the first publish of each directory after the upgrade reads every file. The old cache stays until it is deleted.
-- **Test:** `cases/w45.txt`, which fails without the fix.
+- **Test:** `W45`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** it applies only to `curl/`.
 - **Limit:** urllib with all of curl's fields, its name included, sends the same request as curl.
 - **Cost:** other clients with `Host` first and `Connection: close` last lose `Content-Length`.
-- **Test:** `cases/w46.txt`, which fails without the fix.
+- **Test:** `W46`, which fails without the fix.

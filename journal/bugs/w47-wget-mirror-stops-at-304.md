@@ -6,5 +6,5 @@
 - **Fix:** wget gets 200 for a complete, current copy of a listing. It compares the date itself, keeps its copy and follows the links.
 - **Rejected:** omitting `Last-Modified`. wget would then resume without a date, and always get 412.
 - **Cost:** each such check starts a body and loses its connection.
-- **Test:** `cases/w47.txt`, which fails without the fix.
+- **Test:** `W47`, which fails without the fix.
 - **Changed test:** `wget_revalidates_only_a_complete_listing` required the 304 that causes this bug. It requires 200 there, and still 412 for a partial copy.

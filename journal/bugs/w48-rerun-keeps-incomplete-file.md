@@ -10,4 +10,4 @@
 - **Rejected:** a trailer for an update too. That request equals one with `--header`, and a script's `%header{etag}` or `--include` would lose the tag.
 - **Why no fix exists for the rest:** Each client sends the same requests with a complete copy as with an incomplete one, so a server can only disable
   their conditional downloads altogether.
-- **Test:** tests/regressions/cases/w48.txt. The fixed part fails without the fix, and the others are expected to fail.
+- **Test:** `scripts/test-regressions W48`. The fixed part fails without the fix, and the others are expected to fail.

@@ -8,4 +8,4 @@
 - **Rejected:** dating every replacement by its publish. Downstream mirrors would no longer get upstream's times.
 - **Limit:** a copy whose download ended later than that, or in the very second of the new date, looks like one of the new version.
 - **Cost:** such a client downloads a current file again if it got it within those 2 minutes.
-- **Test:** `cases/w49.txt`, which fails without the fix.
+- **Test:** `W49`, which fails without the fix.

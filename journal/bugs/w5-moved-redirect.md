@@ -22,4 +22,4 @@ of 0.3.0 that gets only the target's request knows nothing of the move.
 
 ## Tests
 
-`tests/regressions/cases/w5.txt`; `crates/http/src/tests/redirect_targets.rs`. The seeded test of `url_history.rs` now checks the final URL too.
+`scripts/test-regressions W5`; `crates/http/src/tests/redirect_targets.rs`. The seeded test of `url_history.rs` now checks the final URL too.

@@ -6,4 +6,4 @@
 - **Fix:** with `If-Modified-Since`, they count as wget's. Only that request needs the length.
 - **Cost:** urllib with all of wget's fields and that condition gets the length too.
 - **Replaced** by [W52's fix](w52-renamed-wget-with-close.md).
-- **Test:** `cases/w50.txt`, which fails without the fix.
+- **Test:** `W50`, which fails without the fix.

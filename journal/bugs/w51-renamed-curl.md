@@ -8,7 +8,7 @@
   client dates its copy in another way.
 - **Twin:** `wget -N --no-use-server-timestamps` kept an old version of the same size.
 - **Cost:** a client that repeats a download which was cut within 2 minutes of the publish gets no date either, so its later checks get 200.
-- **Test:** `cases/w51.txt`, which fails without the fix.
+- **Test:** `W51`, which fails without the fix.
 
 ## Open: a download of the old version that ends over 2 minutes after the publish
 

@@ -8,4 +8,4 @@
 - **Twin:** W24's rule recognized wget by values, all of which its options can replace. It now also goes by the order of the names:
   `If-Modified-Since`, any `Range` and `User-Agent`, `Accept`, `Accept-Encoding`, `Connection`.
 - **Cost:** W24's applies to other clients with that order.
-- **Tests:** `cases/w52.txt`, and the case with `--user-agent` in `cases/w24.txt`, which fail without the fix.
+- **Tests:** `W52`, and the case with `--user-agent` in `W24`, which fail without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** it applies the origin's test of their order, and reports a match in `Splitkey-Wget`.
 - **Rejected:** forwarding `Connection`, which would act on the proxy's own session; rewriting `User-Agent`, which the access log records.
 - **Cost:** W24's applies to those requests too. It needs both a new proxy and a new origin.
-- **Test:** `cases/w53.txt`, which fails without the fix.
+- **Test:** `W53`, which fails without the fix.

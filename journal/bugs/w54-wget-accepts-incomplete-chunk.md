@@ -8,7 +8,7 @@
   no meaning in a 200, so other clients ignore it. Since [W56](w56-wget-saves-last-chunk.md), the connection must close.
 - **Rejected:** `Content-Length` for wget's fields, since W46's urllib sends the same bytes; both framing fields (see [truncation](../truncation.md)).
 - **Cost:** about 40 bytes in each such head. A client other than wget that asked for a range does not get it, as it might append the body.
-- **Tests:** `cases/w54.txt`, which fails without the fix; `whole_chunked_body_states_its_length`. conda-forge's wget 1.20.3 and 1.25.0
+- **Tests:** `W54`, which fails without the fix; `whole_chunked_body_states_its_length`. conda-forge's wget 1.20.3 and 1.25.0
   were each cut with five sets of options, and all exited with 4.
 
 ## Open: a wget that replaces the values of its fields

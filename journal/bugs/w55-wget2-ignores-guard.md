@@ -8,4 +8,4 @@
 - **Twin:** wget2 with another `User-Agent` is recognized by its `Accept-Encoding`, which starts with `gzip, deflate, bzip2, xz, lzma`.
 - **Limit:** if that field is changed too, or `splitkey proxy` removes it, only a browser's `Accept` remains. Other programs that send
   that field must get 412. The case with `--no-compression` is expected to fail.
-- **Test:** `cases/w55.txt`, which fails without the fix.
+- **Test:** `W55`, which fails without the fix.

@@ -7,4 +7,4 @@
 - **Fix:** a 200 has the field only if its connection closes, and a recognized wget's connection closes whenever it gets chunks. That also covers a chunked 206.
 - **Cost:** those requests, and Python's or Java's with wget's `User-Agent`, take a connection each.
 - **Limit:** wget 1.20 with both its own `User-Agent` and its own `Connection: keep-alive` or `Accept-Encoding` was not recognized; W54's journal has the later fix.
-- **Test:** `cases/w56.txt`, which fails without the fix.
+- **Test:** `W56`, which fails without the fix.

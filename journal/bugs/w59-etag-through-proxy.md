@@ -6,4 +6,4 @@
 - **Fix:** for `If-None-Match: ""`, the proxy sends the tag as a trailer, as the site does. hyper writes a trailer only for a request with
   `TE: trailers`, which curl omits, so the proxy adds that field before hyper parses the head. A truncated update remains part of W48.
 - **Cost:** that download has no `Content-Length`, and [B60](b60-etag-trailer-behind-nginx.md) applies to an intermediary that sends no `Via`.
-- **Test:** `cases/w59.txt`, which fails without the fix.
+- **Test:** `W59`, which fails without the fix.

@@ -8,5 +8,5 @@
 - **Cost.** Other private caches get 412 where they got 304.
 - **Open.** nginx's `proxy_cache` removes `Range`, so the origin gets the bytes of a fresh request. wget skips the start of any 200, so omitting
   `Accept-Ranges` cannot help either. Only refusing all downloads through nginx would.
-- **Tests.** `tests/regressions/cases/w6.txt`; `conditions_and_the_resume_guard_select_the_status`.
+- **Tests.** `scripts/test-regressions W6`; `conditions_and_the_resume_guard_select_the_status`.
 - **Twin,** seen by the packages tester (a model). `proxy` dropped `Via` and `Sec-Fetch-Mode`, and now forwards them.

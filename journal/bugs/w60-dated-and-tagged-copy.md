@@ -5,7 +5,7 @@
 - **Cause:** W49's fix skipped requests with `If-None-Match`.
 - **Fix:** such a request gets no `Last-Modified` that precedes its `If-Modified-Since`.
 - **Cost:** none.
-- **Test:** `cases/w60.txt`, which fails without the fix.
+- **Test:** `W60`, which fails without the fix.
 
 ## Open: a cache that has an entry for the file
 

@@ -5,4 +5,4 @@
 - **Cause:** that fix omitted the date for shared caches and in 304s too.
 - **Fix:** it applies only to a tag of another version, without a proxy.
 - **Cost:** W60 remained behind a proxy that names itself, until [W63's fix](w63-anonymous-cache.md).
-- **Test:** `cases/w61.txt`, which fails without the fix.
+- **Test:** `W61`, which fails without the fix.

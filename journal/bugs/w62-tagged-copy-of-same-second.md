@@ -5,4 +5,4 @@
 - **Cause:** curl also discards an equal date.
 - **Fix:** that date is omitted too.
 - **Cost:** none.
-- **Test:** `cases/w62.txt`, which fails without the fix.
+- **Test:** `W62`, which fails without the fix.

@@ -8,4 +8,4 @@
 - **Twin:** squid sends its client's outdated tag with its own current date. `curl -R` then got no date, and discarded the next version.
   An equal date is now omitted only if `Host` is first or `Connection` is absent, which holds for curl and `splitkey proxy` but not for squid.
 - **Cost:** a cache fetches such a file once more. This squid now has the same rest of [W60](w60-dated-and-tagged-copy.md) as one that names itself.
-- **Test:** `cases/w63.txt`, which fails without the fix.
+- **Test:** `W63`, which fails without the fix.

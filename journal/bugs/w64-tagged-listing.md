@@ -5,4 +5,4 @@
 - **Cause:** only files had that rule.
 - **Fix:** listings have it too.
 - **Cost:** none.
-- **Test:** `cases/w64.txt`, which fails without the fix.
+- **Test:** `W64`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** squid puts `Connection` last, which passed for wget's order.
 - **Fix:** wget's three fields must be adjacent, apart from `Host`. squid adds `Cache-Control` between them.
 - **Limit:** a cache that forwards wget's fields unchanged cannot be told from wget.
-- **Test:** `cases/w66.txt`, which fails without the fix.
+- **Test:** `W66`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** wget puts `Authorization` between the fields that had to be adjacent.
 - **Fix:** that field is skipped, like `Host`.
 - **Cost:** none.
-- **Test:** `cases/w67.txt`, which fails without the fix.
+- **Test:** `W67`, which fails without the fix.

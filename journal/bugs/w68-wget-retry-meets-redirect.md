@@ -6,4 +6,4 @@
 - **Fix:** wget's `bytes=N-` gets 412 at a redirect whose URL has itself served a file, as long as `resume_guard` applies.
 - **Failed attempt:** answering with the target's 206 instead of the redirect. It caused X50, W76, W77 and W78.
 - **Cost:** `wget -c` sends the same request, so it fails at a moved file although the content is the same. It can resume at the new URL.
-- **Test:** `cases/w68.txt`, which fails without the fix.
+- **Test:** `W68`, which fails without the fix.

@@ -7,4 +7,4 @@
 - **Fix:** that fix is undone. No rule separates the two: wget 1.20 with `Connection: keep-alive` sends the same bytes as squid.
 - **Rejected:** `private`, which would not protect the wget whose request squid forwards.
 - **Cost:** the remainder of W54 is open again. It needs a cut and unusual options; this bug affected a default wget without a cut.
-- **Test:** `cases/w69.txt`, which fails without the fix.
+- **Test:** `W69`, which fails without the fix.

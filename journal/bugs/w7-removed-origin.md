@@ -19,7 +19,7 @@ answers.
 **Cost:** One more long poll per edge and origin, with a barrier every 6 s. It takes effect once an origin runs this release. If a
 site is restored only on origins that were removed earlier, edges and DNS servers need a restart.
 
-**Test:** tests/regressions/cases/w7.txt, whose scripts fail on 0.3.0. The rule's unit tests are in
+**Test:** `scripts/test-regressions W7`, whose scripts fail on 0.3.0. The rule's unit tests are in
 crates/link/src/origin_membership.rs.
 
 **A first version was wrong.** It also dropped any origin that the reporter had listed before. The credentials tester (a model)

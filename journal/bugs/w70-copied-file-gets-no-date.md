@@ -7,4 +7,4 @@
 - **Fix:** behind a proxy, an empty tag no longer counts as outdated, as in release 0.3.0.
 - **Cost:** a copy of an older version without a tag sends the same request, so [W60](w60-dated-and-tagged-copy.md) remains for it behind a proxy.
 - **Limit:** a current copy beside an outdated saved tag still gets no date. Sending it would bring W60 back for ordinary jobs, which is worse.
-- **Test:** `cases/w70.txt`, which fails without the fix.
+- **Test:** `W70`, which fails without the fix.

@@ -7,4 +7,4 @@
 - **Cost:** one search of the history for such a request.
 - **Open:** a cut index page or listing whose URL becomes a redirect. `wget -m -c` sends the same request for its copy of a moved directory,
   and a refusal would stop that mirror. The case `index` is expected to fail. A file that a restore lost from the history is not known either.
-- **Test:** `cases/w71.txt`, whose first two cases fail without the fix.
+- **Test:** `W71`, whose first two cases fail without the fix.

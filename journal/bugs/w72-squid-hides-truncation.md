@@ -6,4 +6,4 @@
   end to an HTTP/1.0 client only by closing the connection.
 - **Why it stays:** only `Via` states the client's version, so the same request may come from an HTTP/1.1 client. With `Content-Length`, Java
   would accept the prefix, and curl would save its tag for it ([W74](w74-proxied-first-download-keeps-tag.md)). Those need no `--http1.0`. No fix was built.
-- **Test:** `cases/w72.txt`, expected to fail.
+- **Test:** `W72`, expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** squid sends its entry's date in place of curl's, so W49's fix does not omit `Last-Modified`.
 - **Why it stays:** it is the open part of [W60](w60-dated-and-tagged-copy.md), which records the failed attempt. `curl -R -z` causes the same
   request and needs the date. Dating every replaced file by its publish would take modification times from all mirrors.
-- **Test:** `cases/w73.txt`, expected to fail.
+- **Test:** `W73`, expected to fail.

@@ -6,4 +6,4 @@
 - **Why it stays:** HTTP/1.0 has no trailers, and a proxy may drop them. [B60](b60-etag-trailer-behind-nginx.md) and
   [W72](w72-squid-hides-truncation.md) show what a trailer does where a proxy is not recognized: curl never gets a tag, and an HTTP/1.0
   client accepts a cut in its first run. No fix was built.
-- **Test:** `cases/w74.txt`, expected to fail.
+- **Test:** `W74`, expected to fail.

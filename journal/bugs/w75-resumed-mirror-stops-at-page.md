@@ -5,4 +5,4 @@
 - **Cause:** the page's range gets 416, and wget parses its copy only if that response has the type of HTML or CSS. It had `text/plain`.
 - **Fix:** for those types, the 416 is empty and has the file's `Content-Type`.
 - **Cost:** it has no message.
-- **Test:** `cases/w75.txt`, which fails without the fix.
+- **Test:** `W75`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** [W68's fix](w68-wget-retry-meets-redirect.md) answered wget's range with 206 at every redirect to a file of the site.
 - **Fix:** no redirect answers with its target's response. A URL that has itself served a file answers 412, and any other redirects.
 - **Cost:** one search of the history for such a request.
-- **Test:** `cases/w76.txt`, which fails without the fix.
+- **Test:** `W76`, which fails without the fix.

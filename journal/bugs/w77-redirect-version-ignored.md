@@ -5,4 +5,4 @@
 - **Cause:** the target's response, which replaced the redirect, used the request's query.
 - **Fix:** W68's fix now refuses the request instead.
 - **Cost:** see W68.
-- **Test:** `cases/w77.txt`, which fails without the fix.
+- **Test:** `W77`, which fails without the fix.

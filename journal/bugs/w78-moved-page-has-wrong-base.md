@@ -5,4 +5,4 @@
 - **Cause:** the target's response replaced the redirect, so wget never learned the new URL.
 - **Fix:** W68's fix now refuses the request instead.
 - **Cost:** see W68.
-- **Test:** `cases/w78.txt`, which fails without the fix.
+- **Test:** `W78`, which fails without the fix.

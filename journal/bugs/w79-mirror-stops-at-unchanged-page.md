@@ -5,4 +5,4 @@
 - **Cause:** wget follows no link of a page that gets 304. Only listings avoided that (W47).
 - **Fix:** wget gets no 304 for HTML or CSS.
 - **Cost:** `wget -N` starts the download of such a file at every run; see also B87 and W81.
-- **Test:** `cases/w79.txt`, which fails without the fix.
+- **Test:** `W79`, which fails without the fix.

@@ -22,7 +22,7 @@ epochs of their own, keeping either needs the command;
 ## Test
 
 `diverged_majority_waits_until_the_loss_is_accepted`, `running_cluster_records_an_accepted_loss`, and the first case in
-`tests/regressions/cases/w8.txt`.
+`scripts/test-regressions W8`.
 
 ## Missed at first
 

@@ -19,4 +19,4 @@ A new site needs `bootstrap --first`. Without it the site works, but its first f
 
 ## Test
 
-The second case in `tests/regressions/cases/w8.txt`.
+The second case in `scripts/test-regressions W8`.

@@ -5,4 +5,4 @@
 - **Cause:** the converted page was longer than the original, got 304, and wget followed none of its links.
 - **Fix:** that attempt is undone.
 - **Cost:** B87 stays open.
-- **Test:** `cases/w80.txt`, which fails without the fix.
+- **Test:** `W80`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the second got 200 in place of 304, and wget skips as many bytes as its copy has.
 - **Fix:** a range that starts inside a page with a matching date gets 304 again.
 - **Cost:** wget follows no link of such a copy, as in release 0.3.0.
-- **Test:** `cases/w81.txt`, which fails without the fix.
+- **Test:** `W81`, which fails without the fix.

@@ -4,4 +4,4 @@
 - **Symptom:** saving both into one directory appends the end of the second to the first, if they were published within 310 s of their modification.
 - **Cause:** by reading, W24's fix withholds the 304 for such a date, so the range gets 206.
 - **Not fixed:** a copy of the second file that was cut in the second of its date sends the same request, and needs the 206 (W24).
-- **Test:** `cases/w82.txt`.
+- **Test:** `W82`.

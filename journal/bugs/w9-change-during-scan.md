@@ -7,4 +7,4 @@
   show the tree as it was between them.
 - **Limit:** a tree that is itself half updated throughout both passes cannot be told from a complete one.
 - **Cost:** the scan takes twice the system calls, and a file that appears during it fails the publish.
-- **Test:** `mirrors/publish_misses_file_replaced_during_scan.py`.
+- **Test:** `publishing/test_publish_misses_file_replaced_during_scan.py`.

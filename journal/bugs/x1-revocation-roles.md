@@ -16,4 +16,4 @@ follows only the last role, and a repeat covers them all.
 
 **Cost:** `--force` without `--role` now fails for the name of a member origin, after it has revoked the other roles.
 
-**Test:** tests/regressions/cases/x1.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions X1`, whose scripts fail on 0.3.0.

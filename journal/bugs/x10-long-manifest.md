@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/x10.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions X10`, whose scripts fail on 0.3.0.

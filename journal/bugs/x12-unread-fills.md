@@ -13,4 +13,4 @@ the first of each size class are charged to `connection_memory`, or refused with
 
 **Cost.** The two uncharged transfers, which let admitted downloads finish when memory is used up, can hold about 2.5 MiB per edge.
 
-**Tests.** `cases/x12.txt`; `response_without_a_head_or_without_progress_gets_408` in `crates/link/tests/fill.rs`.
+**Tests.** `X12`; `response_without_a_head_or_without_progress_gets_408` in `crates/link/tests/fill.rs`.

@@ -11,4 +11,4 @@ A descriptor that another user opened before the upgrade stays usable.
 
 **Cost.** Only the origin's user and root can read those directories.
 
-**Tests.** `cases/x14.txt`.
+**Tests.** `X14`.

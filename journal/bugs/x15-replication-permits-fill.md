@@ -11,4 +11,4 @@ taken-down content on an origin by reading it slowly (X16).
 
 **Cost.** A takedown or an expiry can end an `export` or `backup` of that blob in progress.
 
-**Tests.** `cases/x15.txt`.
+**Tests.** `X15`.

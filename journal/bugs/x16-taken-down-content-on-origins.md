@@ -14,4 +14,4 @@ For an edge that keeps it by reading, see [X15](x15-replication-permits-fill.md)
 
 **Cost.** The takedown comes before a download: one whose origin process was replaced and has exited is cut if its edge lacks the rest.
 
-**Tests.** `cases/x16.txt`.
+**Tests.** `X16`.

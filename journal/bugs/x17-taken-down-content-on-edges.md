@@ -18,5 +18,5 @@ all, as for 0.2.0, would empty every edge's cache at the same moment.
 
 **Cost.** 4 KiB for each pack and one more buffered write for each batch. Each edge sends a poll to each origin every 5 s. Small files that 0.2.0 cached are filled again once a site has a takedown.
 
-**Tests.** `cases/x17.txt`; in `crates/edge/tests/cache/tiers.rs`, `takedown_erases_content_whose_slot_is_lost_or_damaged`, `failed_erasure_is_repeated` and
+**Tests.** `X17`; in `crates/edge/tests/cache/tiers.rs`, `takedown_erases_content_whose_slot_is_lost_or_damaged`, `failed_erasure_is_repeated` and
 `files_of_earlier_releases_are_served_taken_down_and_evicted`.

@@ -6,4 +6,4 @@
 - **Cause:** hickory reports a referral as `NoRecordsFound`. The second check counted certificates instead of names.
 - **Fix:** An answer with name servers and no SOA record fails the check, and so does an empty set of names.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/x18.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions X18`, which fails without the fix.

@@ -9,4 +9,4 @@
   servers' next restart.
 - **Limit:** No node can know an address whose name none of them has ever resolved.
 - **Cost:** Each origin resolves the members' names every 2 s.
-- **Test:** tests/regressions/cases/x19.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions X19`, which fails without the fix.

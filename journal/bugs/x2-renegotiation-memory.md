@@ -18,5 +18,5 @@ it.
 **Cost:** A handshake on OpenSSL counts as 64 KiB instead of 32 KiB while it runs, and takes the budgets' lock twice more. A
 client that tries to renegotiate is closed instead of warned.
 
-**Test:** tests/regressions/cases/x2.txt, whose scripts fail on 0.3.0. `key_update_flood.py` and
-`incomplete_handshakes_exceed_connection_memory.py` are the twins.
+**Test:** `scripts/test-regressions X2`, whose scripts fail on 0.3.0. `test_key_update_flood.py` and
+`test_incomplete_handshakes_exceed_connection_memory.py` are the twins.

@@ -6,4 +6,4 @@
 - **Fix:** the publisher and `export` use `print_diagnostic!`, which ignores it. `backup` and `restore` were missed (B26, found by the
   runbook tester, a model); clippy now denies the printing macros in the binary's crate.
 - **Cost:** none.
-- **Test:** `publishing/publish_panics_on_unwritable_stderr.py`, `operations/backup_panics_on_unwritable_stderr.py`.
+- **Test:** `publishing/test_publish_panics_on_unwritable_stderr.py`, `backup/test_backup_panics_on_unwritable_stderr.py`.

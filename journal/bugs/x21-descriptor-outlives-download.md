@@ -11,5 +11,5 @@
 
 **Cost.** Two frames to each origin for each long download. The descriptors of an edge that dies still wait for the idle timeout.
 
-**Test.** `cases/x21.txt` and `x32.txt`; `end_of_a_download_reaches_a_holder_that_was_unreachable_for_a_minute`. The takeover test waits
+**Test.** `X21` and `X32`; `end_of_a_download_reaches_a_holder_that_was_unreachable_for_a_minute`. The takeover test waits
 for the release of all its downloads again (T1).

@@ -7,4 +7,4 @@
   only remove paths. The records themselves cannot be dropped: the dates, the resume guard and immutability must know a path's former
   content however long ago it was removed. So plain use still adds 24 bytes a path, and an administrator has no limit.
 - **Cost:** a long-lived publisher can reach a limit, which an operator must then raise.
-- **Test:** `cases/x22.txt`; `author_is_charged_once_for_each_former_path_and_symlink`.
+- **Test:** `X22`; `author_is_charged_once_for_each_former_path_and_symlink`.

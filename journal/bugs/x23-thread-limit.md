@@ -14,4 +14,4 @@ fail at the limit, and work afterwards.
 
 **Cost:** Up to five idle threads per runtime.
 
-**Test:** tests/regressions/cases/x23.txt.
+**Test:** `scripts/test-regressions X23`.

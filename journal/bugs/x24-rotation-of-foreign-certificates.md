@@ -11,4 +11,4 @@ administer the first.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/x24.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions X24`, whose scripts fail on 0.3.0.

@@ -11,4 +11,4 @@ of a replaced file.
 
 **Cost:** None.
 
-**Test:** tests/regressions/cases/x25.txt, whose script fails on 0.3.0.
+**Test:** `scripts/test-regressions X25`, whose script fails on 0.3.0.

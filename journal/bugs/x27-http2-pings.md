@@ -11,4 +11,4 @@ a refusal, and beyond the rate of refusals the credential's connections are not 
 
 **Cost.** Those replies, like refusals, are limited to 200 a second per edge but not charged to the cap.
 
-**Tests.** `cases/x27.txt`.
+**Tests.** `X27`.

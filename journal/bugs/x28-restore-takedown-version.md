@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operations/second_restore_takedown_stays_on_edges.py`.
+**Test.** `takedown/test_second_restore_takedown_stays_on_edges.py`.

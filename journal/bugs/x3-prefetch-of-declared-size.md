@@ -10,4 +10,4 @@
 
 **Cost.** One `stat` for each prefetched blob.
 
-**Tests.** `cases/x3.txt`.
+**Tests.** `X3`.

@@ -5,4 +5,4 @@
 - **Cause:** X1's fix read the records in `issued_certificates/`, and failed on one that it could not parse.
 - **Fix:** A damaged record counts as an enrollment in its role.
 - **Cost:** None.
-- **Test:** tests/regressions/cases/x30.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions X30`, which fails without the fix.

@@ -6,5 +6,5 @@
   first.
 - **Fix:** Each pattern has its own expression, which runs only if the pattern's literal start and end match.
 - **Cost:** A request's time is linear in the number of patterns.
-- **Test:** tests/regressions/cases/x31.txt, which fails without the fix. It limits the origin's CPU time for a path to 0.25 s. Its former limit of 1 s on
+- **Test:** `scripts/test-regressions X31`, which fails without the fix. It limits the origin's CPU time for a path to 0.25 s. Its former limit of 1 s on
   other clients' latency also measured the machine's load.

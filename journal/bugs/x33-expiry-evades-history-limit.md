@@ -5,4 +5,4 @@
 - **Cause:** the leader's removal was charged to the leader.
 - **Fix:** a path is charged when it gets its expiry time.
 - **Cost:** a file that returns before it expires stays charged.
-- **Test:** `cases/x33.txt`.
+- **Test:** `X33`.

@@ -17,4 +17,4 @@
 - **Why it stays:** SEC-11 fixes the limit, so the processes would have to share what they learn. That was considered and not implemented. The serving process's poll
   can be evicted too, so each would have to read from all others. A revocation that a restore has lost would then survive the edge's restart, and could exclude
   an origin for good, which is worse than a second's delay.
-- **Test:** tests/regressions/cases/x35.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions X35`, which fails without the fix.

@@ -10,4 +10,4 @@
   and repeats the ends to every new process. Remembering every end for 10 minutes was rejected, since edges decide how many there are.
 - **What remains:** A crash of that successor loses those ends. An edge of 0.3.0 announces an end to only one origin.
 - **Cost:** About 40 bytes a second over loopback for each descriptor of a replaced process.
-- **Test:** tests/regressions/cases/x36.txt, whose passing cases fail without their fix.
+- **Test:** `scripts/test-regressions X36`, whose passing cases fail without their fix.

@@ -5,4 +5,4 @@
 - **Cause:** X1's fix submitted the roles in turn and stopped at the first error. With a silent read group, the first role always reports one.
 - **Fix:** All roles are submitted concurrently, and each error names its role.
 - **Cost:** A refusal in one role, such as of an administrator's own name, no longer keeps the name valid in the others.
-- **Test:** tests/regressions/cases/x37.txt, which fails without the fix.
+- **Test:** `scripts/test-regressions X37`, which fails without the fix.

@@ -7,4 +7,4 @@
   away; others wait for `fsck`.
 - **Rejected:** moving a catalog file back. It could meet the other file of a later state.
 - **Cost:** one directory listing at each start.
-- **Test:** `cases/x38.txt`.
+- **Test:** `X38`.

@@ -7,4 +7,4 @@
 - **Rejected:** releasing the lock, because the old audit may still run at a second crash. Giving the holder's lock to the origin, because its next
   restart in place would release it.
 - **Cost:** one hidden socket file beside the configuration for each concurrent holder.
-- **Test:** `cases/x39.txt`, and `--second-crash` in `cases/l35.txt`.
+- **Test:** `X39`, and `--second-crash` in `L35`.

@@ -12,5 +12,5 @@ format. From format 4, and for requests, long paths and targets count by their b
 
 **Cost.** Catalog format 4. A path with a long history of very long targets counts as having held other content.
 
-**Test.** `publishing/publisher_symlink_stalls_all_responses.py`;
+**Test.** `publishing/test_publisher_symlink_stalls_all_responses.py`;
 `history_search_counts_the_bytes_of_targets_with_few_components`.

@@ -11,4 +11,4 @@ dangling entry has none.
 
 **Cost.** A path past that limit gets 404.
 
-**Test.** `publishing/symlink_listing_stalls_all_responses.py`, `publishing/listing_with_dangling_symlinks_is_complete.py`.
+**Test.** `publishing/test_symlink_listing_stalls_all_responses.py`, `publishing/test_listing_with_dangling_symlinks_is_complete.py`.

@@ -7,4 +7,4 @@
 - **Wrong guess:** the destructor of the jitter entropy source, which this build leaves out. 17,993 commands without injected delays never failed.
 - **Fix:** every command and node flushes its output and ends with `_exit`, which runs no destructor.
 - **Cost:** one more library, signal-hook, for a safe `_exit`.
-- **Test:** `cases/x40.txt`, which fails without the fix.
+- **Test:** `X40`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** administrators and publishers wait for it too, on every route that reads or changes the catalog or content.
 - **Limit:** until then, such an origin still tells a revoked administrator its status.
 - **Cost:** one more read barrier after an origin's start.
-- **Test:** `cases/x41.txt`, which fails without the fix.
+- **Test:** `X41`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** before `recover` and `bootstrap`, an origin asks every other that answers whether the author is revoked.
 - **Limit:** an origin that runs 0.3.0 cannot be asked.
 - **Cost:** one more survey of the origins for these commands.
-- **Test:** `cases/x42.txt`, which fails without the fix.
+- **Test:** `X42`, which fails without the fix.

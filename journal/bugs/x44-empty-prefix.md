@@ -5,4 +5,4 @@
 - **Cause:** the empty path parses as the root.
 - **Fix:** every argument that is a path of the site is refused if it is empty.
 - **Cost:** a script that passes an empty path on purpose needs `/`.
-- **Test:** `cases/x44.txt`, which fails without the fix.
+- **Test:** `X44`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** `publish` spares other archives' secrets, and the catalog's list keeps an archive that only enclosing jobs change.
 - **Fix:** only `rollback` uses that list.
 - **Cost:** none.
-- **Test:** `cases/x46.txt`, which fails without the fix.
+- **Test:** `X46`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** the task reads the current state first.
 - **Wrong guess:** that `restore` had to write the `revoked` file. Doing so hid the race and caused B81.
 - **Cost:** none.
-- **Test:** `cases/x47.txt`, which fails without the fix if the snapshot loads first.
+- **Test:** `X47`, which fails without the fix if the snapshot loads first.

@@ -7,4 +7,4 @@
 - **Rejected:** counting only archives with a retained publish of their own. A quiet directory keeps that publish for good.
 - **Limits:** a former archive that the job excludes entirely looks like another job's ([L32](l32-inner-secret-is-withdrawn.md)), and keeps its secrets.
 - **Cost:** a job that publishes files into another job's archive needs that job's `--include-secret`. Release 0.3.0 needed it too, unless a parent of the secret was excluded.
-- **Test:** `cases/x48.txt`, which fails without the fix. Its `xfail` case shows the limit.
+- **Test:** `X48`, which fails without the fix. Its `xfail` case shows the limit.

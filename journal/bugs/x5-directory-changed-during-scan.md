@@ -6,4 +6,4 @@
 - **Fix:** it opens each component of a directory's path with `O_NOFOLLOW`, and tests the last descriptor's mode before
   and after reading it.
 - **Cost:** see [H64](h64-deep-tree.md).
-- **Test:** `publishing/directory_changed_during_scan_leaks_files.py`.
+- **Test:** `publishing/test_directory_changed_during_scan_leaks_files.py`.

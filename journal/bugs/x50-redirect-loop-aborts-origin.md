@@ -5,4 +5,4 @@
 - **Cause:** the URL at which following a loop stops still has a redirect, whose response W68's fix selected recursively.
 - **Fix:** W68's fix now refuses the request, and selects no other URL's response.
 - **Cost:** none.
-- **Test:** `cases/x50.txt`, which fails without the fix.
+- **Test:** `X50`, which fails without the fix.

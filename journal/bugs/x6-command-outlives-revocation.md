@@ -8,4 +8,4 @@
 - **What remains:** a cut-off origin gets the same messages whether or not an edge was revoked. It could end every response and fill when it loses
   its quorum, but downloads are promised to survive that. A `revoke` that waited for it would only report the same exposure, and fail whenever an origin is down.
 - **Cost:** one more log entry for each change of the members. Nothing changes until all origins are upgraded.
-- **Test:** `cases/x6.txt`; `revocation_stops_a_commit_but_does_not_hide_an_earlier_one`.
+- **Test:** `X6`; `revocation_stops_a_commit_but_does_not_hide_an_earlier_one`.

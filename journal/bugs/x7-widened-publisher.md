@@ -13,4 +13,4 @@ every file.
 
 **Cost:** `enroll --role publisher` for a new name needs `--prefix`.
 
-**Test:** tests/regressions/cases/x7.txt, whose scripts fail on 0.3.0.
+**Test:** `scripts/test-regressions X7`, whose scripts fail on 0.3.0.

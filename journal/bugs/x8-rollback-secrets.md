@@ -10,9 +10,9 @@
   withdraws for that reason, and a rollback across it skips them without `--include-private`. It fails if such a path is public again
   with other content. A withdrawal before format 5, or by a publisher of release 0.3.0, leaves no record.
 - **Cost:** none.
-- **Test:** `publishing/rollback_prefix_restores_secret.py`, `publishing/rollback_delete_after_keeps_secret.py`; `plans.rs` in the
+- **Test:** `retention/test_rollback_prefix_restores_secret.py`, `retention/test_rollback_delete_after_keeps_secret.py`; `plans.rs` in the
   publishing tests.
 - **The fix's own bug,** read by the scans tester (a model): a deliberately published `.git` was half rolled back, with its newer
   references and without its newer objects. Withdrawing the whole secret would destroy a repository that 0.3.0 rolled back, and
   restoring it could serve a leaked password. So `rollback` fails if both generations have the secret and it differs
-  (`publishing/rollback_keeps_changed_secret.py`).
+  (`retention/test_rollback_keeps_changed_secret.py`).

@@ -18,4 +18,4 @@ None.
 
 ## Test
 
-`entry_below_its_predecessor_is_damage`, and the cases in `tests/regressions/cases/x9.txt`.
+`entry_below_its_predecessor_is_damage`, and the cases in `scripts/test-regressions X9`.

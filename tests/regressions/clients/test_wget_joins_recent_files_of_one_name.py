@@ -1,0 +1,37 @@
+"""P1 (W81): `wget -N -c` joins two files of one name and date that were published right after their modification.
+
+Expected, as in release 0.3.0: it keeps one whole file. --control makes the files a day old.
+--shorter (B87) makes them a day old and requests the longer first. wget then exits with 4.
+"""
+
+import os
+import time
+
+import pytest
+
+from regressions.support.case import ARGUMENTS, IS_CONTROL
+from regressions.support.cluster import Cluster, write_files
+from regressions.support.commands import run_checked
+from regressions.support.programs import run_program
+
+PAGES = {"a/page.html": b"aaaa", "b/page.html": b"bbbbbbbb"}
+
+
+@pytest.mark.bug("B89", "--shorter", xfail=True, strict=False)
+@pytest.mark.bug("W82", xfail=True, strict=False)
+def test_wget_joins_recent_files_of_one_name():
+    is_second_shorter = "--shorter" in ARGUMENTS and not IS_CONTROL
+    with Cluster() as cluster:
+        source_directory, output_directory = cluster.directory / "source", cluster.directory / "output"
+        write_files(source_directory, PAGES)
+        modification_time = int(time.time()) - (86400 if IS_CONTROL or is_second_shorter else 10)
+        for name in PAGES:
+            os.utime(source_directory / name, (modification_time,) * 2)
+        run_checked(cluster, "publish", source_directory)
+        urls = [
+            f"https://localhost:{cluster.edges[0]['port']}/{name}" for name in sorted(PAGES, reverse=is_second_shorter)
+        ]
+        command = ["wget", "-N", "-c", "--tries=2", "--no-proxy", "--ca-certificate", cluster.ca_certificate]
+        result = run_program(*command, "-P", output_directory, *urls)
+        saved = (output_directory / "page.html").read_bytes()
+    assert result.returncode == 0 and saved in PAGES.values(), f"wget exited {result.returncode} with {saved}"

@@ -1,0 +1,37 @@
+"""Shared fixtures, and the `bug` marker, which turns a test function into cases. See README.md."""
+
+import dataclasses
+import os
+
+import pytest
+
+from regressions.support.case import ARGUMENTS_VARIABLE
+from regressions.support.cluster import Cluster
+
+pytest_plugins = [f"regressions.runner.{'case_process' if ARGUMENTS_VARIABLE in os.environ else 'supervisor'}"]
+
+
+@dataclasses.dataclass(frozen=True)
+class Case:
+    bug_id: str
+    arguments: tuple[str, ...]
+    is_expected_to_fail: bool
+    is_strict: bool
+
+
+def parse_bug_marker(bug_id, *arguments, xfail=False, strict=True):
+    return Case(bug_id, arguments, xfail, strict)
+
+
+def pytest_generate_tests(metafunc):
+    markers = reversed(list(metafunc.definition.iter_markers("bug")))
+    if cases := [parse_bug_marker(*marker.args, **marker.kwargs) for marker in markers]:
+        metafunc.fixturenames.append("case")
+        metafunc.parametrize("case", cases, ids=[" ".join([case.bug_id, *case.arguments]) for case in cases])
+
+
+@pytest.fixture
+def cluster():
+    """A running cluster of one origin and one edge with default settings."""
+    with Cluster() as running_cluster:
+        yield running_cluster

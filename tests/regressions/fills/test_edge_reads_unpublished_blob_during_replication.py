@@ -1,0 +1,59 @@
+"""SEC-9: an edge can read a file that was only uploaded, while origins replicate it.
+
+Trigger: a publish without `--prefetch` uploads small files and an image at 100 Mbit/s (tc on loopback), and is killed before its
+commit. Meanwhile a client with this cluster's edge credential requests one of the files by hash and size.
+Expected: 404, because the blob is in no generation and no response or prefetch pins it.
+Got: 200 with the content, because the pin of a transfer between origins counts too.
+
+--control uses one origin, so nothing is replicated. Needs root and tc. All settings are defaults.
+"""
+
+import collections
+import os
+import subprocess
+
+import blake3
+import pytest
+
+from regressions.support.case import IS_CONTROL, require_condition
+from regressions.support.cluster import MIB, Cluster, create_content, write_files
+from regressions.support.http_client import fetch_responses
+from regressions.support.mock_edge import send_edge_request
+from regressions.support.waiting import measure_wait_time
+
+
+@pytest.mark.bug("X15")
+def test_edge_reads_unpublished_blob_during_replication():
+    with Cluster(origin_count=1 if IS_CONTROL else 3) as cluster:
+        files = {f"advisory-{index}.txt": create_content(index, 30_000) for index in range(300)}
+        write_files(cluster.directory / "release", files | {"image.iso": b""})
+        os.truncate(cluster.directory / "release/image.iso", 500 * MIB)
+        subprocess.run(
+            ["tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "100mbit", "burst", "256kb", "latency", "20ms"],
+            check=True,
+        )
+        publish = subprocess.Popen(
+            [cluster.program, "publish", "--config", cluster.admin_config, cluster.directory / "release"],
+            env=cluster.environment,
+        )
+        cluster.children.append(publish)
+        content, statuses = files["advisory-0.txt"], collections.Counter()
+
+        def is_readable():
+            responses = [
+                send_edge_request(
+                    origin,
+                    cluster.edges[0],
+                    "GET",
+                    f"/edge/segments/{blake3.blake3(content).hexdigest()}/{len(content)}/0",
+                )
+                for origin in cluster.origins
+            ]
+            statuses.update(status for status, _ in responses)
+            return any(content in body for _, body in responses)
+
+        has_leaked = measure_wait_time(is_readable, 25, 0.1) is not None
+        require_condition(publish.poll() is None, "the publish is still uploading")
+        publish.kill()
+        require_condition(fetch_responses(cluster, ["/advisory-0.txt"])[0][0] == 404, "the file was never published")
+        assert not has_leaked, f"the edge has read the unpublished file: {has_leaked}; statuses: {dict(statuses)}"
