@@ -12,6 +12,7 @@ static SIGNED: LazyLock<(Manifest, TokenKey)> = LazyLock::new(|| {
     let edge = PeerIdentity {
         grant: Default::default(),
         issuer: None,
+        expected_cluster: Default::default(),
         role: Role::Edge,
         name: "edge".into(),
         public_key: [].into(),

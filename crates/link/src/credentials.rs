@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use futures::channel::oneshot;
+use futures::{FutureExt, channel::oneshot};
 use rustls::{
     AlertDescription, CipherSuite, ClientConfig, ServerConfig,
     client::Resumption,
@@ -26,7 +26,8 @@ use tokio::{net::TcpStream, sync::watch, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{
-    Endpoint, OutgoingSocket, PeerIdentity, Role, UPGRADE_INSTRUCTION, digest,
+    ClusterRequirement, Endpoint, ExpectedCluster, OutgoingSocket, PeerIdentity, Role,
+    UPGRADE_INSTRUCTION, digest,
     resolver::{connect_to_any, resolve_address},
     trust::TrustStore,
 };
@@ -109,6 +110,7 @@ pub struct Credentials {
     configs: watch::Sender<Arc<TlsConfigs>>,
     revoked_keys: watch::Sender<BTreeSet<String>>,
     pub(crate) is_own_name_revoked: watch::Sender<bool>,
+    cluster_requirement: watch::Sender<ClusterRequirement>,
 }
 
 struct TlsConfigs {
@@ -185,6 +187,7 @@ impl Credentials {
             configs: watch::Sender::new(Arc::new(configs)),
             revoked_keys: watch::Sender::default(),
             is_own_name_revoked: watch::Sender::default(),
+            cluster_requirement: watch::Sender::default(),
         })
     }
 
@@ -235,27 +238,40 @@ impl Credentials {
         self.revoked_keys.subscribe()
     }
 
+    /// Applies to the later connections to origins, and ends the open ones that it rejects.
+    pub fn require_cluster(&self, requirement: ClusterRequirement) {
+        (self.cluster_requirement)
+            .send_if_modified(|current| std::mem::replace(current, requirement) != *current);
+    }
+
     /// Returns the acceptor for an edge's digest-mode clients, which have no certificate.
     pub fn create_public_acceptor(&self) -> TlsAcceptor {
         self.configs.borrow().public_server.clone().into()
     }
 
     /// Connects to `endpoint` and verifies that it has `role` and the endpoint's name. The stream
-    /// fails once the peer is revoked or its CA is dropped, or the current runtime shuts down.
+    /// fails once the peer is revoked, its CA is dropped or [`Self::require_cluster`] rejects it, or
+    /// the current runtime shuts down.
     pub async fn connect(
         &self,
         endpoint: &Endpoint,
         role: Role,
         protocol: Protocol,
     ) -> io::Result<ClientStream> {
-        let (stream, peer, mut trust_sender) = self.open_stream(endpoint, role, protocol).await?;
+        let mut requirements = self.cluster_requirement.subscribe();
+        let expected = requirements.borrow().expected;
+        let (stream, peer, mut trust_sender) =
+            self.open_stream(endpoint, role, protocol, expected).await?;
         let endpoint = Endpoint {
             name: endpoint.name.clone(),
             address: stream.get_ref().0.socket.peer_addr()?.to_string(),
         };
         let credentials = self.clone();
         tokio::spawn(async move {
+            let rejection = requirements
+                .wait_for(|requirement| requirement.rejects_connection(&endpoint.name, &expected));
             tokio::select! {
+                _ = rejection.map(drop), if role == Role::Origin => {}
                 () = credentials.wait_for_distrust(peer, &endpoint, protocol) => {}
                 () = trust_sender.cancellation() => {}
             }
@@ -285,7 +301,8 @@ impl Credentials {
             if protocol != Protocol::Relay {
                 return;
             }
-            match Box::pin(self.open_stream(endpoint, peer.role, Protocol::Http)).await {
+            let expected = ExpectedCluster::default();
+            match Box::pin(self.open_stream(endpoint, peer.role, Protocol::Http, expected)).await {
                 Ok((_, current_peer, _)) => peer = current_peer,
                 Err(error) => {
                     return tracing::warn!("closing a relay link of a dropped CA: {error}");
@@ -299,6 +316,7 @@ impl Credentials {
         endpoint: &Endpoint,
         role: Role,
         protocol: Protocol,
+        expected: ExpectedCluster,
     ) -> io::Result<(ClientStream, PeerIdentity, oneshot::Sender<Infallible>)> {
         let run_handshake = |addresses| async move {
             if self.is_revoked(role, &endpoint.name) {
@@ -314,8 +332,10 @@ impl Credentials {
             select_congestion_control(&socket, protocol);
             let (socket, trust_sender) = OutgoingSocket::new(socket);
             let connector = TlsConnector::from(self.configs.borrow().client.clone());
+            let mut alpn_entries = vec![protocol.alpn().into()];
+            alpn_entries.extend(expected.encode_alpn().filter(|_| role == Role::Origin));
             let stream = connector
-                .with_alpn(vec![protocol.alpn().into()])
+                .with_alpn(alpn_entries)
                 .connect(name, socket)
                 .await?;
             let peer = (self.identify_peer(stream.get_ref().1)).map_err(io::Error::other)?;
@@ -345,31 +365,20 @@ impl Credentials {
         configure_socket(&socket)?;
         let handshake = async {
             let start = tokio_rustls::LazyConfigAcceptor::new(Default::default(), socket).await?;
-            let offered: Vec<_> = start
-                .client_hello()
-                .alpn()
-                .into_iter()
-                .flatten()
-                .take(4)
-                .map(|alpn| String::from_utf8_lossy(alpn).into_owned())
-                .collect();
-            let protocol = Protocol::ALL
-                .into_iter()
-                .find(|protocol| offered == [protocol.alpn()])
-                .with_context(|| {
-                    format!(
-                        "unknown link protocol {offered:?}: this version supports {:?}",
-                        Protocol::ALL.map(Protocol::alpn)
-                    )
-                });
+            let offer = parse_alpn_offer(start.client_hello().alpn().into_iter().flatten());
             // The handshake runs for an unknown protocol too, so that the peer gets the alert.
             let config = self.configs.borrow().server.clone();
             let stream = start.into_stream(config).await;
-            anyhow::Ok((protocol?, stream?))
+            anyhow::Ok((offer?, stream?))
         };
-        let (protocol, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let ((protocol, expected_cluster), stream) =
+            timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         select_congestion_control(stream.get_ref().0, protocol);
-        Ok((protocol, self.identify_peer(stream.get_ref().1)?, stream))
+        let peer = PeerIdentity {
+            expected_cluster,
+            ..self.identify_peer(stream.get_ref().1)?
+        };
+        Ok((protocol, peer, stream))
     }
 
     fn identify_peer(&self, session: &rustls::CommonState) -> anyhow::Result<PeerIdentity> {
@@ -381,6 +390,27 @@ impl Credentials {
             ..PeerIdentity::from_certificate(certificate)?
         })
     }
+}
+
+/// A client offers one protocol, and then the cluster that it expects unless that is the default.
+fn parse_alpn_offer<'a>(
+    entries: impl Iterator<Item = &'a [u8]>,
+) -> anyhow::Result<(Protocol, ExpectedCluster)> {
+    let entries = Vec::from_iter(entries.take(4));
+    let protocol = (Protocol::ALL.into_iter())
+        .find(|protocol| entries.first() == Some(&protocol.alpn().as_bytes()));
+    let expected_cluster = match entries[..] {
+        [_] => Some(ExpectedCluster::default()),
+        [_, entry] => ExpectedCluster::decode_alpn(entry),
+        _ => None,
+    };
+    protocol.zip(expected_cluster).with_context(|| {
+        format!(
+            "unknown link protocol {:?}: this version supports {:?}",
+            Vec::from_iter(entries.iter().map(|entry| String::from_utf8_lossy(entry))),
+            Protocol::ALL.map(Protocol::alpn)
+        )
+    })
 }
 
 /// Fills come in bursts over long paths. CUBIC, the usual default, would begin each burst in slow

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 
 use crate::{
-    Grant,
+    ExpectedCluster, Grant,
     grant::GRANT_ATTRIBUTE,
     trust::{Issuer, TrustStore},
 };
@@ -135,6 +135,8 @@ pub struct PeerIdentity {
     pub grant: Arc<Grant>,
     /// The CA whose signature a listener has verified.
     pub issuer: Option<Issuer>,
+    /// What the peer stated in the handshake of an accepted connection.
+    pub expected_cluster: ExpectedCluster,
 }
 
 impl PeerIdentity {
@@ -199,6 +201,7 @@ impl PeerIdentity {
         Ok(Self {
             grant: Arc::new(grant),
             issuer: None,
+            expected_cluster: ExpectedCluster::default(),
             role: Role::ALL
                 .into_iter()
                 .find(|candidate| candidate.as_str() == role)

@@ -6,6 +6,8 @@
 mod address_cache;
 mod authority;
 mod capacity;
+pub mod cluster_follower;
+mod cluster_identity;
 mod credentials;
 mod descriptor;
 pub mod digest;
@@ -32,6 +34,10 @@ mod trust;
 pub use address_cache::AddressCache;
 pub use authority::{Authority, IssuedCredential};
 pub use capacity::release_spare_capacity;
+pub use cluster_identity::{
+    Checkpoint, ClusterId, ClusterIdentity, ClusterMismatch, ClusterRequirement, ExpectedCluster,
+    LogPosition,
+};
 pub use credentials::{
     ClientStream, CredentialFiles, Credentials, Protocol, ServerStream, create_crypto_provider,
     read_pem,

@@ -377,6 +377,7 @@ mod tests {
             not_after: now,
             grant: Default::default(),
             issuer: None,
+            expected_cluster: Default::default(),
         }
     }
 

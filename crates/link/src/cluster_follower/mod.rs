@@ -1,0 +1,184 @@
+//! How an edge or a DNS server follows one cluster: it stores the cluster's identity and members,
+//! requires that identity of every origin, and changes it only for a cluster that replaces it.
+
+pub mod messages;
+mod record_file;
+mod state;
+
+use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
+
+use tokio::{sync::watch, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::{
+    messages::{ClusterQuery, ClusterReport, PollCluster, PollMembers},
+    state::{FollowerState, ReportOutcome},
+};
+pub use self::{record_file::read_record, state::ClusterRecord};
+use crate::{
+    Credentials, Endpoint, ExpectedCluster,
+    rpc::{Client, Error},
+    spawn_supervised,
+};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// For an origin of a release before 0.4.0. Each such poll logs an error.
+const UNSUPPORTED_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct ClusterFollower {
+    state: watch::Sender<FollowerState>,
+    record_path: PathBuf,
+    credentials: Credentials,
+}
+
+impl ClusterFollower {
+    /// Must precede the first connection of `credentials` to an origin. With `discovers_origins`, it
+    /// also uses the members that are not among `configured_origins`.
+    pub fn open(
+        record_path: PathBuf,
+        credentials: &Credentials,
+        configured_origins: Vec<Endpoint>,
+        discovers_origins: bool,
+    ) -> Arc<Self> {
+        let record = read_record(&record_path);
+        let state = FollowerState::new(record, configured_origins, discovers_origins);
+        credentials.require_cluster(state.create_requirement());
+        Arc::new(Self {
+            state: watch::Sender::new(state),
+            record_path,
+            credentials: credentials.clone(),
+        })
+    }
+
+    pub fn list_origins(&self) -> Vec<Endpoint> {
+        self.state.borrow().list_followed_origins()
+    }
+
+    /// Calls `handle_change` now and whenever [`Self::list_origins`] may have changed. Never returns.
+    pub async fn watch_origins(&self, mut handle_change: impl FnMut()) {
+        let mut states = self.state.subscribe();
+        loop {
+            handle_change();
+            states.changed().await.expect("`self` has the sender");
+        }
+    }
+
+    pub fn set_configured_origins(&self, origins: &[Endpoint]) {
+        (self.state).send_modify(|state| state.set_configured_origins(origins));
+    }
+
+    /// Adds `origins`, or replaces their addresses.
+    pub fn extend_configured_origins(&self, origins: &[Endpoint]) {
+        (self.state).send_modify(|state| state.extend_configured_origins(origins));
+    }
+
+    /// Polls the origins and saves the record. Never returns.
+    pub async fn run(self: Arc<Self>, client: Client) {
+        let mut polls = HashMap::new();
+        let update_polls = || {
+            let origins = self.state.borrow().list_polled_origins();
+            polls.retain(|origin, _| origins.contains(origin));
+            for origin in origins {
+                polls.entry(origin).or_insert_with_key(|origin| {
+                    let poll = self.clone().poll_origin(client.clone(), origin.clone());
+                    AbortOnDropHandle::new(spawn_supervised(poll))
+                });
+            }
+        };
+        tokio::join!(self.watch_origins(update_polls), self.save_records());
+    }
+
+    async fn poll_origin(self: Arc<Self>, client: Client, origin: Endpoint) {
+        let (mut known_version, mut logged_mismatch) = (None, None);
+        loop {
+            let next_poll = sleep(MIN_POLL_INTERVAL);
+            let expected = self.state.borrow().record.get_expected_cluster();
+            let query = ClusterQuery {
+                expected,
+                known_version: known_version.take(),
+            };
+            let result = fetch_report(&client, &origin, &query).await;
+            // The node's other requests report an unreachable origin.
+            if let Err(error) = &result
+                && error.is_unknown_route()
+            {
+                tracing::error!("{error}");
+                sleep(UNSUPPORTED_POLL_INTERVAL).await;
+            }
+            if let Ok(report) = result {
+                let (version, mismatch) = (report.version, report.mismatch);
+                if self.apply_report(&origin.name, expected, report) != ReportOutcome::Outdated {
+                    known_version = Some(version);
+                    if std::mem::replace(&mut logged_mismatch, mismatch) != mismatch
+                        && let Some(mismatch) = mismatch
+                    {
+                        let record = self.record_path.display();
+                        tracing::warn!(%origin, %record, "not using the origin: {mismatch}");
+                    }
+                }
+            }
+            next_poll.await;
+        }
+    }
+
+    fn apply_report(
+        &self,
+        reporter: &str,
+        expected: ExpectedCluster,
+        report: ClusterReport,
+    ) -> ReportOutcome {
+        let mut outcome = ReportOutcome::Outdated;
+        self.state.send_modify(|state| {
+            let previous = state.record.checkpoint.map(|known| known.identity);
+            outcome = state.apply_report(reporter, expected, report);
+            self.credentials.require_cluster(state.create_requirement());
+            if let Some(known) = state.record.checkpoint
+                && previous != Some(known.identity)
+            {
+                tracing::info!("following {}", known.identity);
+            }
+        });
+        outcome
+    }
+
+    /// The members change only together with the checkpoint. A record that cannot be saved still
+    /// applies to this process.
+    async fn save_records(&self) {
+        let mut states = self.state.subscribe();
+        let mut saved_checkpoint = states.borrow().record.checkpoint;
+        loop {
+            let change = states.wait_for(|state| state.record.checkpoint != saved_checkpoint);
+            let record = change.await.expect("`self` has the sender").record.clone();
+            let (path, checkpoint) = (self.record_path.clone(), record.checkpoint);
+            let write = move || record_file::write_record(&path, &record);
+            match tokio::task::spawn_blocking(write).await {
+                Ok(Err(error)) => {
+                    tracing::warn!("cannot write {:?}: {error}", self.record_path);
+                    sleep(SAVE_RETRY_INTERVAL).await;
+                }
+                _ => saved_checkpoint = checkpoint,
+            }
+        }
+    }
+}
+
+/// An origin of release 0.4.0 can be a member only of a cluster without an identity.
+async fn fetch_report(
+    client: &Client,
+    origin: &Endpoint,
+    query: &ClusterQuery,
+) -> Result<ClusterReport, Error> {
+    match client.invoke(PollCluster, origin, query).await {
+        Err(error) if error.is_unknown_route() => {
+            let report = (client.invoke(PollMembers, origin, &query.known_version)).await?;
+            Ok(ClusterReport {
+                version: report.version,
+                checkpoint: None,
+                members: report.members,
+                mismatch: query.expected.check_origin(None, |_| false).err(),
+            })
+        }
+        result => result,
+    }
+}
