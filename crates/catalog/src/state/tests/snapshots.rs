@@ -1,14 +1,20 @@
 //! A state that was loaded from a snapshot must apply each command as the saved state does.
 
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use splitkey_link::rpc::RequestId;
+
 use super::*;
+
+/// What `earlier_formats_apply_commands_as_release_0_4_0_does` computes with that release.
+const EXPECTED_HASH: &str = "dcaada1eaa4ecb6429291998907ea2d989aeddc411e73549ad7f4714aa03c8fa";
 
 const PREFIXES: [&str; 9] = ["", "a", "b", "a/a", "a/b", "b/a", "b/b", "c/a/a", "c/b/a"];
 
-fn generate_path(random: &mut StdRng, prefix: &CatalogPath) -> CatalogPath {
+fn generate_path(random: &mut Random, prefix: &CatalogPath) -> CatalogPath {
     parse_path(&format!("{prefix}/{}", PREFIXES.choose(random).unwrap()))
 }
 
-fn generate_change(random: &mut StdRng, state: &CatalogState, id: PublicationId) -> Change {
+fn generate_change(random: &mut Random, state: &CatalogState, id: PublicationId) -> Change {
     let blob = hash_content(["0", "1", "2"].choose(random).unwrap());
     let path = match state.get_publication_provenance(id).map(|own| &own.prefix) {
         Some(Some(prefix)) => generate_path(random, prefix),
@@ -19,7 +25,7 @@ fn generate_change(random: &mut StdRng, state: &CatalogState, id: PublicationId)
         }
     };
     // A third of the publications become confirmations.
-    if state.has_fifth_format() && id.nonce.is_multiple_of(3) {
+    if state.get_format_version() >= FormatVersion::FIFTH && id.nonce.is_multiple_of(3) {
         return match random.random_bool(0.9) {
             true => Change::MarkUncompared(path),
             false => Change::SetImmutable(path, false),
@@ -29,8 +35,8 @@ fn generate_change(random: &mut StdRng, state: &CatalogState, id: PublicationId)
         0..=2 => return Change::Remove(path),
         3 => return Change::SetImmutable(path, random.random()),
         4 => return Change::AllowReplacement(path),
-        5 if state.has_third_format() => return Change::SetHeld(path, random.random()),
-        6 if state.has_fifth_format() => return Change::MarkPrivate(path),
+        5 if state.get_format_version() >= FormatVersion::THIRD => return Change::SetHeld(path, random.random()),
+        6 if state.get_format_version() >= FormatVersion::FIFTH => return Change::MarkPrivate(path),
         7 | 8 => Content::Directory,
         9 | 10 => {
             let target = ["a", "b/a", "../a", "../b"].choose(random).unwrap();
@@ -53,14 +59,14 @@ fn generate_change(random: &mut StdRng, state: &CatalogState, id: PublicationId)
     )
 }
 
-fn generate_begin(random: &mut StdRng, state: &CatalogState, time: u64) -> Command {
+fn generate_begin(random: &mut Random, state: &CatalogState, time: u64) -> Command {
     let id = PublicationId {
         base_generation: state
             .generation
             .saturating_sub(random.random_bool(0.2).into()),
         nonce: random.random(),
     };
-    if state.format_version == FormatVersion::FIRST {
+    if state.get_format_version() == FormatVersion::FIRST {
         return Command::Begin { id, time };
     }
     let provenance = Provenance {
@@ -77,8 +83,52 @@ fn generate_begin(random: &mut StdRng, state: &CatalogState, time: u64) -> Comma
     }
 }
 
-fn generate_command(random: &mut StdRng, state: &CatalogState) -> Command {
+fn generate_extension_command(random: &mut Random, state: &CatalogState, time: u64) -> Command {
+    let blobs = vec![hash_content(["0", "1", "2"].choose(random).unwrap())];
+    let name = random.random_range(0..3).to_string();
+    let rules = UrlRules::from([(Vec::new(), UrlRule::from_root("host", &name))]);
+    Command::Extension(match random.random_range(0..7) {
+        0 => ExtensionCommand::SetSiteSettings {
+            text: name.as_str().into(),
+            roots: [("host".into(), name)].into(),
+        },
+        1 => ExtensionCommand::UpdateSiteSettings(SettingsUpdate {
+            text: name.into(),
+            rules,
+            previous_rules: UrlRules::new(),
+            time,
+            max_date: u64::MAX,
+        }),
+        2 => ExtensionCommand::RecordRepeatedUploads(blobs),
+        3 => ExtensionCommand::RecordStoredBlobs {
+            blobs,
+            takedown_version: state.get_takedown_version(),
+        },
+        4 => ExtensionCommand::ReadGroups(ReadGroupCommand::Prepare),
+        5 => return Command::Revoke { edge: name },
+        _ => {
+            let ordered = OrderedCommand {
+                id: RequestId {
+                    term: 1,
+                    index: random.random_range(0..9),
+                    nonce: 0,
+                },
+                subject: "subject".into(),
+                command: None,
+            };
+            ExtensionCommand::Authorized {
+                revocation_key: name,
+                command: Box::new(ordered.into()),
+            }
+        }
+    })
+}
+
+fn generate_command(random: &mut Random, state: &CatalogState, max_format: FormatVersion) -> Command {
     let time = NOW + random.random_range(0..100);
+    if random.random_bool(0.04) {
+        return generate_extension_command(random, state, time);
+    }
     let open_ids =
         (state.iter_publications().map(|(id, _)| id)).filter(|id| state.get_outcome(*id).is_none());
     let Some(&id) = Vec::from_iter(open_ids).choose(random) else {
@@ -92,16 +142,16 @@ fn generate_command(random: &mut StdRng, state: &CatalogState) -> Command {
         32 => Command::Abandon { id },
         33 if random.random_bool(0.2) => Command::RecordHistoryLoss { time },
         34 | 35 => Command::RaiseFormat(FormatVersion(
-            random.random_range(1..=FormatVersion::LATEST.0),
+            random.random_range(1..=max_format.0),
         )),
         36 => Command::ExpireGenerations {
             oldest_retained: random.random_range(0..=state.generation),
         },
-        37..=39 if state.has_third_format() => {
+        37..=39 if state.get_format_version() >= FormatVersion::THIRD => {
             let prefixes = [0, 1].map(|_| parse_path(PREFIXES[1..].choose(random).unwrap()));
             let expiry = match random.random_range(0..3) {
                 0 => Expiry::Whole,
-                1 if state.has_sixth_format() => Expiry::OutsideAll(prefixes.into()),
+                1 if state.get_format_version() >= FormatVersion::SIXTH => Expiry::OutsideAll(prefixes.into()),
                 _ => Expiry::Outside(prefixes[0].clone()),
             };
             Command::ExpireListedGenerations(vec![(
@@ -129,7 +179,7 @@ fn generate_command(random: &mut StdRng, state: &CatalogState) -> Command {
 #[test]
 fn random_snapshots_change_no_outcome_and_no_state() {
     for seed in 0..1200 {
-        let mut random = StdRng::seed_from_u64(seed);
+        let mut random = Random::seed_from_u64(seed);
         let mut state = CatalogState::default();
         let format = FormatVersion(1 + seed % FormatVersion::LATEST.0);
         state.apply(Command::RaiseFormat(format)).unwrap();
@@ -138,12 +188,12 @@ fn random_snapshots_change_no_outcome_and_no_state() {
             if random.random_bool(0.3) {
                 replica = replica.reload_snapshot();
             }
-            let command = generate_command(&mut random, &state);
+            let command = generate_command(&mut random, &state, FormatVersion::LATEST);
             let [expected, actual] =
                 [&mut state, &mut replica].map(|state| state.apply(command.clone()));
             // Formats 2 and 3 keep the defect of `snapshot_in_third_format_keeps_staged_path_count`.
             let exceeds_quota = |outcome| format!("{outcome:?}").contains("max_staged_paths");
-            if !state.has_fourth_format() && exceeds_quota(&expected) && actual.is_ok() {
+            if state.get_format_version() < FormatVersion::FOURTH && exceeds_quota(&expected) && actual.is_ok() {
                 replica = state.clone();
                 continue;
             }
@@ -154,6 +204,29 @@ fn random_snapshots_change_no_outcome_and_no_state() {
             "seed {seed}"
         );
     }
+}
+
+/// Origins of both releases apply one log during an upgrade, and send each other snapshots.
+#[test]
+fn earlier_formats_apply_commands_as_release_0_4_0_does() {
+    let mut hash = hash_content("").hash;
+    for seed in 0..600 {
+        let (mut random, mut state) = (Random::seed_from_u64(seed), CatalogState::default());
+        (state.apply(Command::RaiseFormat(FormatVersion(1 + seed % 6)))).unwrap();
+        let mut transcript = hash.0.to_vec();
+        for step in 0..120 {
+            let command = generate_command(&mut random, &state, FormatVersion::SIXTH);
+            transcript.extend(postcard::to_vec(&command).unwrap());
+            transcript.extend(postcard::to_vec(&state.apply(command)).unwrap());
+            if step % 10 == 9 {
+                transcript.extend(state.encode_snapshot());
+                let responses = PREFIXES.map(|path| state.get_response(path));
+                transcript.extend(postcard::to_vec(&responses).unwrap());
+            }
+        }
+        hash = BlobRef::from_content(&transcript).hash;
+    }
+    assert_eq!(hash.to_string(), EXPECTED_HASH);
 }
 
 /// An expected failure: format 3 must apply commands and write snapshots as release 0.3.0 does.
